@@ -1,0 +1,1 @@
+//! Checks recorded histories against an independent sequential model.

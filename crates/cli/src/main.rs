@@ -1,0 +1,3 @@
+//! The `mojave` command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Routing, retries, certificate checks and quorum reads.

@@ -1,0 +1,1 @@
+//! Asynchronous DAG consensus for one committee, without I/O.

@@ -1,0 +1,24 @@
+//! Hash functions. Everything that a client verifies uses SHA-256; bulk data uses BLAKE3.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest as _, Sha256};
+
+/// A 256-bit hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Digest(pub [u8; 32]);
+
+crate::impl_hex_text!(Digest);
+
+/// Returns SHA-256 of the concatenation of `parts`. It is the faster function below about 300 bytes.
+pub fn hash_parts(parts: &[&[u8]]) -> Digest {
+    let mut hasher = Sha256::new();
+    for part in parts {
+        hasher.update(part);
+    }
+    Digest(hasher.finalize().into())
+}
+
+/// Returns BLAKE3 of `bytes`. It is the faster function for batches, chunks and write sets.
+pub fn hash_bulk(bytes: &[u8]) -> Digest {
+    Digest(blake3::hash(bytes).into())
+}

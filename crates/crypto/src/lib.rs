@@ -1,0 +1,16 @@
+//! Signatures, the threshold coin, hashes and Merkle proofs. No I/O, clocks or ambient randomness.
+
+#![deny(clippy::disallowed_methods)]
+
+pub mod coin;
+mod hash;
+mod hex_bytes;
+mod merkle;
+mod signature;
+
+pub use hash::{Digest, hash_bulk, hash_parts};
+pub use merkle::{MerklePath, MerkleTree, hash_leaf};
+pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature};
+
+#[doc(hidden)]
+pub use {hex, serde};

@@ -1,0 +1,172 @@
+//! Ed25519 with ZIP-215 validity, so that single and batch verification always agree.
+//!
+//! The signed bytes are `length || tag || network id || digest`, where `length` is one byte that counts the
+//! tag and the network id.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier as _};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use rand::CryptoRng;
+
+use crate::Digest;
+
+/// Below this many signatures, verifying one by one is faster than a batch.
+const MIN_BATCH_SIZE: usize = 3;
+
+/// What a signature is for, and on which network. A signature is valid in one domain only.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Domain(Vec<u8>);
+
+impl Domain {
+    pub fn new(tag: &str, network_id: &Digest) -> Self {
+        Self([tag.as_bytes(), &network_id.0].concat())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Signature(pub [u8; 64]);
+
+crate::impl_hex_text!(PublicKey);
+crate::impl_hex_text!(Signature);
+
+fn decode_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes))
+        .expect("keys and signatures decode from any bytes of their length")
+}
+
+impl PublicKey {
+    pub fn verify(&self, domain: &Domain, digest: &Digest, signature: &Signature) -> bool {
+        decode_array::<signing::VerifyingKey>(&self.0).verify(
+            &domain.0,
+            &digest.0,
+            &decode_array(&signature.0),
+        )
+    }
+
+    /// Returns false for bytes that are no curve point, and for small-order points, for which anyone can sign.
+    pub fn is_registrable(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+}
+
+#[derive(Clone)]
+pub struct SecretKey {
+    key: signing::SigningKey,
+    public_key: PublicKey,
+}
+
+impl SecretKey {
+    /// Derives the key from an RFC 8032 seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let key: signing::SigningKey = decode_array(seed);
+        let mut public_key = PublicKey([0; 32]);
+        public_key.0.copy_from_slice(&key.verifying_key());
+        Self { key, public_key }
+    }
+
+    pub fn to_seed(&self) -> [u8; 32] {
+        let mut seed = [0; 32];
+        commonware_codec::Write::write(&self.key, &mut seed.as_mut_slice());
+        seed
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    pub fn sign(&self, domain: &Domain, digest: &Digest) -> Signature {
+        let mut signature = Signature([0; 64]);
+        signature.0.copy_from_slice(&self.key.sign(&domain.0, &digest.0));
+        signature
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SecretKey(for {})", self.public_key)
+    }
+}
+
+struct Claim<'a> {
+    domain: &'a Domain,
+    digest: Digest,
+    key: signing::VerifyingKey,
+    signature: signing::Signature,
+}
+
+/// Collects signatures and verifies them together. The `rng` must be unpredictable to the signers.
+#[derive(Default)]
+pub struct BatchVerifier<'a> {
+    claims: Vec<Claim<'a>>,
+}
+
+impl<'a> BatchVerifier<'a> {
+    pub fn push(&mut self, key: &PublicKey, domain: &'a Domain, digest: Digest, signature: &Signature) {
+        self.claims.push(Claim {
+            domain,
+            digest,
+            key: decode_array(&key.0),
+            signature: decode_array(&signature.0),
+        });
+    }
+
+    pub fn len(&self) -> usize {
+        self.claims.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty()
+    }
+
+    /// Returns whether every signature is valid.
+    pub fn verify_all(&self, rng: &mut impl CryptoRng) -> bool {
+        verify_claims(&self.claims, rng)
+    }
+
+    /// Returns the indexes of the invalid signatures in ascending order.
+    pub fn find_invalid(&self, rng: &mut impl CryptoRng) -> Vec<usize> {
+        let mut invalid = Vec::new();
+        collect_invalid(&self.claims, 0, rng, &mut invalid);
+        invalid
+    }
+}
+
+fn verify_claims(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
+    if claims.len() < MIN_BATCH_SIZE {
+        return claims
+            .iter()
+            .all(|claim| claim.key.verify(&claim.domain.0, &claim.digest.0, &claim.signature));
+    }
+    signing::VerifyingKey::verify_batch(
+        rng,
+        claims,
+        |_, claim| BatchEntry {
+            namespace: &claim.domain.0,
+            message: &claim.digest.0,
+            public_key: &claim.key,
+            signature: &claim.signature,
+        },
+        &Sequential,
+    )
+}
+
+/// Splits a failed batch eight ways, which bounds the cost of an all-invalid batch better than bisection.
+fn collect_invalid(claims: &[Claim<'_>], offset: usize, rng: &mut impl CryptoRng, invalid: &mut Vec<usize>) {
+    if verify_claims(claims, rng) {
+        return;
+    }
+    if claims.len() == 1 {
+        invalid.push(offset);
+        return;
+    }
+    let part_size = if claims.len() <= 16 { 1 } else { claims.len().div_ceil(8).max(8) };
+    for (part_index, part) in claims.chunks(part_size).enumerate() {
+        collect_invalid(part, offset + part_index * part_size, rng, invalid);
+    }
+}

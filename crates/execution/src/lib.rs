@@ -1,0 +1,1 @@
+//! Deterministic execution of accounts, tickets, channels and moves.

@@ -1,0 +1,1 @@
+//! Runs a validator on sockets, threads and disks.

@@ -1,0 +1,1 @@
+//! Proposes bucket moves from load reports.

@@ -1,0 +1,1 @@
+//! The write-ahead log, the state store and the block archive.

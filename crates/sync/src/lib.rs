@@ -1,0 +1,1 @@
+//! Snapshots, bucket copies and state sync, without I/O.

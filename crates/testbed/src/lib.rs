@@ -1,0 +1,1 @@
+//! Local networks, load generation, fault injection and reports.

@@ -1,0 +1,200 @@
+//! Block headers, certificates and the proof of an outcome.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{BatchVerifier, Digest, MerklePath, MerkleTree, Signature, hash_leaf};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Epoch, Height, Network, ShardEvent, ShardId, ValidatorSet, encode, hash_value};
+
+/// A quantity of money and tickets. Cumulative flows wrap around.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Value {
+    pub money: u64,
+    pub tickets: u64,
+}
+
+impl Value {
+    pub fn wrapping_add(self, other: Self) -> Self {
+        Self {
+            money: self.money.wrapping_add(other.money),
+            tickets: self.tickets.wrapping_add(other.tickets),
+        }
+    }
+
+    pub fn wrapping_sub(self, other: Self) -> Self {
+        Self {
+            money: self.money.wrapping_sub(other.money),
+            tickets: self.tickets.wrapping_sub(other.tickets),
+        }
+    }
+}
+
+/// A shard's books. On any consistent cut, the sum over shards of `held + parked + sent - received` is the
+/// genesis supply of money, and the sum of `issued_tickets` for tickets.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Totals {
+    /// In active buckets. Unsold, redeemed and void tickets count.
+    pub held: Value,
+    /// In receipts that wait for a bucket's handoff.
+    pub parked: Value,
+    /// Put on channels since genesis, in receipts and handoffs.
+    pub sent: Value,
+    /// Taken from channels since genesis.
+    pub received: Value,
+    /// Issued on this shard, genesis included.
+    pub issued_tickets: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub shard: ShardId,
+    pub height: Height,
+    /// The hash of the previous header. It is the network id at height 1.
+    pub parent: Digest,
+    pub epoch: Epoch,
+    pub ledger_time_ms: u64,
+    /// The validators that consensus currently finds reliable. Clients and relayers prefer them.
+    pub eligible: ValidatorSet,
+    /// The Merkle root of the encoded entries.
+    pub entries_root: Digest,
+    /// The Merkle root of one encoded `ChannelState` per shard, in shard order.
+    pub channels_root: Digest,
+    /// The result of [`hash_events`].
+    pub events_hash: Digest,
+    pub write_set_hash: Digest,
+    pub totals: Totals,
+}
+
+impl BlockHeader {
+    /// Returns the hash that validators sign.
+    pub fn compute_hash(&self) -> Digest {
+        hash_value("mojave/header:", self)
+    }
+}
+
+pub fn hash_events(events: &[ShardEvent]) -> Digest {
+    hash_value("mojave/events:", events)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("shard {0} is not in genesis")]
+    UnknownShard(ShardId),
+    #[error("a certificate needs exactly {expected} signatures of distinct committee members, got {actual}")]
+    WrongSigners { expected: usize, actual: usize },
+    #[error("a signature in the certificate is invalid")]
+    BadSignature,
+    #[error("a header does not match the parent hash of its successor")]
+    BrokenChain,
+    #[error("the contents do not match the certified header")]
+    WrongContents,
+}
+
+/// 2f+1 signatures that certify `header`, directly or through a descendant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Certificate {
+    pub header: BlockHeader,
+    /// The consecutive headers after `header`, up to the signed one. It is empty if `header` itself is signed.
+    pub descendants: Vec<BlockHeader>,
+    pub signers: ValidatorSet,
+    /// One signature per signer, in ascending order of index.
+    pub signatures: Vec<Signature>,
+}
+
+impl Certificate {
+    /// Checks everything but the signatures, which it adds to `verifier`. On an error it adds none.
+    pub fn prepare_verification<'a>(
+        &self,
+        network: &'a Network,
+        verifier: &mut BatchVerifier<'a>,
+    ) -> Result<(), ProofError> {
+        let shard = self.header.shard;
+        let committee = network.get_committee(shard).ok_or(ProofError::UnknownShard(shard))?;
+        let expected = network.committee_size.quorum();
+        if self.signatures.len() != expected
+            || self.signers.len() != expected
+            || !self.signers.is_subset(network.committee_size.members())
+        {
+            return Err(ProofError::WrongSigners {
+                expected,
+                actual: self.signers.len().min(self.signatures.len()),
+            });
+        }
+        let mut hash = self.header.compute_hash();
+        for descendant in &self.descendants {
+            if descendant.parent != hash {
+                return Err(ProofError::BrokenChain);
+            }
+            hash = descendant.compute_hash();
+        }
+        for (signer, signature) in self.signers.iter().zip(&self.signatures) {
+            verifier.push(
+                &committee.validators[signer.index()].public_key,
+                &network.block_domain,
+                hash,
+                signature,
+            );
+        }
+        Ok(())
+    }
+
+    pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
+        let mut verifier = BatchVerifier::default();
+        self.prepare_verification(network, &mut verifier)?;
+        verifier.verify_all(rng).then_some(()).ok_or(ProofError::BadSignature)
+    }
+}
+
+/// An entry with its position in a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ProvenEntry {
+    pub entry: Entry,
+    pub path: MerklePath,
+}
+
+impl ProvenEntry {
+    pub fn verify(&self, header: &BlockHeader) -> Result<(), ProofError> {
+        let is_included = self.path.verify(hash_leaf(&encode(&self.entry)), &header.entries_root);
+        is_included.then_some(()).ok_or(ProofError::WrongContents)
+    }
+}
+
+/// A certified outcome. It verifies offline against genesis.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct OutcomeProof {
+    pub certificate: Certificate,
+    pub proven: ProvenEntry,
+}
+
+impl OutcomeProof {
+    pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
+        self.proven.verify(&self.certificate.header)?;
+        self.certificate.verify(network, rng)
+    }
+}
+
+/// A whole block, as indexers, auditors and the checker read it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct CertifiedBlock {
+    pub certificate: Certificate,
+    pub events: Vec<ShardEvent>,
+    pub entries: Vec<Entry>,
+}
+
+impl CertifiedBlock {
+    pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
+        let header = &self.certificate.header;
+        let leaves = self.entries.iter().map(|entry| hash_leaf(&encode(entry))).collect();
+        if MerkleTree::new(leaves).root() != header.entries_root
+            || hash_events(&self.events) != header.events_hash
+        {
+            return Err(ProofError::WrongContents);
+        }
+        self.certificate.verify(network, rng)
+    }
+}

@@ -1,0 +1,215 @@
+//! Plans, moves and load reports: what the control state accepts and shows.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::Partition;
+use crate::{BUCKET_COUNT, BucketId, Epoch, Height, MoveId, Network, ShardId, hash_value};
+
+/// The owner of every bucket in one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Ownership {
+    pub epoch: Epoch,
+    /// Indexed by bucket.
+    pub owners: Vec<ShardId>,
+}
+
+impl Ownership {
+    /// Returns the map of epoch 0: bucket b belongs to shard b modulo `shard_count`.
+    pub fn for_genesis(shard_count: usize) -> Self {
+        Self {
+            epoch: 0,
+            owners: (0..BUCKET_COUNT).map(|bucket| ShardId((bucket % shard_count) as u16)).collect(),
+        }
+    }
+
+    pub fn get_owner(&self, bucket: BucketId) -> ShardId {
+        self.owners[bucket.index()]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BucketMove {
+    pub bucket: BucketId,
+    pub source: ShardId,
+    pub destination: ShardId,
+}
+
+/// Only the operator may send `Pin` and `PausePlanner`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PlanAction {
+    Move(Vec<BucketMove>),
+    Abort(MoveId),
+    Pin { bucket: BucketId, is_pinned: bool },
+    PausePlanner { is_paused: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Plan {
+    /// Must equal `ControlView::next_plan_number`, which grows with each accepted plan, so that no plan applies
+    /// twice or on top of one that its author did not see.
+    pub number: u64,
+    /// The plan is stale at a later ledger time.
+    pub expires_at_ms: u64,
+    pub action: PlanAction,
+}
+
+impl Plan {
+    pub fn compute_digest(&self) -> Digest {
+        hash_value("mojave/plan:", self)
+    }
+
+    pub fn sign(self, network: &Network, secret_key: &SecretKey) -> SignedPlan {
+        let signature = secret_key.sign(&network.plan_domain, &self.compute_digest());
+        SignedPlan { plan: self, public_key: secret_key.public_key(), signature }
+    }
+}
+
+/// A plan signed by the planner's or the operator's key in genesis.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedPlan {
+    pub plan: Plan,
+    pub public_key: PublicKey,
+    pub signature: Signature,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum PlanRejection {
+    #[error("the key may not submit this plan")]
+    Unauthorized,
+    #[error("the plan number, its expiry or a source shard is out of date")]
+    Stale,
+    #[error("the plan is empty, repeats a bucket, or names an invalid bucket or shard")]
+    Malformed,
+    #[error("a bucket is already moving")]
+    Conflicting,
+    #[error("a bucket is pinned")]
+    Pinned,
+    #[error("a bucket moved too recently")]
+    CoolingDown,
+    #[error("the plan exceeds the limit on concurrent moves or bytes")]
+    Oversized,
+    #[error("the plan does not reduce the peak reported load")]
+    Useless,
+    #[error("the planner is paused")]
+    PlannerPaused,
+    #[error("the move is unknown or past its switch")]
+    NotAbortable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PlanVerdict {
+    pub digest: Digest,
+    pub plan: Plan,
+    pub is_from_operator: bool,
+    pub ledger_time_ms: u64,
+    /// `None` if the plan was accepted.
+    pub rejection: Option<PlanRejection>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MovePhase {
+    /// Copying or catching up. The move can be aborted.
+    Copying,
+    /// Waiting for the next epoch. The move can be aborted.
+    CaughtUp,
+    /// The destination owns the bucket and has not yet reported its activation.
+    Switched,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct MoveStatus {
+    pub id: MoveId,
+    pub route: BucketMove,
+    pub phase: MovePhase,
+    pub started_at_ms: u64,
+}
+
+/// The newest report on one bucket.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct BucketLoad {
+    /// Executed cost per second: [`REQUEST_COST`] per request and [`RECEIPT_COST`] per receipt.
+    pub cost_per_s: u32,
+    pub size_bytes: u64,
+}
+
+/// The load of executing one request, which includes its signature.
+pub const REQUEST_COST: u32 = 3;
+/// The load of applying one receipt.
+pub const RECEIPT_COST: u32 = 1;
+
+/// The control state, as the plan check, the planner and the dashboard see it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ControlView {
+    pub ledger_time_ms: u64,
+    pub ownership: Ownership,
+    pub next_plan_number: u64,
+    pub is_planner_paused: bool,
+    /// Indexed by bucket. Loads from an outdated report are 0.
+    pub loads: Vec<BucketLoad>,
+    pub moves: Vec<MoveStatus>,
+    pub pinned: Vec<BucketId>,
+    /// Buckets that the planner may not move before the given ledger time.
+    pub cooling_down: Vec<(BucketId, u64)>,
+    /// The newest verdicts, oldest first.
+    pub verdicts: Vec<PlanVerdict>,
+}
+
+/// What a block did besides its entries.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardEvent {
+    /// On the control shard.
+    PlanDecided(PlanVerdict),
+    /// On the control shard.
+    MoveStarted { id: MoveId, route: BucketMove },
+    /// On the control shard.
+    MoveAborted { id: MoveId },
+    /// On every shard, in its first block of the header's epoch: the change to the ownership map. A source
+    /// executes nothing on these buckets from this block on.
+    EpochStarted { moves: Vec<(MoveId, BucketMove)> },
+    /// On the destination, in the block from which it executes the bucket.
+    BucketActivated { id: MoveId, bucket: BucketId, size_bytes: u64 },
+}
+
+/// Identifies the chunk list of an exported bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ManifestId {
+    pub digest: Digest,
+    pub size_bytes: u64,
+}
+
+/// Bulk work that a shard's replicated state asks of each of its validators. It ends when it is no longer listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MoveTask {
+    /// Serve `partition` from the snapshot at `height`. `needs_attestation` holds while this validator's
+    /// `Attestation::Exported` is still useful.
+    Export { id: MoveId, destination: ShardId, partition: Partition, height: Height, needs_attestation: bool },
+    /// Download the bucket into `Partition::for_move(id)`. `needs_attestation` holds while this validator's
+    /// `Attestation::Staged` is still useful. Once `is_required`, no further block may be executed without the copy.
+    Stage { id: MoveId, source: ShardId, manifest: ManifestId, needs_attestation: bool, is_required: bool },
+}
+
+/// A validator's statement about its own disk. The vertex that carries it authenticates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Attestation {
+    Exported { id: MoveId, manifest: ManifestId },
+    Staged { id: MoveId },
+}

@@ -1,0 +1,220 @@
+//! Receipts, which carry value between accounts, and entries, which record each hop in a block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, EventId, Operation, RequestKey, SeatChoice, ShardId, TicketId, TicketTerms};
+
+/// Why a request was finally rejected. Every rejection is recorded and moves no value.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum RejectCode {
+    #[error("the request expired before it was executed")]
+    Expired,
+    #[error("the account is frozen")]
+    AccountFrozen,
+    #[error("the signing key may not perform this operation")]
+    NotAuthorized,
+    #[error("an amount, key, seat range or term is invalid")]
+    InvalidArgument,
+    #[error("the balance is too low")]
+    InsufficientFunds,
+    #[error("the recipient or seller does not exist")]
+    UnknownRecipient,
+    #[error("the account already exists")]
+    AccountExists,
+    #[error("the event does not exist")]
+    UnknownEvent,
+    #[error("some of the seats were issued before")]
+    SeatsAlreadyIssued,
+    #[error("the event is cancelled")]
+    EventCancelled,
+    #[error("the event is not cancelled")]
+    EventNotCancelled,
+    #[error("the sale is not open yet")]
+    SaleNotOpen,
+    #[error("a seat is not for sale from this seller")]
+    SeatUnavailable,
+    #[error("the price exceeds max_total")]
+    PriceTooHigh,
+    #[error("the account does not hold the ticket")]
+    TicketNotHeld,
+    #[error("the ticket is listed for sale")]
+    TicketListed,
+    #[error("the ticket is not listed for sale")]
+    TicketNotListed,
+    #[error("the ticket is already redeemed")]
+    TicketRedeemed,
+    #[error("the price exceeds the resale cap")]
+    AboveResaleCap,
+    #[error("the issuer cannot pay the refund")]
+    IssuerCannotPay,
+    #[error("a shard that the purchase needs is not accepting messages")]
+    RouteCongested,
+}
+
+/// The state of a request after one hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// Committed and irreversible, with a receipt still travelling.
+    Saved,
+    Settled,
+    Rejected(RejectCode),
+}
+
+impl Status {
+    pub fn is_final(self) -> bool {
+        self != Self::Saved
+    }
+}
+
+/// An answer that writes no record and proves nothing. The client may resend the same bytes.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("shard {owner} owns the bucket")]
+    WrongShard { owner: ShardId },
+    #[error("the bucket is moving; retry in {retry_after_ms} ms")]
+    Migrating { retry_after_ms: u32 },
+    #[error("the shard is overloaded; retry in {retry_after_ms} ms")]
+    Overloaded { retry_after_ms: u32 },
+    #[error("the account does not exist or the signing key does not control it")]
+    UnknownKey,
+    #[error("the signature is invalid")]
+    BadSignature,
+    #[error("the request is malformed")]
+    Malformed,
+    #[error("the time in the request id is too far ahead of ledger time")]
+    IdInFuture,
+    #[error("the request id is older than the retention period, so its outcome is no longer known")]
+    OutcomeUnknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Seat {
+    pub number: u32,
+    pub terms: TicketTerms,
+}
+
+/// What a receipt carries. The hop that applies it is final unless it is marked otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReceiptBody {
+    /// Creates the account.
+    Open { key: PublicKey, recovery_key: Option<PublicKey> },
+    /// Credits the recipient of a transfer. Not final if the recipient is unknown: it emits `Return`.
+    Credit { amount: Amount },
+    /// Delivers a transferred ticket. Not final if the recipient is unknown: it emits `ReturnTicket`.
+    Ticket { event: EventId, seat: Seat },
+    /// Carries the buyer's money to the seller. Never final: it emits `Delivery` or `Return`.
+    Order { event: EventId, seats: SeatChoice, payment: Amount },
+    /// Completes a purchase.
+    Delivery { event: EventId, seats: Vec<Seat>, change: Amount },
+    /// Carries a ticket to its issuer. Never final: it emits `Refund` or `ReturnTicket`.
+    RefundClaim { event: EventId, seat: Seat },
+    /// Completes a refund.
+    Refund { amount: Amount },
+    /// Returns money to the sender and rejects the request.
+    Return { amount: Amount, code: RejectCode },
+    /// Returns a ticket to the sender and rejects the request.
+    ReturnTicket { event: EventId, seat: Seat, code: RejectCode },
+    /// The issuer's share of a resale. It is outside the route: its entry is `Saved` and writes no record.
+    Royalty { amount: Amount },
+    /// The platform's share of a purchase. Like `Royalty`, it is outside the route.
+    Fee { amount: Amount },
+}
+
+impl ReceiptBody {
+    /// Returns the money in the receipt.
+    pub fn get_amount(&self) -> Amount {
+        match self {
+            Self::Credit { amount }
+            | Self::Order { payment: amount, .. }
+            | Self::Delivery { change: amount, .. }
+            | Self::Refund { amount }
+            | Self::Return { amount, .. }
+            | Self::Royalty { amount }
+            | Self::Fee { amount } => *amount,
+            Self::Open { .. }
+            | Self::Ticket { .. }
+            | Self::RefundClaim { .. }
+            | Self::ReturnTicket { .. } => 0,
+        }
+    }
+
+    /// Returns the tickets in the receipt.
+    pub fn list_tickets(&self) -> Vec<TicketId> {
+        let (event, seats) = match self {
+            Self::Ticket { event, seat }
+            | Self::RefundClaim { event, seat }
+            | Self::ReturnTicket { event, seat, .. } => (event, std::slice::from_ref(seat)),
+            Self::Delivery { event, seats, .. } => (event, seats.as_slice()),
+            _ => return Vec::new(),
+        };
+        seats.iter().map(|seat| TicketId { event: *event, seat: seat.number }).collect()
+    }
+}
+
+/// One hop of the request `key`, addressed to `account`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    pub key: RequestKey,
+    pub digest: Digest,
+    pub account: AccountId,
+    pub body: ReceiptBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// The first and only execution of the request.
+    Request { expires_at_ms: Option<u64>, operation: Operation },
+    /// The application of a receipt, whether it crossed a channel or stayed inside the shard.
+    Receipt(ReceiptBody),
+    /// A fresh proof of the record in the bucket of `Entry::account`. It changes nothing.
+    Replay,
+}
+
+/// One step on one account. It is a leaf of the block's Merkle tree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: RequestKey,
+    /// The body executed under `key`. A client that sent another body has an id conflict.
+    pub digest: Digest,
+    pub account: AccountId,
+    pub step: Step,
+    pub status: Status,
+    /// The change of the balance of `account`.
+    pub balance_change: i64,
+    /// The balance of `account` after the step. It is 0 for an unknown account and for a replay.
+    pub balance: Amount,
+    /// The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays.
+    pub seats: Vec<u32>,
+}

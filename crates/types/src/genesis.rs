@@ -1,0 +1,222 @@
+//! The genesis document, which fixes the committees, the parameters and the initial state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, Domain, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, BASIS_POINTS, BUCKET_COUNT, CommitteeSize, FORMAT_VERSION, MAX_COMMITTEE_SIZE,
+    Population, ShardId, ValidatorId, hash_value,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ValidatorInfo {
+    /// `host:port`, for validators and clients alike. It is not part of the network id, so it may be edited.
+    #[borsh(skip)]
+    pub address: String,
+    /// Signs consensus messages and block headers, and authenticates connections.
+    pub public_key: PublicKey,
+    /// The compressed Ristretto point that verifies this validator's coin shares.
+    #[serde(with = "hex")]
+    pub coin_key: [u8; 32],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Committee {
+    pub validators: Vec<ValidatorInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct GenesisAccount {
+    pub id: AccountId,
+    pub key: PublicKey,
+    pub recovery_key: Option<PublicKey>,
+    pub balance: Amount,
+}
+
+/// Limits that execution depends on, and that all validators must therefore share.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    /// How long request records are kept after the time in their id.
+    pub record_retention_ms: u64,
+    /// How far the time in a request id may be ahead of ledger time.
+    pub max_id_lead_ms: u64,
+    /// The platform's share of each purchase, rounded down.
+    pub fee_bps: u16,
+    /// A shard flushes and pins a snapshot after this much ledger time with entries...
+    pub snapshot_interval_ms: u64,
+    /// ...or after this many entries.
+    pub snapshot_interval_entries: u64,
+    /// The unacknowledged bytes above which a channel takes no new requests.
+    pub max_channel_backlog_bytes: u64,
+    pub load_report_interval_ms: u64,
+    pub max_concurrent_moves: u32,
+    /// The most bytes in concurrent moves. One bucket alone may be larger.
+    pub max_moving_bytes: u64,
+    /// How long the planner may not move a bucket again.
+    pub move_cooldown_ms: u64,
+    /// How long a destination waits for its remaining validators after 2f+1 have staged a bucket.
+    pub staging_grace_ms: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            record_retention_ms: 24 * 3_600_000,
+            max_id_lead_ms: 60_000,
+            fee_bps: 0,
+            snapshot_interval_ms: 15_000,
+            snapshot_interval_entries: 1_000_000,
+            max_channel_backlog_bytes: 16 << 20,
+            load_report_interval_ms: 1000,
+            max_concurrent_moves: 128,
+            max_moving_bytes: 4 << 30,
+            move_cooldown_ms: 30_000,
+            staging_grace_ms: 300,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub format_version: u16,
+    pub name: String,
+    /// Only a test network allows derived keys, emulated links and injected faults.
+    pub is_test_network: bool,
+    /// The ledger time at height 0.
+    pub created_at_ms: u64,
+    pub parameters: Parameters,
+    /// Indexed by shard.
+    pub committees: Vec<Committee>,
+    pub planner_key: PublicKey,
+    pub operator_key: PublicKey,
+    /// The account that may open accounts. It must be in `accounts`.
+    pub registrar: AccountId,
+    /// The account that receives platform fees. It must be in `accounts`.
+    pub fee_account: AccountId,
+    pub accounts: Vec<GenesisAccount>,
+    /// Further accounts and tickets, derived from a seed. Test networks only.
+    pub population: Option<Population>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("invalid genesis: {0}")]
+pub struct GenesisError(String);
+
+fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), GenesisError> {
+    if condition { Ok(()) } else { Err(GenesisError(describe())) }
+}
+
+impl Genesis {
+    /// Returns the money in all accounts.
+    pub fn compute_supply(&self) -> u128 {
+        let listed: u128 = self.accounts.iter().map(|account| u128::from(account.balance)).sum();
+        listed + self.population.as_ref().map_or(0, Population::compute_supply)
+    }
+
+    fn validate_committees(&self) -> Result<CommitteeSize, GenesisError> {
+        let shard_count = self.committees.len();
+        require((1..=BUCKET_COUNT).contains(&shard_count), || {
+            format!("the shard count must be 1 to {BUCKET_COUNT}, got {shard_count}")
+        })?;
+        let size = self.committees[0].validators.len();
+        require(size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size), || {
+            format!("a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}")
+        })?;
+        let mut keys = std::collections::BTreeSet::new();
+        for (shard, committee) in self.committees.iter().enumerate() {
+            require(committee.validators.len() == size, || {
+                format!("shard {shard} has {} validators, but shard 0 has {size}", committee.validators.len())
+            })?;
+            for ValidatorInfo { public_key, .. } in &committee.validators {
+                require(public_key.is_registrable() && keys.insert(public_key), || {
+                    format!("validator key {public_key} is invalid or repeated")
+                })?;
+            }
+        }
+        Ok(CommitteeSize(size))
+    }
+
+    fn validate_state(&self) -> Result<(), GenesisError> {
+        let mut ids = std::collections::BTreeSet::new();
+        for account in &self.accounts {
+            require(ids.insert(account.id), || format!("account {} is repeated", account.id))?;
+            require(
+                account.recovery_key.iter().chain([&account.key]).all(PublicKey::is_registrable),
+                || format!("account {} has an invalid key", account.id),
+            )?;
+        }
+        for (role, id) in [("registrar", self.registrar), ("fee_account", self.fee_account)] {
+            require(ids.contains(&id), || format!("{role} {id} is not in accounts"))?;
+        }
+        for (role, key) in [("planner_key", self.planner_key), ("operator_key", self.operator_key)] {
+            require(key.is_registrable(), || format!("{role} {key} is invalid"))?;
+        }
+        let supply = self.compute_supply();
+        require(supply <= i64::MAX as u128, || {
+            format!("the supply must be at most {}, got {supply}", i64::MAX)
+        })?;
+        let fee_bps = self.parameters.fee_bps;
+        require(fee_bps <= BASIS_POINTS, || {
+            format!("fee_bps must be at most {BASIS_POINTS}, got {fee_bps}")
+        })?;
+        require(self.is_test_network || self.population.is_none(), || {
+            "only a test network may have a derived population".to_owned()
+        })
+    }
+}
+
+/// A validated genesis and the values derived from it.
+#[derive(Debug)]
+pub struct Network {
+    pub genesis: Genesis,
+    /// The hash of genesis. Every signature covers it.
+    pub id: Digest,
+    pub committee_size: CommitteeSize,
+    pub request_domain: Domain,
+    pub block_domain: Domain,
+    pub plan_domain: Domain,
+}
+
+impl Network {
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        require(genesis.format_version == FORMAT_VERSION, || {
+            format!("format_version must be {FORMAT_VERSION}, got {}", genesis.format_version)
+        })?;
+        let committee_size = genesis.validate_committees()?;
+        genesis.validate_state()?;
+        let id = hash_value("mojave/genesis:", &genesis);
+        Ok(Self {
+            genesis,
+            id,
+            committee_size,
+            request_domain: Domain::new("mojave/request", &id),
+            block_domain: Domain::new("mojave/block", &id),
+            plan_domain: Domain::new("mojave/plan", &id),
+        })
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.genesis.committees.len()
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
+        (0..self.shard_count() as u16).map(ShardId)
+    }
+
+    /// Iterates over all validators, shard by shard.
+    pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let members = self.committee_size.members();
+        self.shards().flat_map(move |shard| members.iter().map(move |index| ValidatorId { shard, index }))
+    }
+
+    pub fn get_committee(&self, shard: ShardId) -> Option<&Committee> {
+        self.genesis.committees.get(shard.index())
+    }
+
+    pub fn get_validator(&self, id: ValidatorId) -> Option<&ValidatorInfo> {
+        self.get_committee(id.shard)?.validators.get(id.index.index())
+    }
+}

@@ -1,0 +1,20 @@
+//! The contents of a consensus batch: an encoded `Vec<Item>`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{AccountId, Attestation, Bundle, RequestKey, SignedPlan, SignedRequest};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Item {
+    Request(SignedRequest),
+    /// Emits the record of `key` in the bucket of `account` again, if there is one.
+    Prove {
+        key: RequestKey,
+        account: AccountId,
+    },
+    Bundle(Box<Bundle>),
+    Plan(Box<SignedPlan>),
+    Attestation(Attestation),
+    /// Does nothing but cause a block, so that ledger time passes a deadline on an otherwise idle shard.
+    Tick,
+}

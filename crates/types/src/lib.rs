@@ -1,0 +1,32 @@
+//! Identifiers, requests, blocks, certificates, genesis and their canonical encoding. No I/O.
+
+#![deny(clippy::disallowed_methods)]
+
+mod block;
+mod channel;
+mod control;
+mod encoding;
+mod entry;
+mod genesis;
+mod ids;
+mod item;
+mod lane;
+mod population;
+mod query;
+mod request;
+pub mod storage;
+mod wire;
+
+pub use block::*;
+pub use channel::*;
+pub use control::*;
+pub use encoding::*;
+pub use entry::*;
+pub use genesis::*;
+pub use ids::*;
+pub use item::*;
+pub use lane::*;
+pub use population::*;
+pub use query::*;
+pub use request::*;
+pub use wire::*;

@@ -1,0 +1,136 @@
+//! Reads of a shard's state at one height.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, BlockHeader, BucketId, ControlView, EventId, Height, Ownership, Refusal, RequestKey,
+    SeatRange, Status, TicketId, TicketTerms, Value,
+};
+
+/// The most rows in one page. A larger `limit` is lowered to it.
+pub const MAX_PAGE_SIZE: u16 = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Query {
+    Account(AccountId),
+    /// The record of `key` in the bucket of `account`.
+    Record {
+        key: RequestKey,
+        account: AccountId,
+    },
+    Ticket {
+        holder: AccountId,
+        ticket: TicketId,
+    },
+    /// The tickets of `holder` after `after`, in ascending order. An issuer's unsold seats are not included.
+    Tickets {
+        holder: AccountId,
+        after: Option<TicketId>,
+        limit: u16,
+    },
+    Event(EventId),
+    UnsoldSeats {
+        event: EventId,
+        first_seat: u32,
+        limit: u16,
+    },
+    /// The accounts of `bucket` after `after`, in ascending order.
+    Accounts {
+        bucket: BucketId,
+        after: Option<AccountId>,
+        limit: u16,
+    },
+    /// The shard's newest header at the height of the read.
+    Header,
+    /// The shard's ownership map.
+    Ownership,
+    /// Only the control shard answers it.
+    Control,
+}
+
+impl Query {
+    /// Returns the bucket that must be active on the shard that answers.
+    pub fn get_bucket(&self) -> Option<BucketId> {
+        match self {
+            Self::Account(account)
+            | Self::Record { account, .. }
+            | Self::Ticket { holder: account, .. }
+            | Self::Tickets { holder: account, .. } => Some(account.bucket()),
+            Self::Event(event) | Self::UnsoldSeats { event, .. } => Some(event.issuer.bucket()),
+            Self::Accounts { bucket, .. } => Some(*bucket),
+            Self::Header | Self::Ownership | Self::Control => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Account {
+    pub balance: Amount,
+    pub key: PublicKey,
+    pub recovery_key: Option<PublicKey>,
+    pub is_frozen: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Record {
+    pub digest: Digest,
+    pub status: Status,
+    /// The height of the entry that last wrote the record, on the shard that owned the bucket then.
+    pub height: Height,
+    /// The counterparty of the operation, so that a status look-up can follow the route. It is `None` once final.
+    pub next_hop: Option<AccountId>,
+    /// The seats of a settled purchase.
+    pub seats: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TicketState {
+    Held,
+    Listed {
+        price: Amount,
+    },
+    Redeemed,
+    /// Refunded. It stays under the issuer's account.
+    Void,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Ticket {
+    pub id: TicketId,
+    pub terms: TicketTerms,
+    pub state: TicketState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Event {
+    /// In ascending order of seats.
+    pub ranges: Vec<SeatRange>,
+    pub unsold_count: u64,
+    pub is_cancelled: bool,
+}
+
+/// The answer to the [`Query`] variant of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Account(Option<Account>),
+    Record(Option<Record>),
+    Ticket(Option<Ticket>),
+    Tickets(Vec<Ticket>),
+    Event(Option<Event>),
+    UnsoldSeats(Vec<u32>),
+    Accounts {
+        accounts: Vec<(AccountId, Account)>,
+        /// Everything that the whole bucket holds.
+        bucket_total: Value,
+    },
+    Header(Box<BlockHeader>),
+    Ownership(Ownership),
+    Control(Box<ControlView>),
+    /// The bucket is not active on this shard at this height, or the query is invalid.
+    Refused(Refusal),
+}

@@ -1,0 +1,119 @@
+//! Messages between clients and validators. Each is one frame.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Answer, Certificate, Epoch, Height, ProvenEntry, Query, Refusal, RequestKey, Round,
+    SignedPlan, SignedRequest, ValidatorSet,
+};
+
+/// A validator forgets a watch or an unanswered read after this time. The client sends it again.
+pub const SUBSCRIPTION_LIFETIME_MS: u64 = 10_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ClientMessage {
+    /// Orders the request and watches its key on the sender's account. The watch ends with the first block that
+    /// has an entry for the key, or for a round-trip operation with the final entry. A resend is answered with a
+    /// proof of the record.
+    Submit(SignedRequest),
+    /// Asks for the entries of `key` on `account`, past or future. On the sender's account the watch ends with the
+    /// final entry, and on another account with the first.
+    Watch {
+        key: RequestKey,
+        account: AccountId,
+    },
+    /// Asks for the executed height.
+    ProbeHeight {
+        id: u64,
+    },
+    /// Asks for the answers at exactly `height`, once it is certified. At most [`MAX_QUERIES_PER_READ`].
+    Read {
+        id: u64,
+        height: Height,
+        queries: Vec<Query>,
+    },
+    /// Orders a plan on the control shard. Its verdict appears in `ControlView::verdicts`.
+    SubmitPlan(Box<SignedPlan>),
+    /// Asks for consecutive blocks from `first_height`. If that one is not certified yet, the reply waits for it.
+    GetBlocks {
+        id: u64,
+        first_height: Height,
+    },
+    GetStatus {
+        id: u64,
+    },
+}
+
+/// The most queries in one `ClientMessage::Read`.
+pub const MAX_QUERIES_PER_READ: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ServerMessage {
+    /// The watched entries of one block.
+    Entries {
+        certificate: Certificate,
+        entries: Vec<ProvenEntry>,
+    },
+    /// Refuses a submission or a watch on `account`, and ends that watch.
+    Refused {
+        key: RequestKey,
+        account: AccountId,
+        refusal: Refusal,
+    },
+    Height {
+        id: u64,
+        executed: Height,
+    },
+    /// One answer per query.
+    Answers {
+        id: u64,
+        answers: Vec<Answer>,
+    },
+    /// The validator no longer has the version at the height of the read, or is too busy. Probe again.
+    ReadUnavailable {
+        id: u64,
+    },
+    /// Encoded `CertifiedBlock`s, consecutive from `first_height`.
+    Blocks {
+        id: u64,
+        blocks: Vec<Vec<u8>>,
+    },
+    /// The validator does not have `first_height`. `next_height` is the next one that it has.
+    BlocksUnavailable {
+        id: u64,
+        next_height: Option<Height>,
+    },
+    Status {
+        id: u64,
+        status: Box<ValidatorStatus>,
+    },
+    /// A frame from the client did not decode.
+    Malformed,
+}
+
+/// One validator's unverifiable report on itself, for monitoring only. Counters start at 0 in each process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ValidatorStatus {
+    /// False while it recovers, syncs or catches up.
+    pub is_ready: bool,
+    pub round: Round,
+    pub executed_height: Height,
+    pub certified_height: Height,
+    pub epoch: Epoch,
+    pub eligible: ValidatorSet,
+    /// Committee members from which it has received an invalid or conflicting message.
+    pub misbehaving: ValidatorSet,
+    pub dag_bytes: u64,
+    pub log_bytes: u64,
+    /// Admitted requests that are not yet committed.
+    pub pending_request_count: u64,
+    /// Segments on outgoing channels that are not yet acknowledged.
+    pub unacknowledged_segment_count: u64,
+    pub executed_entry_count: u64,
+    pub overloaded_refusal_count: u64,
+    /// The longest time for which it had admitted requests and saw no new certified block.
+    pub max_commit_gap_ms: u64,
+    /// Pairs of (milliseconds from the arrival of a request here to its commit here, request count).
+    pub commit_latency_counts: Vec<(u32, u64)>,
+}

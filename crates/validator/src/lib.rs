@@ -1,0 +1,1 @@
+//! One validator as a state machine, without I/O.
