@@ -1,0 +1,37 @@
+//! One module per subcommand. Each has a `clap::Args` struct named `Arguments` and
+//! `fn run(arguments: Arguments) -> anyhow::Result<()>`. The struct's doc comment is the command's help.
+
+macro_rules! define_commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Arguments),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(arguments),)*
+                }
+            }
+        }
+    };
+}
+
+// Local networks.
+
+// Clients.
+
+// Operators.
+
+// Simulation.
+
+define_commands! {
+    // Local networks.
+
+    // Clients.
+
+    // Operators.
+
+    // Simulation.
+}
