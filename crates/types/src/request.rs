@@ -10,6 +10,8 @@ use crate::{AccountId, Amount, EventId, Network, RequestKey, TicketId, hash_valu
 pub const MAX_SEATS_PER_PURCHASE: usize = 8;
 /// The most seats in one `IssueTickets`.
 pub const MAX_SEATS_PER_ISSUE: u32 = 100_000;
+/// The most seat ranges in one event.
+pub const MAX_RANGES_PER_EVENT: usize = 256;
 /// The denominator of royalties and fees.
 pub const BASIS_POINTS: u16 = 10_000;
 
