@@ -1,1 +1,7 @@
 //! Snapshots, bucket copies and state sync, without I/O.
+
+#![deny(clippy::disallowed_methods)]
+
+mod store;
+
+pub use store::{CheckpointId, RowStore, StateStore};

@@ -1,0 +1,43 @@
+//! What snapshots need from a state store. `mojave-storage` implements it on disk and in memory.
+//!
+//! Every method may block and is durable when it returns. An implementation stops the process on an I/O error.
+
+use std::sync::Arc;
+
+use mojave_crypto::Digest;
+use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader};
+
+/// Names a checkpoint within one store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CheckpointId(pub u64);
+
+/// Rows that change only by sorted ingestion.
+pub trait RowStore: StateReader {
+    /// Applies all of `runs` atomically. Their key ranges must not overlap.
+    fn ingest(&self, runs: Vec<Box<dyn ChangeSet>>);
+}
+
+/// The flushed state of one validator.
+pub trait StateStore: RowStore {
+    /// Deletes every row of `partitions`.
+    fn delete_partitions(&self, partitions: &[Partition]);
+    /// Allows the deletion of rows of `live_partitions` (ascending) whose time is below `watermark_ms`.
+    /// Checkpoints are not affected. The permission ends with a restart or a replacement.
+    fn allow_expiry(&self, live_partitions: &[Partition], watermark_ms: u64);
+
+    /// Atomically saves an immutable copy of all rows, with `label`, under an unused `id`.
+    fn create_checkpoint(&self, id: CheckpointId, label: &[u8]);
+    /// Returns each checkpoint with its label, in ascending order of id.
+    fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)>;
+    /// Returns a reader of the checkpoint, which must not be used after the checkpoint's deletion.
+    fn open_checkpoint(&self, id: CheckpointId) -> Option<SharedReader>;
+    fn delete_checkpoint(&self, id: CheckpointId);
+
+    /// Returns a second set of rows, which state sync fills. It is empty unless the previous call, also before
+    /// a restart, had the same `id`. Handles from earlier calls must not be used any more.
+    fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore>;
+    /// Atomically makes the open replacement the contents of this store. Checkpoints are kept.
+    fn commit_replacement(&self);
+    /// Deletes the replacement, if there is one.
+    fn discard_replacement(&self);
+}
