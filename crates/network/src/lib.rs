@@ -1,1 +1,23 @@
-//! Authenticated connections, framing and limits.
+//! Authenticated connections, framing, limits and link emulation, on one thread.
+//!
+//! An [`Endpoint`] delivers frames on a best-effort basis: a frame may be lost when a connection closes or a queue is
+//! full, and frames may be reordered when one connection replaces another. A frame is never altered or duplicated.
+
+mod clock;
+mod config;
+mod connection;
+mod emulation;
+mod endpoint;
+mod error;
+mod framing;
+mod poller;
+mod resolver;
+mod socket;
+mod tls;
+
+pub use clock::Clock;
+pub use config::{EndpointConfig, Limits};
+pub use emulation::LinkEmulation;
+pub use endpoint::{Endpoint, Event, Peer, Statistics};
+pub use error::ConnectionError;
+pub use poller::Waker;

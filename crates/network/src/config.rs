@@ -1,0 +1,65 @@
+//! The configuration of an endpoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mojave_crypto::SecretKey;
+use mojave_types::{Network, ValidatorId};
+
+use crate::LinkEmulation;
+
+pub struct EndpointConfig {
+    pub network: Arc<Network>,
+    /// `None` for a client.
+    pub identity: Option<(ValidatorId, SecretKey)>,
+    /// Accepts validators and clients. It requires `identity`.
+    pub listener: Option<std::net::TcpListener>,
+    /// Delays the frames that this endpoint sends. Test networks only.
+    pub emulation: Option<LinkEmulation>,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// A connection with this many unsent bytes drops further frames.
+    pub max_queue_bytes: usize,
+    /// The unsent and undelivered bytes of all validator connections. Above it, the largest is closed.
+    pub max_validator_buffer_bytes: usize,
+    /// The same for all client connections.
+    pub max_client_buffer_bytes: usize,
+    /// Above this count, the least recently active client of the address with the most clients is closed.
+    pub max_clients: usize,
+    /// The same for inbound connections that have not completed their handshake.
+    pub max_handshakes: usize,
+    /// The bytes that one turn reads from one validator connection.
+    pub max_validator_read_bytes: usize,
+    /// The bytes that one turn reads from all clients together, in round-robin order.
+    pub max_client_read_bytes: usize,
+    /// The time for TCP and TLS setup together.
+    pub handshake_timeout: Duration,
+    /// The longest delay between dials of one validator.
+    pub max_dial_backoff: Duration,
+    /// The kernel closes a connection whose peer acknowledges nothing for this long plus 6 s of keepalive probes.
+    pub dead_peer_timeout: Duration,
+    /// Arriving frames and timeouts end a wait no sooner than this after the previous turn began. It trades
+    /// latency for fewer wake-ups; see `journal/transport-wake-ups.md`.
+    pub min_turn_interval: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_queue_bytes: 32 << 20,
+            max_validator_buffer_bytes: 512 << 20,
+            max_client_buffer_bytes: 256 << 20,
+            max_clients: 4096,
+            max_handshakes: 1024,
+            max_validator_read_bytes: 1 << 20,
+            max_client_read_bytes: 512 << 10,
+            handshake_timeout: Duration::from_secs(5),
+            max_dial_backoff: Duration::from_millis(250),
+            dead_peer_timeout: Duration::from_secs(10),
+            min_turn_interval: Duration::ZERO,
+        }
+    }
+}

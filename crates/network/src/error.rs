@@ -1,0 +1,40 @@
+//! The reasons for which a connection closes.
+
+use std::io;
+use std::time::Duration;
+
+use mojave_crypto::Digest;
+use mojave_types::FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error("cannot resolve the host name: {0}")]
+    Resolution(io::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the handshake did not complete within {0:?}")]
+    HandshakeTimeout(Duration),
+    #[error(
+        "the peer is not on network {0} with format version {FORMAT_VERSION}; compare the genesis files and releases"
+    )]
+    WrongNetwork(Digest),
+    #[error("the peer does not hold the key that genesis lists for it; check its address and key file")]
+    WrongKey,
+    #[error("TLS error: {0}")]
+    Tls(rustls::Error),
+    #[error("a frame has {size} bytes, but the limit is {limit}")]
+    FrameTooLarge { size: usize, limit: usize },
+    #[error("{name} exceeded its limit of {limit}")]
+    LimitExceeded { name: &'static str, limit: usize },
+    #[error("a newer connection replaced this one")]
+    Replaced,
+}
+
+impl ConnectionError {
+    /// Returns whether the error persists until an operator corrects a genesis file, an address or a key.
+    pub fn is_misconfiguration(&self) -> bool {
+        matches!(self, Self::WrongNetwork(_) | Self::WrongKey | Self::Resolution(_))
+    }
+}

@@ -1,0 +1,53 @@
+//! TCP socket options.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+const LISTEN_BACKLOG: i32 = 4096;
+const KEEPALIVE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+
+/// Disables Nagle's algorithm, and makes the kernel detect a dead peer, which costs an idle process no wake-up.
+fn configure_socket(socket: &Socket, dead_peer_timeout: Duration) -> io::Result<()> {
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(dead_peer_timeout.max(Duration::from_secs(1)))
+        .with_interval(KEEPALIVE_PROBE_INTERVAL)
+        .with_retries(KEEPALIVE_PROBE_COUNT);
+    socket.set_tcp_keepalive(&keepalive)?;
+    // This option also ends keepalive probing, so it must leave time for every probe.
+    #[cfg(target_os = "linux")]
+    socket
+        .set_tcp_user_timeout(Some(dead_peer_timeout + KEEPALIVE_PROBE_INTERVAL * KEEPALIVE_PROBE_COUNT))?;
+    Ok(())
+}
+
+/// Accepted sockets inherit the options of the listener.
+pub(crate) fn configure_listener(
+    listener: std::net::TcpListener,
+    dead_peer_timeout: Duration,
+) -> io::Result<TcpListener> {
+    let socket = SockRef::from(&listener);
+    configure_socket(&socket, dead_peer_timeout)?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(listener))
+}
+
+/// Starts a non-blocking connection attempt.
+pub(crate) fn start_connect(address: SocketAddr, dead_peer_timeout: Duration) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    configure_socket(&socket, dead_peer_timeout)?;
+    // The ephemeral port may be the listening port of a stopped validator, which must be able to bind it again.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {
+            Err(error)
+        }
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}

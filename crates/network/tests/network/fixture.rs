@@ -1,0 +1,118 @@
+//! A committee of endpoints on loopback, which one thread polls in turn.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mojave_crypto::SecretKey;
+use mojave_network::{Endpoint, EndpointConfig, Event, Limits, LinkEmulation, Peer};
+use mojave_types::*;
+
+/// Ends a test that hangs. No assertion depends on it.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn make_id(index: u8) -> ValidatorId {
+    ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) }
+}
+
+pub fn make_peer(index: u8) -> Peer {
+    Peer::Validator(make_id(index))
+}
+
+pub fn make_key(index: u8) -> SecretKey {
+    SecretKey::from_seed(&[index; 32])
+}
+
+pub struct Fixture {
+    pub genesis: Genesis,
+    /// Kept open, so that no other test can bind the port of a stopped validator.
+    pub listeners: Vec<TcpListener>,
+    pub emulation: Option<LinkEmulation>,
+    pub limits: Limits,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let listeners: Vec<_> = (0..4).map(|_| TcpListener::bind("127.0.0.1:0").expect("bind")).collect();
+        let validators = listeners.iter().zip(0..).map(|(listener, index)| ValidatorInfo {
+            address: listener.local_addr().expect("address").to_string(),
+            public_key: make_key(index).public_key(),
+            coin_key: [0; 32],
+        });
+        let (id, key) = (AccountId::default(), make_key(99).public_key());
+        let genesis = Genesis {
+            format_version: FORMAT_VERSION,
+            name: "test".to_owned(),
+            is_test_network: true,
+            created_at_ms: 0,
+            parameters: Parameters::default(),
+            committees: vec![Committee { validators: validators.collect() }],
+            planner_key: key,
+            operator_key: key,
+            registrar: id,
+            fee_account: id,
+            accounts: vec![GenesisAccount { id, key, recovery_key: None, balance: 0 }],
+            population: None,
+        };
+        Self { genesis, listeners, emulation: None, limits: Limits::default() }
+    }
+
+    pub fn get_address(&mut self, index: usize) -> &mut String {
+        &mut self.genesis.committees[0].validators[index].address
+    }
+
+    pub fn make_config(&self, index: Option<u8>) -> EndpointConfig {
+        EndpointConfig {
+            network: Arc::new(Network::new(self.genesis.clone()).expect("valid genesis")),
+            identity: index.map(|index| (make_id(index), make_key(index))),
+            listener: index.map(|index| self.listeners[usize::from(index)].try_clone().expect("clone")),
+            emulation: self.emulation,
+            limits: self.limits.clone(),
+        }
+    }
+
+    pub fn start_validator(&self, index: u8) -> Recorder {
+        Recorder::new(self.make_config(Some(index)))
+    }
+
+    pub fn start_client(&self) -> Recorder {
+        Recorder::new(self.make_config(None))
+    }
+}
+
+/// An endpoint and the events that it has produced.
+pub struct Recorder {
+    pub endpoint: Endpoint,
+    pub frames: Vec<(Peer, Vec<u8>)>,
+    pub connected: Vec<ValidatorId>,
+    pub disconnected: Vec<Peer>,
+}
+
+impl Recorder {
+    pub fn new(config: EndpointConfig) -> Self {
+        let endpoint = Endpoint::new(config).expect("valid configuration");
+        Self { endpoint, frames: Vec::new(), connected: Vec::new(), disconnected: Vec::new() }
+    }
+
+    pub fn poll_once(&mut self) {
+        self.endpoint.flush();
+        let mut record = |event: Event<'_>| match event {
+            Event::Frame { from, bytes } => self.frames.push((from, bytes.to_vec())),
+            Event::Connected(validator) => self.connected.push(validator),
+            Event::Disconnected(peer) => self.disconnected.push(peer),
+        };
+        self.endpoint.poll(Some(Duration::from_micros(200)), &mut record).expect("poll");
+    }
+}
+
+#[track_caller]
+pub fn poll_until<const N: usize>(
+    mut recorders: [&mut Recorder; N],
+    mut is_done: impl FnMut(&mut [&mut Recorder; N]) -> bool,
+) {
+    let start = Instant::now();
+    while !is_done(&mut recorders) {
+        assert!(start.elapsed() < TEST_TIMEOUT, "the condition did not hold within {TEST_TIMEOUT:?}");
+        recorders.iter_mut().for_each(|recorder| recorder.poll_once());
+    }
+}

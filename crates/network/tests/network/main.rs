@@ -1,0 +1,4 @@
+//! Endpoints on loopback.
+
+mod delivery;
+mod fixture;
