@@ -1,1 +1,3 @@
 //! Deterministic execution of accounts, tickets, channels and moves.
+
+pub mod control;

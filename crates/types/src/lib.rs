@@ -15,6 +15,7 @@ mod population;
 mod query;
 mod request;
 pub mod storage;
+pub mod testing;
 mod wire;
 
 pub use block::*;

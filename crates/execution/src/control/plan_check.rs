@@ -1,0 +1,107 @@
+//! The deterministic check of a plan. The planner and previews run it too, before they submit.
+
+use std::collections::BTreeSet;
+
+use mojave_types::{
+    BUCKET_COUNT, BucketMove, ControlView, MovePhase, Network, Plan, PlanAction, PlanRejection,
+};
+
+/// The smallest reduction of the peak load for which the planner may move buckets.
+const MIN_PEAK_REDUCTION_PERCENT: u64 = 2;
+
+fn require(condition: bool, rejection: PlanRejection) -> Result<(), PlanRejection> {
+    if condition { Ok(()) } else { Err(rejection) }
+}
+
+/// Returns whether the control state in `view` accepts `plan` from the planner or from the operator.
+pub fn check_plan(
+    network: &Network,
+    view: &ControlView,
+    plan: &Plan,
+    is_from_operator: bool,
+) -> Result<(), PlanRejection> {
+    let is_current = plan.number == view.next_plan_number && view.ledger_time_ms <= plan.expires_at_ms;
+    require(is_current, PlanRejection::Stale)?;
+    let needs_operator = matches!(plan.action, PlanAction::Pin { .. } | PlanAction::PausePlanner { .. });
+    require(is_from_operator || !needs_operator, PlanRejection::Unauthorized)?;
+    require(is_from_operator || !view.is_planner_paused, PlanRejection::PlannerPaused)?;
+    match &plan.action {
+        PlanAction::Move(routes) => {
+            check_routes(network, view, routes)?;
+            check_limits(network, view, routes)?;
+            if is_from_operator { Ok(()) } else { check_benefit(network, view, routes) }
+        }
+        PlanAction::Abort(id) => require(
+            view.moves.iter().any(|status| status.id == *id && status.phase != MovePhase::Switched),
+            PlanRejection::NotAbortable,
+        ),
+        PlanAction::Pin { bucket, .. } => require(bucket.index() < BUCKET_COUNT, PlanRejection::Malformed),
+        PlanAction::PausePlanner { .. } => Ok(()),
+    }
+}
+
+fn check_routes(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Result<(), PlanRejection> {
+    let mut buckets = BTreeSet::new();
+    let is_well_formed = routes.iter().all(|route| {
+        route.bucket.index() < BUCKET_COUNT
+            && route.source.max(route.destination).index() < network.shard_count()
+            && route.source != route.destination
+            && buckets.insert(route.bucket)
+    });
+    require(is_well_formed && !routes.is_empty(), PlanRejection::Malformed)?;
+    let is_moving = view.moves.iter().any(|status| buckets.contains(&status.route.bucket));
+    require(!is_moving, PlanRejection::Conflicting)?;
+    let has_current_sources =
+        routes.iter().all(|route| view.ownership.get_owner(route.bucket) == route.source);
+    require(has_current_sources, PlanRejection::Stale)?;
+    require(!view.pinned.iter().any(|bucket| buckets.contains(bucket)), PlanRejection::Pinned)
+}
+
+fn check_limits(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Result<(), PlanRejection> {
+    let parameters = &network.genesis.parameters;
+    let move_count = view.moves.len() + routes.len();
+    let moving_bytes = (view.moves.iter().map(|status| &status.route).chain(routes))
+        .map(|route| view.loads[route.bucket.index()].size_bytes)
+        .fold(0, u64::saturating_add);
+    require(
+        move_count <= parameters.max_concurrent_moves as usize
+            && (move_count == 1 || moving_bytes <= parameters.max_moving_bytes),
+        PlanRejection::Oversized,
+    )
+}
+
+/// The tests that the operator skips. The peak is taken over the shards that the plan touches, so that a
+/// shard that no move can relieve does not block the relief of another.
+fn check_benefit(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Result<(), PlanRejection> {
+    let is_cooling_down = view.cooling_down.iter().any(|(bucket, until_ms)| {
+        view.ledger_time_ms < *until_ms && routes.iter().any(|route| route.bucket == *bucket)
+    });
+    require(!is_cooling_down, PlanRejection::CoolingDown)?;
+
+    let find_peak = |loads: &[u64]| {
+        let touched = routes.iter().flat_map(|route| [route.source, route.destination]);
+        touched.map(|shard| loads[shard.index()]).max().unwrap_or(0)
+    };
+    let loads_before = project_shard_loads(network, view, &[]);
+    let mean_load = loads_before.iter().sum::<u64>() / loads_before.len() as u64;
+    let peak_before = find_peak(&loads_before);
+    let peak_after = find_peak(&project_shard_loads(network, view, routes));
+    require(
+        peak_before > mean_load && peak_after * 100 <= peak_before * (100 - MIN_PEAK_REDUCTION_PERCENT),
+        PlanRejection::Useless,
+    )
+}
+
+/// Returns each shard's cost per second once the moves in progress and `routes` have completed.
+/// `routes` must name valid buckets and shards.
+pub fn project_shard_loads(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Vec<u64> {
+    let mut owners = view.ownership.owners.clone();
+    for route in view.moves.iter().map(|status| &status.route).chain(routes) {
+        owners[route.bucket.index()] = route.destination;
+    }
+    let mut loads = vec![0; network.shard_count()];
+    for (owner, load) in owners.iter().zip(&view.loads) {
+        loads[owner.index()] += u64::from(load.cost_per_s);
+    }
+    loads
+}

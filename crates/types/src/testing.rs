@@ -1,0 +1,57 @@
+//! A test network whose keys anyone can derive, for the tests of all crates.
+
+use mojave_crypto::{SecretKey, hash_parts};
+
+use crate::{
+    AccountId, BlockHeader, Certificate, Committee, FORMAT_VERSION, Genesis, GenesisAccount, Network,
+    Parameters, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet,
+};
+
+/// Returns the key named `name`. [`build_genesis`] uses `planner`, `operator` and `registrar`.
+pub fn derive_key(name: &str) -> SecretKey {
+    SecretKey::from_seed(&hash_parts(&[b"mojave/named-test-key:", name.as_bytes()]).0)
+}
+
+pub fn derive_validator_key(id: ValidatorId) -> SecretKey {
+    derive_key(&format!("validator {id}"))
+}
+
+/// Returns a genesis without addresses and coin keys. Its one account is the registrar and the fee account.
+pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
+    let build_validator = |shard, index| ValidatorInfo {
+        address: String::new(),
+        public_key: derive_validator_key(ValidatorId { shard, index }).public_key(),
+        coin_key: [0; 32],
+    };
+    let committees = (0..shard_count).map(crate::ShardId).map(|shard| Committee {
+        validators: (0..committee_size).map(|index| build_validator(shard, ValidatorIndex(index))).collect(),
+    });
+    let registrar = GenesisAccount {
+        id: AccountId([1; 16]),
+        key: derive_key("registrar").public_key(),
+        recovery_key: None,
+        balance: 1_000_000,
+    };
+    Genesis {
+        format_version: FORMAT_VERSION,
+        name: "test".to_owned(),
+        is_test_network: true,
+        created_at_ms: 0,
+        parameters: Parameters::default(),
+        committees: committees.collect(),
+        planner_key: derive_key("planner").public_key(),
+        operator_key: derive_key("operator").public_key(),
+        registrar: registrar.id,
+        fee_account: registrar.id,
+        accounts: vec![registrar],
+        population: None,
+    }
+}
+
+/// Signs `header` with the lowest 2f+1 validators of a network from [`build_genesis`].
+pub fn certify_header(network: &Network, header: BlockHeader) -> Certificate {
+    let (shard, hash) = (header.shard, header.compute_hash());
+    let signers = ValidatorSet::full(network.committee_size.quorum());
+    let sign = |index| derive_validator_key(ValidatorId { shard, index }).sign(&network.block_domain, &hash);
+    Certificate { header, descendants: Vec::new(), signers, signatures: signers.iter().map(sign).collect() }
+}
