@@ -1,0 +1,156 @@
+//! The sequential model of one bucket, written from `docs/requests.md`.
+//!
+//! Sums wrap instead of overflowing, because a faulty log may create any amount of money.
+
+mod events;
+mod genesis;
+mod operations;
+mod queries;
+mod receipts;
+mod records;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hashbrown::HashMap;
+use mojave_crypto::PublicKey;
+use mojave_types::{
+    AccountId, Amount, BucketId, EventId, ReceiptBody, RejectCode, Status, Ticket, TicketId, Value,
+};
+
+use events::EventState;
+pub use genesis::GenesisState;
+pub use records::Records;
+
+/// The result of one hop, apart from the change of the balance.
+pub struct Effect {
+    pub status: Status,
+    pub seats: Vec<u32>,
+    /// The addressee and body of each emitted receipt.
+    pub receipts: Vec<(AccountId, ReceiptBody)>,
+    pub issued_count: u32,
+}
+
+impl Effect {
+    fn new(status: Status) -> Self {
+        Self { status, seats: Vec::new(), receipts: Vec::new(), issued_count: 0 }
+    }
+
+    fn settle() -> Self {
+        Self::new(Status::Settled)
+    }
+
+    pub fn reject(code: RejectCode) -> Self {
+        Self::new(Status::Rejected(code))
+    }
+
+    pub fn emit(account: AccountId, body: ReceiptBody) -> Self {
+        Self { receipts: vec![(account, body)], ..Self::new(Status::Saved) }
+    }
+}
+
+fn require(condition: bool, code: RejectCode) -> Result<(), RejectCode> {
+    if condition { Ok(()) } else { Err(code) }
+}
+
+#[derive(Clone, Copy)]
+struct AccountState {
+    balance: Amount,
+    /// `None` until the key of a derived account is needed, since deriving it costs more than a hop.
+    key: Option<PublicKey>,
+    recovery_key: Option<PublicKey>,
+    is_frozen: bool,
+}
+
+pub struct Bucket<'a> {
+    genesis: &'a GenesisState<'a>,
+    id: BucketId,
+    /// Derived accounts are added on first use.
+    accounts: HashMap<AccountId, AccountState>,
+    /// The accounts that genesis lists or that were opened.
+    explicit_accounts: BTreeSet<AccountId>,
+    tickets: BTreeMap<(AccountId, TicketId), Ticket>,
+    events: BTreeMap<EventId, EventState>,
+    total: Value,
+}
+
+impl<'a> Bucket<'a> {
+    /// Returns the bucket as it is at genesis.
+    pub fn new(genesis: &'a GenesisState<'a>, id: BucketId) -> Self {
+        let mut bucket = Self {
+            genesis,
+            id,
+            accounts: HashMap::new(),
+            explicit_accounts: BTreeSet::new(),
+            tickets: BTreeMap::new(),
+            events: BTreeMap::new(),
+            total: genesis.compute_bucket_total(id),
+        };
+        for account in genesis.list_explicit_accounts(id) {
+            bucket.create_account(account.id, account.key, account.recovery_key, account.balance);
+        }
+        for (event, range) in genesis.list_events(id) {
+            bucket.events.entry(event).or_default().insert_range(range);
+        }
+        bucket
+    }
+
+    pub fn get_total(&self) -> Value {
+        self.total
+    }
+
+    /// Returns 0 for an unknown account.
+    pub fn get_balance(&mut self, id: AccountId) -> Amount {
+        self.find_account(id).map_or(0, |account| account.balance)
+    }
+
+    fn create_account(
+        &mut self,
+        id: AccountId,
+        key: PublicKey,
+        recovery_key: Option<PublicKey>,
+        balance: Amount,
+    ) {
+        self.accounts.insert(id, AccountState { balance, key: Some(key), recovery_key, is_frozen: false });
+        self.explicit_accounts.insert(id);
+    }
+
+    fn find_account(&mut self, id: AccountId) -> Option<&mut AccountState> {
+        match self.accounts.entry(id) {
+            hashbrown::hash_map::Entry::Occupied(entry) => Some(entry.into_mut()),
+            hashbrown::hash_map::Entry::Vacant(entry) => {
+                let balance = self.genesis.find_derived_balance(id)?;
+                Some(entry.insert(AccountState { balance, key: None, recovery_key: None, is_frozen: false }))
+            }
+        }
+    }
+
+    fn is_frozen(&mut self, id: AccountId) -> bool {
+        self.find_account(id).is_some_and(|account| account.is_frozen)
+    }
+
+    fn credit(&mut self, id: AccountId, amount: Amount) {
+        if let Some(account) = self.find_account(id) {
+            account.balance = account.balance.wrapping_add(amount);
+            self.total.money = self.total.money.wrapping_add(amount);
+        }
+    }
+
+    /// Fails with `code` if the balance is below `amount`.
+    fn debit(&mut self, id: AccountId, amount: Amount, code: RejectCode) -> Result<(), RejectCode> {
+        require(self.get_balance(id) >= amount, code)?;
+        self.credit(id, amount.wrapping_neg());
+        Ok(())
+    }
+
+    fn insert_ticket(&mut self, holder: AccountId, ticket: Ticket) {
+        if self.tickets.insert((holder, ticket.id), ticket).is_none() {
+            self.total.tickets += 1;
+        }
+    }
+
+    fn remove_ticket(&mut self, holder: AccountId, id: TicketId) {
+        if self.tickets.remove(&(holder, id)).is_some() {
+            self.total.tickets -= 1;
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The first hop of each operation, on the sender's account.
+
+use mojave_crypto::PublicKey;
+use mojave_types::{
+    AccountId, BASIS_POINTS, EventId, MAX_SEATS_PER_ISSUE, Operation, ReceiptBody, RejectCode, Seat,
+    SeatRange, Ticket, TicketId, TicketState,
+};
+
+use super::{AccountState, Bucket, Effect, require};
+
+fn is_key_operation(operation: &Operation) -> bool {
+    matches!(operation, Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount)
+}
+
+fn require_registrable(key: &PublicKey, recovery_key: &Option<PublicKey>) -> Result<(), RejectCode> {
+    require(recovery_key.iter().chain([key]).all(PublicKey::is_registrable), RejectCode::InvalidArgument)
+}
+
+impl Bucket<'_> {
+    /// Returns whether `signer` may perform `operation`, or `None` if it is no key of the account.
+    pub fn authorize(
+        &mut self,
+        sender: AccountId,
+        operation: &Operation,
+        signer: &PublicKey,
+    ) -> Option<bool> {
+        let account = self.load_account(sender)?;
+        let is_recovery_key = account.recovery_key == Some(*signer);
+        if account.key != *signer {
+            return is_recovery_key.then(|| is_key_operation(operation));
+        }
+        let is_restricted = account.recovery_key.is_some() && !is_recovery_key;
+        Some(match operation {
+            Operation::UnfreezeAccount => !is_restricted,
+            Operation::RotateKey { recovery_key, .. } => {
+                !is_restricted || (!account.is_frozen && recovery_key.is_none())
+            }
+            _ => true,
+        })
+    }
+
+    /// `is_permitted` comes from [`Self::authorize`].
+    pub fn execute_operation(
+        &mut self,
+        sender: AccountId,
+        operation: &Operation,
+        is_permitted: bool,
+    ) -> Effect {
+        require(is_key_operation(operation) || !self.is_frozen(sender), RejectCode::AccountFrozen)
+            .and(require(is_permitted, RejectCode::NotAuthorized))
+            .and_then(|()| self.try_operation(sender, operation))
+            .unwrap_or_else(Effect::reject)
+    }
+
+    fn try_operation(&mut self, sender: AccountId, operation: &Operation) -> Result<Effect, RejectCode> {
+        match *operation {
+            Operation::OpenAccount { account, key, recovery_key } => {
+                require(sender == self.genesis.document.registrar, RejectCode::NotAuthorized)?;
+                require_registrable(&key, &recovery_key)?;
+                Ok(Effect::emit(account, ReceiptBody::Open { key, recovery_key }))
+            }
+            Operation::Transfer { to, amount } => {
+                self.debit(sender, amount, RejectCode::InsufficientFunds)?;
+                Ok(Effect::emit(to, ReceiptBody::Credit { amount }))
+            }
+            Operation::Purchase { seller, event, ref seats, max_total } => {
+                self.debit(sender, max_total, RejectCode::InsufficientFunds)?;
+                Ok(Effect::emit(
+                    seller,
+                    ReceiptBody::Order { event, seats: seats.clone(), payment: max_total },
+                ))
+            }
+            Operation::IssueTickets { event_number, range } => {
+                self.issue_tickets(EventId { issuer: sender, number: event_number }, range)
+            }
+            Operation::CancelEvent { event_number } => {
+                let event = self.events.get_mut(&EventId { issuer: sender, number: event_number });
+                let event = event.ok_or(RejectCode::UnknownEvent)?;
+                require(!event.is_cancelled, RejectCode::EventCancelled)?;
+                event.is_cancelled = true;
+                Ok(Effect::settle())
+            }
+            Operation::ListTicket { ticket, price } => {
+                let held = self.find_ticket(sender, ticket, false)?;
+                require(sender != ticket.event.issuer, RejectCode::NotAuthorized)?;
+                require(price <= held.terms.resale_cap, RejectCode::AboveResaleCap)?;
+                held.state = TicketState::Listed { price };
+                Ok(Effect::settle())
+            }
+            Operation::CancelListing { ticket } => {
+                self.find_ticket(sender, ticket, true)?.state = TicketState::Held;
+                Ok(Effect::settle())
+            }
+            Operation::RedeemTicket { ticket } => {
+                self.find_ticket(sender, ticket, false)?.state = TicketState::Redeemed;
+                Ok(Effect::settle())
+            }
+            Operation::TransferTicket { ticket, to } => {
+                let seat = self.take_held_ticket(sender, ticket)?;
+                Ok(Effect::emit(to, ReceiptBody::Ticket { event: ticket.event, seat }))
+            }
+            Operation::RefundTicket { ticket } => {
+                let seat = self.take_held_ticket(sender, ticket)?;
+                Ok(Effect::emit(ticket.event.issuer, ReceiptBody::RefundClaim { event: ticket.event, seat }))
+            }
+            Operation::RotateKey { key, recovery_key } => {
+                require_registrable(&key, &recovery_key)?;
+                Ok(self.update_account(sender, |account| {
+                    account.key = Some(key);
+                    account.recovery_key = recovery_key.or(account.recovery_key);
+                }))
+            }
+            Operation::FreezeAccount => Ok(self.update_account(sender, |account| account.is_frozen = true)),
+            Operation::UnfreezeAccount => {
+                Ok(self.update_account(sender, |account| account.is_frozen = false))
+            }
+        }
+    }
+
+    fn update_account(&mut self, id: AccountId, update: impl FnOnce(&mut AccountState)) -> Effect {
+        self.find_account(id).map(update);
+        Effect::settle()
+    }
+
+    fn issue_tickets(&mut self, event: EventId, range: SeatRange) -> Result<Effect, RejectCode> {
+        let is_valid = (1..=MAX_SEATS_PER_ISSUE).contains(&range.seat_count)
+            && range.first_seat.checked_add(range.seat_count).is_some()
+            && range.terms.royalty_bps <= BASIS_POINTS;
+        require(is_valid, RejectCode::InvalidArgument)?;
+        // A new event accepts any valid range, so a rejection never leaves an empty event behind.
+        let event = self.events.entry(event).or_default();
+        event.check_new_range(&range)?;
+        event.insert_range(range);
+        self.total.tickets += u64::from(range.seat_count);
+        Ok(Effect { issued_count: range.seat_count, ..Effect::settle() })
+    }
+
+    /// Returns the ticket if it is listed, or if it is held, according to `must_be_listed`.
+    fn find_ticket(
+        &mut self,
+        holder: AccountId,
+        id: TicketId,
+        must_be_listed: bool,
+    ) -> Result<&mut Ticket, RejectCode> {
+        let ticket = self.tickets.get_mut(&(holder, id)).ok_or(RejectCode::TicketNotHeld)?;
+        match (ticket.state, must_be_listed) {
+            (TicketState::Void, _) => Err(RejectCode::TicketNotHeld),
+            (TicketState::Redeemed, _) => Err(RejectCode::TicketRedeemed),
+            (TicketState::Listed { .. }, false) => Err(RejectCode::TicketListed),
+            (TicketState::Held, true) => Err(RejectCode::TicketNotListed),
+            (TicketState::Listed { .. }, true) | (TicketState::Held, false) => Ok(ticket),
+        }
+    }
+
+    fn take_held_ticket(&mut self, holder: AccountId, id: TicketId) -> Result<Seat, RejectCode> {
+        let terms = self.find_ticket(holder, id, false)?.terms;
+        self.remove_ticket(holder, id);
+        Ok(Seat { number: id.seat, terms })
+    }
+}

@@ -1,0 +1,272 @@
+//! Replays each bucket's entries through the model, across its owners, and checks its reads on the way.
+
+use std::collections::BTreeMap;
+
+use mojave_types::{AccountId, Answer, BucketId, Entry, Query, ReceiptBody, RejectCode, Status, Step, Value};
+
+use crate::Context;
+use crate::history::Event;
+use crate::logs::{BlockIndex, Position};
+use crate::model::{Bucket, Effect, GenesisState, Records};
+use crate::observations::IndexedRead;
+use crate::ownership::{Activity, Switch};
+use crate::receipts::{HopEnd, HopRole};
+use crate::report::ViolationKind;
+use crate::requests::Signer;
+use crate::totals::Books;
+
+#[derive(Clone, Copy, Default)]
+struct BucketInput<'a> {
+    entries: &'a [(BucketId, Position)],
+    reads: &'a [IndexedRead],
+}
+
+struct Replay<'a> {
+    context: &'a Context<'a>,
+    books: &'a Books,
+    id: BucketId,
+    bucket: Bucket<'a>,
+    records: Records,
+    /// The signers from the current entry on, of all buckets.
+    signers: &'a [Signer],
+    /// The switches that the replay has not reached.
+    switches: &'a [Switch],
+    /// The bounds of the ledger time that previous owners reached. A cut lies between two blocks, and the handoff
+    /// may carry the watermark of either.
+    carried_time_ms: (u64, u64),
+    hops: Vec<HopEnd>,
+}
+
+/// Returns both ends of every hop.
+pub fn replay_buckets(
+    context: &Context,
+    genesis: &GenesisState,
+    signers: &[Signer],
+    reads: &[IndexedRead],
+    books: &Books,
+) -> Vec<Vec<HopEnd>> {
+    let workers = context.workers;
+    let entries =
+        workers.merge_sorted(context.logs.map_entries(workers, |position, entry| (entry.bucket, position)));
+    let mut inputs: BTreeMap<_, _> = context
+        .ownership
+        .list_switches()
+        .map(|switch| (switch.route.bucket, BucketInput::default()))
+        .collect();
+    for group in entries.chunk_by(|a, b| a.0 == b.0) {
+        inputs.entry(group[0].0).or_default().entries = group;
+    }
+    for group in reads.chunk_by(|a, b| a.bucket == b.bucket) {
+        if let Some(bucket) = group[0].bucket {
+            inputs.entry(bucket).or_default().reads = group;
+        }
+    }
+    workers.map(&Vec::from_iter(inputs), |&(id, input)| {
+        let replay = Replay {
+            context,
+            books,
+            id,
+            bucket: Bucket::new(genesis, id),
+            records: Records::default(),
+            signers,
+            switches: context.ownership.get_switches(id),
+            carried_time_ms: (0, 0),
+            hops: Vec::with_capacity(input.entries.len()),
+        };
+        replay.run(input)
+    })
+}
+
+impl<'a> Replay<'a> {
+    fn run(mut self, input: BucketInput) -> Vec<HopEnd> {
+        let mut reads = input.reads.iter().peekable();
+        for &(_, position) in input.entries {
+            while let Some(read) = reads.next_if(|read| read.block < position.block) {
+                self.check_read(read);
+            }
+            self.check_entry(position);
+        }
+        reads.for_each(|read| self.check_read(read));
+        self.apply_switches(u64::MAX);
+        self.hops
+    }
+
+    fn report(&self, kind: ViolationKind, position: Position, message: String) {
+        self.context.findings.add(kind, format!("{}: {message}", self.context.logs.describe_entry(position)));
+    }
+
+    /// Moves the bucket's total and watermark to its owner in `epoch`.
+    fn apply_switches(&mut self, epoch: u64) {
+        while let Some((switch, later)) =
+            self.switches.split_first().filter(|(switch, _)| switch.epoch <= epoch)
+        {
+            self.switches = later;
+            let Some(cut) = switch.cut else { continue };
+            let (logs, total) = (self.context.logs, self.bucket.get_total());
+            self.books.get_changes(cut).held.add(Value::default().wrapping_sub(total));
+            match switch.activation {
+                Some(activation) => self.books.get_changes(activation).held.add(total),
+                None => self.books.in_transit.add(total),
+            }
+            let after = logs.get_header(cut);
+            let before = logs.get_header(logs.chains[after.shard.index()][after.height as usize - 1]);
+            let (lowest, highest) = self.carried_time_ms;
+            self.carried_time_ms = (lowest.max(before.ledger_time_ms), highest.max(after.ledger_time_ms));
+        }
+    }
+
+    /// Returns the lowest and the highest watermark that the bucket may have in `block`.
+    fn get_watermarks(&self, block: BlockIndex) -> (u64, u64) {
+        let time_ms = self.context.logs.get_header(block).ledger_time_ms;
+        let retention_ms = self.context.network.genesis.parameters.record_retention_ms;
+        let to_watermark = |carried_ms: u64| carried_ms.max(time_ms).saturating_sub(retention_ms);
+        (to_watermark(self.carried_time_ms.0), to_watermark(self.carried_time_ms.1))
+    }
+
+    fn get_activity(&self, account: AccountId, block: BlockIndex) -> Activity {
+        self.context.ownership.get_activity(self.context.logs, account.bucket(), block)
+    }
+
+    fn check_entry(&mut self, position: Position) {
+        let entry = self.context.logs.get_entry(position);
+        let header = self.context.logs.get_header(position.block);
+        self.apply_switches(header.epoch);
+        if self.get_activity(entry.account, position.block) == Activity::Inactive {
+            let message = format!("bucket {} is not active in epoch {}: {entry:?}", self.id, header.epoch);
+            self.report(ViolationKind::InactiveBucket, position, message);
+        }
+        let previous_total = self.bucket.get_total();
+        let effect = match &entry.step {
+            Step::Replay => return self.check_replay(position, &entry),
+            Step::Request { .. } => self.execute_request(position, &entry),
+            Step::Receipt(body) => self.apply_receipt(position, &entry, body),
+        };
+        let change = self.bucket.get_total().wrapping_sub(previous_total);
+        let changes = self.books.get_changes(position.block);
+        changes.held.add(change);
+        if effect.issued_count > 0 {
+            changes.issued.add(Value { money: 0, tickets: effect.issued_count.into() });
+        }
+        let expected =
+            (effect.status, change.money as i64, self.bucket.get_balance(entry.account), &effect.seats);
+        if (entry.status, entry.balance_change, entry.balance, &entry.seats) != expected {
+            let message =
+                format!("{entry:?}, expected (status, balance_change, balance, seats) {expected:?}");
+            self.report(ViolationKind::WrongEntry, position, message);
+        }
+        for (ordinal, (account, body)) in (0..).zip(&effect.receipts) {
+            let is_local = self.get_activity(*account, position.block) == Activity::Active;
+            let role = HopRole::Emitted { ordinal, is_local };
+            self.hops.push(HopEnd::new(role, position, (&entry.key, &entry.digest, account, body)));
+        }
+        self.records.write(self.context, position, &entry);
+    }
+
+    /// Returns the signers of the request at `position`. It gallops, since they are usually near.
+    fn take_signers(&mut self, position: Position) -> &'a [Signer] {
+        let mut bound = 1;
+        while self.signers.get(bound).is_some_and(|signer| signer.position < position) {
+            bound *= 2;
+        }
+        let candidates = &self.signers[..bound.min(self.signers.len())];
+        self.signers = &self.signers[candidates.partition_point(|signer| signer.position < position)..];
+        &self.signers[..self.signers.iter().take_while(|signer| signer.position == position).count()]
+    }
+
+    fn execute_request(&mut self, position: Position, entry: &Entry) -> Effect {
+        let Step::Request { expires_at_ms, operation } = &entry.step else {
+            unreachable!("the caller matched it")
+        };
+        let time_ms = self.context.logs.get_header(position.block).ledger_time_ms;
+        let signers = self.take_signers(position);
+        let verdicts =
+            signers.iter().filter_map(|signer| self.bucket.authorize(entry.account, operation, &signer.key));
+        // Both keys of an account may have signed the body, and the entry does not say which copy was ordered.
+        let was_denied = entry.status == Status::Rejected(RejectCode::NotAuthorized);
+        let is_permitted = verdicts.max_by_key(|is_permitted| *is_permitted != was_denied);
+
+        let id_time_ms = entry.key.id.timestamp_ms();
+        let max_id_lead_ms = self.context.network.genesis.parameters.max_id_lead_ms;
+        let problems = [
+            (entry.account != entry.key.account, "it ran on another account than its sender"),
+            (!operation.is_well_formed(), "it is malformed"),
+            (is_permitted.is_none(), "it has no valid signature by a key of the account"),
+            (id_time_ms < self.get_watermarks(position.block).0, "its id is below the watermark"),
+            (id_time_ms > time_ms.saturating_add(max_id_lead_ms), "its id is too far ahead of ledger time"),
+        ];
+        if let Some((_, problem)) = problems.into_iter().find(|(is_present, _)| *is_present) {
+            self.report(ViolationKind::InvalidRequestExecuted, position, format!("{problem}: {entry:?}"));
+        }
+        if expires_at_ms.is_some_and(|expires_at_ms| time_ms > expires_at_ms) {
+            return Effect::reject(RejectCode::Expired);
+        }
+        self.bucket.execute_operation(entry.account, operation, is_permitted.unwrap_or(true))
+    }
+
+    fn apply_receipt(&mut self, position: Position, entry: &Entry, body: &ReceiptBody) -> Effect {
+        self.hops.push(HopEnd::new(
+            HopRole::Applied,
+            position,
+            (&entry.key, &entry.digest, &entry.account, body),
+        ));
+        // Channels are not modelled, so the order's own return is the only evidence of congestion.
+        if let ReceiptBody::Order { payment, .. } = *body
+            && self.context.logs.congested_keys.contains(&entry.key)
+        {
+            let body = ReceiptBody::Return { amount: payment, code: RejectCode::RouteCongested };
+            return Effect::emit(entry.key.account, body);
+        }
+        let time_ms = self.context.logs.get_header(position.block).ledger_time_ms;
+        self.bucket.apply_receipt(entry.key.account, entry.account, body, time_ms)
+    }
+
+    fn check_replay(&self, position: Position, entry: &Entry) {
+        let candidates =
+            self.records.list_candidates(self.context.logs, entry.key, self.get_watermarks(position.block));
+        let is_valid = (entry.balance_change, entry.balance) == (0, 0)
+            && candidates.iter().flatten().any(|record| {
+                (record.digest, record.status, &record.seats) == (entry.digest, entry.status, &entry.seats)
+            });
+        if !is_valid {
+            self.report(
+                ViolationKind::WrongEntry,
+                position,
+                format!("{entry:?}, but the record is {candidates:?}"),
+            );
+        }
+    }
+
+    fn check_read(&mut self, read: &IndexedRead) {
+        let Event::Read(event) = self.context.history.get_event(read.address) else { return };
+        self.apply_switches(self.context.logs.get_header(read.block).epoch);
+        let candidates = match event.query {
+            Query::Record { key, .. } => {
+                let records =
+                    self.records.list_candidates(self.context.logs, key, self.get_watermarks(read.block));
+                records.into_iter().map(Answer::Record).collect()
+            }
+            _ => Vec::from_iter(self.bucket.answer_query(&event.query)),
+        };
+        if !candidates.contains(&event.answer) {
+            let location = self.context.logs.get_block(read.block).describe();
+            let difference = describe_difference(&event.answer, &candidates);
+            self.context
+                .findings
+                .add(ViolationKind::WrongRead, format!("{location}: {:?} {difference}", event.query));
+        }
+    }
+}
+
+/// Reduces a page of accounts to its first wrong row.
+fn describe_difference(actual: &Answer, candidates: &[Answer]) -> String {
+    if let Answer::Accounts { accounts, bucket_total } = actual
+        && let [Answer::Accounts { accounts: expected, bucket_total: expected_total }] = candidates
+    {
+        let index = accounts.iter().zip(expected).take_while(|(actual, expected)| actual == expected).count();
+        let (row, expected_row) = (accounts.get(index), expected.get(index));
+        return format!(
+            "has {bucket_total:?} and row {row:?}, expected {expected_total:?} and {expected_row:?}"
+        );
+    }
+    format!("is {actual:?}, expected one of {candidates:?}")
+}
