@@ -1,0 +1,125 @@
+//! The input and the output of `Executor::execute`.
+
+use mojave_crypto::{Digest, MerkleTree, hash_leaf};
+use mojave_types::storage::StateChanges;
+use mojave_types::{
+    AccountId, BlockHeader, ChannelState, Entry, Item, Refusal, RequestId, RequestKey, SegmentRun,
+    ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode_into,
+};
+
+use crate::state::keys::{decode_row, read_array};
+
+/// A well-formed item whose signatures, certificate and bundle contents are valid.
+#[derive(Clone, Debug)]
+pub struct VerifiedItem {
+    pub item: Item,
+    /// `Request::compute_digest` for `Item::Request`, and zero otherwise.
+    pub digest: Digest,
+}
+
+/// One commit of consensus.
+#[derive(Clone, Copy)]
+pub struct BlockInput<'a> {
+    pub timestamp_ms: u64,
+    pub eligible: ValidatorSet,
+    /// The consensus position after this commit. A snapshot stores it.
+    pub position: &'a [u8],
+    /// Each item with the author that ordered it.
+    pub items: &'a [(ValidatorIndex, &'a VerifiedItem)],
+}
+
+/// Encoded entries in one buffer.
+#[derive(Clone, Debug, Default)]
+pub struct EntryList {
+    bytes: Vec<u8>,
+    end_offsets: Vec<usize>,
+}
+
+impl EntryList {
+    pub fn len(&self) -> usize {
+        self.end_offsets.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.end_offsets.is_empty()
+    }
+
+    /// Returns the encoding of the entry at `index`.
+    #[inline]
+    pub fn get_bytes(&self, index: usize) -> &[u8] {
+        let start_offset = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
+        &self.bytes[start_offset..self.end_offsets[index]]
+    }
+
+    /// Returns `Entry::key` without decoding the entry.
+    #[inline]
+    pub fn get_key(&self, index: usize) -> RequestKey {
+        let bytes = self.get_bytes(index);
+        RequestKey { account: AccountId(read_array(bytes, 0)), id: RequestId(read_array(bytes, 16)) }
+    }
+
+    /// Returns `Entry::account` without decoding the entry.
+    #[inline]
+    pub fn get_account(&self, index: usize) -> AccountId {
+        AccountId(read_array(self.get_bytes(index), size_of::<RequestKey>() + size_of::<Digest>()))
+    }
+
+    pub fn get(&self, index: usize) -> Entry {
+        decode_row(self.get_bytes(index))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Entry> + '_ {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// Returns the concatenated entries, without a count.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Makes room for `entry_count` entries of the size of a transfer's.
+    pub(crate) fn reserve(&mut self, entry_count: usize) {
+        self.bytes.reserve(entry_count * 128);
+        self.end_offsets.reserve(entry_count);
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, entry: &Entry) {
+        encode_into(entry, &mut self.bytes);
+        self.end_offsets.push(self.bytes.len());
+    }
+
+    pub(crate) fn build_tree(&self) -> MerkleTree {
+        MerkleTree::new((0..self.len()).map(|index| hash_leaf(self.get_bytes(index))).collect())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    pub header: BlockHeader,
+    pub entries: EntryList,
+    pub entry_tree: MerkleTree,
+    pub events: Vec<ShardEvent>,
+    /// Indexed by shard.
+    pub channel_states: Vec<ChannelState>,
+    pub channel_tree: MerkleTree,
+    /// This block's new segments per destination, with empty `later_digests`.
+    pub sent: Vec<(ShardId, SegmentRun)>,
+    /// The requests and `Item::Prove`s that were refused, with the account that they were addressed to.
+    pub refusals: Vec<(RequestKey, AccountId, Refusal)>,
+}
+
+pub struct Execution {
+    /// One block, and one more for each epoch that the commit starts.
+    pub blocks: Vec<ExecutedBlock>,
+    /// The changes up to the last block. They may be flushed once it is certified.
+    pub snapshot: Option<StateChanges>,
+}
+
+/// The output of the block being executed.
+#[derive(Default)]
+pub(crate) struct OpenBlock {
+    pub entries: EntryList,
+    pub events: Vec<ShardEvent>,
+    pub refusals: Vec<(RequestKey, AccountId, Refusal)>,
+}

@@ -1,0 +1,225 @@
+//! Cached accounts: one dense array of 64-byte rows per bucket, with a hash index.
+//!
+//! A table per bucket keeps each rehash short and lets a move drop its bucket at once.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::{HashMap, HashTable};
+use mojave_crypto::PublicKey;
+use mojave_types::{Account, AccountId, Amount, BUCKET_COUNT, BucketId, Height};
+
+/// The memory of one row and its share of the index.
+const BYTES_PER_ROW: usize = 74;
+/// One call of `evict` stops at the first table after this many rows.
+const MAX_EVICTION_SCAN_ROWS: usize = 200_000;
+
+const EXISTS: u64 = 1;
+const IS_FROZEN: u64 = 2;
+const HAS_RECOVERY_KEY: u64 = 4;
+/// Written since the last eviction pass over the table.
+const IS_RECENT: u64 = 8;
+const FLAG_BITS: u32 = 4;
+
+/// A row without `EXISTS` remembers that the store has no such account.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub struct AccountRow {
+    pub id: AccountId,
+    pub balance: Amount,
+    pub key: PublicKey,
+    /// The height of the last write, or 0 for a row from the store, above the flags.
+    stamp: u64,
+}
+
+impl AccountRow {
+    pub fn exists(&self) -> bool {
+        self.stamp & EXISTS != 0
+    }
+
+    pub fn get_written_height(&self) -> Height {
+        self.stamp >> FLAG_BITS
+    }
+
+    pub fn set_written_height(&mut self, height: Height) {
+        self.stamp = height << FLAG_BITS | self.stamp & ((1 << FLAG_BITS) - 1) | IS_RECENT;
+    }
+}
+
+/// The position of a cached row. It is valid until the next eviction.
+#[derive(Clone, Copy)]
+pub struct AccountSlot {
+    pub bucket: BucketId,
+    index: u32,
+}
+
+#[derive(Default)]
+struct Table {
+    index: HashTable<u32>,
+    rows: Vec<AccountRow>,
+    /// Every account of the bucket is in `rows`.
+    is_complete: bool,
+}
+
+pub struct AccountCache {
+    tables: Vec<Table>,
+    /// Few accounts have one, so it is kept outside the row.
+    recovery_keys: HashMap<AccountId, PublicKey>,
+    hasher: RandomState,
+    row_count: usize,
+    max_row_count: usize,
+    next_eviction_index: usize,
+}
+
+#[inline]
+fn hash_id(hasher: &RandomState, id: AccountId) -> u64 {
+    hasher.hash_one(u128::from_le_bytes(id.0))
+}
+
+impl AccountCache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self {
+            tables: (0..BUCKET_COUNT).map(|_| Table::default()).collect(),
+            recovery_keys: HashMap::new(),
+            hasher: RandomState::default(),
+            row_count: 0,
+            max_row_count: max_bytes / BYTES_PER_ROW,
+            next_eviction_index: 0,
+        }
+    }
+
+    #[inline]
+    pub fn find(&self, bucket: BucketId, id: AccountId) -> Option<AccountSlot> {
+        let table = &self.tables[bucket.index()];
+        let index =
+            table.index.find(hash_id(&self.hasher, id), |index| table.rows[*index as usize].id == id)?;
+        Some(AccountSlot { bucket, index: *index })
+    }
+
+    /// Starts loading the row of `id` into the CPU cache. No branch depends on the row, so the cache misses of
+    /// consecutive calls overlap. The caller passes the result to `black_box`.
+    #[inline]
+    pub fn touch(&self, bucket: BucketId, id: AccountId) -> Amount {
+        let table = &self.tables[bucket.index()];
+        let index = table.index.find(hash_id(&self.hasher, id), |_| true);
+        index.map_or(0, |index| table.rows[*index as usize].balance)
+    }
+
+    #[inline]
+    pub fn get_row(&self, slot: AccountSlot) -> &AccountRow {
+        &self.tables[slot.bucket.index()].rows[slot.index as usize]
+    }
+
+    #[inline]
+    pub fn get_row_mut(&mut self, slot: AccountSlot) -> &mut AccountRow {
+        &mut self.tables[slot.bucket.index()].rows[slot.index as usize]
+    }
+
+    /// The row must exist.
+    #[inline]
+    pub fn get_account(&self, slot: AccountSlot) -> Account {
+        let row = self.get_row(slot);
+        Account {
+            balance: row.balance,
+            key: row.key,
+            recovery_key: (row.stamp & HAS_RECOVERY_KEY != 0).then(|| self.recovery_keys[&row.id]),
+            is_frozen: row.stamp & IS_FROZEN != 0,
+        }
+    }
+
+    /// Replaces the contents of a row and keeps its written height.
+    pub fn set_account(&mut self, slot: AccountSlot, account: &Account) {
+        let row = &mut self.tables[slot.bucket.index()].rows[slot.index as usize];
+        row.balance = account.balance;
+        row.key = account.key;
+        row.stamp = row.stamp & !(IS_FROZEN | HAS_RECOVERY_KEY) | EXISTS;
+        if account.is_frozen {
+            row.stamp |= IS_FROZEN;
+        }
+        if let Some(recovery_key) = account.recovery_key {
+            row.stamp |= HAS_RECOVERY_KEY;
+            self.recovery_keys.insert(row.id, recovery_key);
+        }
+    }
+
+    /// Adds the row of `id`, which must not be cached.
+    pub fn insert(&mut self, bucket: BucketId, id: AccountId, account: Option<&Account>) -> AccountSlot {
+        let Table { index, rows, .. } = &mut self.tables[bucket.index()];
+        let slot = AccountSlot { bucket, index: rows.len() as u32 };
+        if rows.len() == rows.capacity() {
+            // Doubling would waste half of a preloaded table on its first new account.
+            rows.reserve_exact(rows.len() / 4 + 4);
+        }
+        rows.push(AccountRow { id, balance: 0, key: PublicKey([0; 32]), stamp: 0 });
+        let rehash = |index: &u32| hash_id(&self.hasher, rows[*index as usize].id);
+        index.insert_unique(hash_id(&self.hasher, id), slot.index, rehash);
+        self.row_count += 1;
+        if let Some(account) = account {
+            self.set_account(slot, account);
+        }
+        slot
+    }
+
+    pub fn is_complete(&self, bucket: BucketId) -> bool {
+        self.tables[bucket.index()].is_complete
+    }
+
+    /// Allocates the empty table of `bucket` for all its `account_count` accounts, which the caller then inserts.
+    /// Returns false if they would leave less than a quarter of the budget.
+    pub fn start_preload(&mut self, bucket: BucketId, account_count: usize) -> bool {
+        let fits = self.row_count + account_count <= self.max_row_count / 4 * 3;
+        if fits {
+            self.tables[bucket.index()] = Table {
+                index: HashTable::with_capacity(account_count),
+                rows: Vec::with_capacity(account_count),
+                is_complete: true,
+            };
+        }
+        fits
+    }
+
+    pub fn clear_bucket(&mut self, bucket: BucketId) {
+        let table = std::mem::take(&mut self.tables[bucket.index()]);
+        self.row_count -= table.rows.len();
+        for row in table.rows.iter().filter(|row| row.stamp & HAS_RECOVERY_KEY != 0) {
+            self.recovery_keys.remove(&row.id);
+        }
+    }
+
+    /// While over budget, removes rows written at or below `evictable_height`, with a second chance for recent ones.
+    pub fn evict(&mut self, evictable_height: Height) {
+        let mut scanned_count = 0;
+        for _ in 0..BUCKET_COUNT {
+            if self.row_count <= self.max_row_count || scanned_count > MAX_EVICTION_SCAN_ROWS {
+                return;
+            }
+            scanned_count += self.tables[self.next_eviction_index].rows.len();
+            self.evict_table(self.next_eviction_index, evictable_height);
+            self.next_eviction_index = (self.next_eviction_index + 1) % BUCKET_COUNT;
+        }
+    }
+
+    fn evict_table(&mut self, table_index: usize, evictable_height: Height) {
+        let Table { index, rows, is_complete } = &mut self.tables[table_index];
+        let old_count = rows.len();
+        rows.retain_mut(|row| {
+            let is_kept = row.get_written_height() > evictable_height || row.stamp & IS_RECENT != 0;
+            row.stamp &= !IS_RECENT;
+            if !is_kept && row.stamp & HAS_RECOVERY_KEY != 0 {
+                self.recovery_keys.remove(&row.id);
+            }
+            is_kept
+        });
+        if rows.len() == old_count {
+            return;
+        }
+        self.row_count -= old_count - rows.len();
+        *is_complete = false;
+        rows.shrink_to_fit();
+        *index = HashTable::with_capacity(rows.len());
+        let rehash = |index: &u32| hash_id(&self.hasher, rows[*index as usize].id);
+        for row_index in 0..rows.len() as u32 {
+            index.insert_unique(rehash(&row_index), row_index, rehash);
+        }
+    }
+}

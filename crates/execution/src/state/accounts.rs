@@ -1,0 +1,198 @@
+//! Reads and writes of account rows.
+
+use std::ops::Bound;
+
+use mojave_types::{Account, AccountId, Amount, BucketId, Height, Value, encode};
+
+use super::keys::{ACCOUNT_TABLE, RowKey, decode_row};
+use super::{AccountSlot, State};
+
+/// Larger buckets are cached account by account.
+const MAX_PRELOADED_BUCKET_ACCOUNTS: u64 = 1 << 18;
+
+impl State {
+    /// Caches whole buckets, because a scan costs a fortieth of a random read per row.
+    pub(super) fn preload_accounts(&mut self) {
+        for bucket in self.list_active_buckets().collect::<Vec<_>>() {
+            let account_count = self.buckets[bucket.index()].summary.account_count;
+            if account_count <= MAX_PRELOADED_BUCKET_ACCOUNTS
+                && self.accounts.start_preload(bucket, account_count as usize)
+                && account_count > 0
+            {
+                let prefix = RowKey::for_table(self.get_partition(bucket), ACCOUNT_TABLE);
+                self.store.scan(prefix.as_bytes(), prefix.get_prefix_end().as_bytes(), &mut |key, value| {
+                    let id = RowKey::from_bytes(key).parse_account_id();
+                    self.accounts.insert(bucket, id, Some(&decode_row(value)));
+                    true
+                });
+            }
+        }
+    }
+
+    /// Returns the slot of `id` if the account exists. `bucket` is its bucket and must be active.
+    #[inline]
+    pub fn load_account(&mut self, bucket: BucketId, id: AccountId) -> Option<AccountSlot> {
+        let slot = self.accounts.find(bucket, id).or_else(|| self.load_uncached_account(bucket, id))?;
+        self.accounts.get_row(slot).exists().then_some(slot)
+    }
+
+    #[cold]
+    fn load_uncached_account(&mut self, bucket: BucketId, id: AccountId) -> Option<AccountSlot> {
+        if self.accounts.is_complete(bucket) {
+            return None;
+        }
+        let value = self.store.get(RowKey::for_account(self.get_partition(bucket), id).as_bytes());
+        Some(self.accounts.insert(bucket, id, value.as_deref().map(decode_row).as_ref()))
+    }
+
+    /// Returns whether `load_account` would read the store.
+    #[inline]
+    pub fn needs_account_read(&self, bucket: BucketId, id: AccountId) -> bool {
+        self.is_active(bucket)
+            && !self.accounts.is_complete(bucket)
+            && self.accounts.find(bucket, id).is_none()
+    }
+
+    /// Caches an up-to-date row from the store unless it is cached already.
+    pub fn insert_stored_account(&mut self, bucket: BucketId, id: AccountId, account: Option<&Account>) {
+        if self.needs_account_read(bucket, id) {
+            self.accounts.insert(bucket, id, account);
+        }
+    }
+
+    /// Loads the cached rows of `ids` into the CPU cache, with overlapping memory accesses.
+    pub fn touch_accounts(&self, ids: impl Iterator<Item = AccountId>) {
+        std::hint::black_box(ids.fold(0, |sum, id| sum ^ self.accounts.touch(id.bucket(), id)));
+    }
+
+    #[inline]
+    pub fn get_account(&self, slot: AccountSlot) -> Account {
+        self.accounts.get_account(slot)
+    }
+
+    #[inline]
+    pub fn get_balance(&self, slot: AccountSlot) -> Amount {
+        self.accounts.get_row(slot).balance
+    }
+
+    /// Marks the row as written, and saves its balance if this is the block's first write.
+    #[inline]
+    fn prepare_account_write(&mut self, slot: AccountSlot) {
+        let row = self.accounts.get_row_mut(slot);
+        if row.get_written_height() != self.write_height {
+            row.set_written_height(self.write_height);
+            self.undo.current.balances.push(row.id, row.balance);
+        }
+    }
+
+    #[inline]
+    fn get_account_key(&self, slot: AccountSlot) -> RowKey {
+        RowKey::for_account(self.get_partition(slot.bucket), self.accounts.get_row(slot).id)
+    }
+
+    /// Adds `change`, which must not overdraw the account, and returns the new balance.
+    #[inline]
+    pub fn change_balance(&mut self, slot: AccountSlot, change: i64) -> Amount {
+        if change != 0 {
+            self.prepare_account_write(slot);
+            let row = self.accounts.get_row_mut(slot);
+            row.balance = row.balance.checked_add_signed(change).expect("a balance stays within the supply");
+            self.change_held(slot.bucket, Value { money: change as u64, tickets: 0 });
+            self.write_log.append_value(&self.get_account_key(slot), &self.accounts.get_account(slot));
+        }
+        self.get_balance(slot)
+    }
+
+    /// Replaces the keys and the frozen flag. The balance in `account` must be the current one.
+    pub fn update_account(&mut self, slot: AccountSlot, account: &Account) {
+        let key = self.get_account_key(slot);
+        let old_value = self.accounts.get_row(slot).exists().then(|| encode(&self.get_account(slot)));
+        let old_bytes = old_value.as_ref().map_or(0, |value| key.as_bytes().len() + value.len());
+        self.undo.current.rows.push(key, old_value.map(Vec::into_boxed_slice));
+        self.prepare_account_write(slot);
+        self.accounts.set_account(slot, account);
+        let new_bytes = key.as_bytes().len() + self.write_log.append_value(&key, account).len();
+        self.change_row_bytes(slot.bucket, old_bytes, new_bytes);
+    }
+
+    fn reserve_slot(&mut self, bucket: BucketId, id: AccountId) -> AccountSlot {
+        self.new_accounts.insert((bucket, id), self.write_height);
+        self.accounts.find(bucket, id).unwrap_or_else(|| self.accounts.insert(bucket, id, None))
+    }
+
+    /// Creates the absent account `id`. The balance in `account` must be 0.
+    pub fn create_account(&mut self, bucket: BucketId, id: AccountId, account: &Account) {
+        let slot = self.reserve_slot(bucket, id);
+        self.update_account(slot, account);
+        self.buckets[bucket.index()].summary.account_count += 1;
+    }
+
+    pub(super) fn install_account(&mut self, bucket: BucketId, key: &RowKey, value: &[u8]) {
+        let slot = self.reserve_slot(bucket, key.parse_account_id());
+        self.accounts.set_account(slot, &decode_row(value));
+        self.accounts.get_row_mut(slot).set_written_height(self.write_height);
+        self.write_log.append(key, Some(value));
+    }
+
+    /// Forgets the accounts of a copy of `bucket` that will never be read again.
+    pub fn discard_cached_accounts(&mut self, bucket: BucketId) {
+        self.accounts.clear_bucket(bucket);
+        let range = (bucket, AccountId::default())..=(bucket, AccountId([u8::MAX; 16]));
+        self.new_accounts.extract_if(range, |_, _| true).for_each(drop);
+    }
+
+    fn resolve_account_at(&mut self, height: Height, slot: AccountSlot) -> Option<Account> {
+        let row = *self.accounts.get_row(slot);
+        let mut account = row.exists().then(|| self.get_account(slot))?;
+        if row.get_written_height() > height {
+            if let Some(old_value) = self.undo.find_row(height, &self.get_account_key(slot)) {
+                account = decode_row(old_value.as_deref()?);
+            }
+            account.balance = self.undo.find_balance(height, row.id).unwrap_or(row.balance);
+        }
+        Some(account)
+    }
+
+    pub fn get_account_at(&mut self, height: Height, id: AccountId) -> Option<Account> {
+        let slot = self.load_account(id.bucket(), id)?;
+        self.resolve_account_at(height, slot)
+    }
+
+    /// Returns the first `limit` accounts of `bucket` after `after`.
+    pub fn list_accounts_at(
+        &mut self,
+        height: Height,
+        bucket: BucketId,
+        after: Option<AccountId>,
+        limit: usize,
+    ) -> Vec<(AccountId, Account)> {
+        let mut accounts = Vec::new();
+        let partition = self.get_partition(bucket);
+        let prefix = RowKey::for_table(partition, ACCOUNT_TABLE);
+        let start = after.map_or(prefix, |id| RowKey::for_account(partition, id).get_successor());
+        self.store.clone().scan(start.as_bytes(), prefix.get_prefix_end().as_bytes(), &mut |key, value| {
+            let id = RowKey::from_bytes(key).parse_account_id();
+            let account = match self.accounts.find(bucket, id) {
+                Some(slot) => self.resolve_account_at(height, slot),
+                None => Some(decode_row(value)),
+            };
+            accounts.extend(account.map(|account| (id, account)));
+            accounts.len() < limit
+        });
+
+        let mut lower_bound =
+            after.map_or(Bound::Included((bucket, AccountId::default())), |id| Bound::Excluded((bucket, id)));
+        let upper_bound = Bound::Included((bucket, AccountId([u8::MAX; 16])));
+        let max_length = accounts.len() + limit;
+        while accounts.len() < max_length
+            && let Some((&(_, id), _)) = self.new_accounts.range((lower_bound, upper_bound)).next()
+        {
+            accounts.extend(self.get_account_at(height, id).map(|account| (id, account)));
+            lower_bound = Bound::Excluded((bucket, id));
+        }
+        accounts.sort_by_key(|(id, _)| *id);
+        accounts.dedup_by_key(|(id, _)| *id);
+        accounts.truncate(limit);
+        accounts
+    }
+}

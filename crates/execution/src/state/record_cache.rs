@@ -1,0 +1,165 @@
+//! Cached request records, grouped by the time in their id.
+//!
+//! New ids fall into the newest few slices, whose indexes stay in the CPU cache. Slices leave memory oldest first,
+//! so every record that this process wrote after one point in time is here, and a new id needs no disk read.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use mojave_types::storage::Partition;
+use mojave_types::{Height, RequestKey};
+
+const SLICE_MS: u64 = 128;
+/// Clients are expected to send ids younger than this, so evicting them makes new requests read the disk.
+const MIN_AGE_MS: u64 = 2000;
+
+#[derive(Clone, Copy)]
+pub struct RecordRow {
+    key: RequestKey,
+    partition: Partition,
+    value_offset: u32,
+    value_length: u32,
+    /// The first height at which the record exists, or 0 if it is older than every readable version.
+    pub created_height: Height,
+    pub written_height: Height,
+}
+
+#[derive(Default)]
+struct Slice {
+    index: HashTable<u32>,
+    rows: Vec<RecordRow>,
+    /// Encoded records. A rewritten record leaves its old value behind.
+    values: Vec<u8>,
+    written_height: Height,
+}
+
+#[inline]
+fn hash_key(hasher: &RandomState, partition: Partition, key: RequestKey) -> u64 {
+    hasher.hash_one((u128::from_le_bytes(key.id.0), u128::from_le_bytes(key.account.0), partition.0))
+}
+
+impl Slice {
+    fn get_size_bytes(&self) -> usize {
+        size_of::<Self>() + self.index.capacity() * 6 + size_of_val(self.rows.as_slice()) + self.values.len()
+    }
+
+    fn get_value(&self, row: &RecordRow) -> &[u8] {
+        &self.values[row.value_offset as usize..][..row.value_length as usize]
+    }
+
+    #[inline]
+    fn find(&self, hash: u64, partition: Partition, key: RequestKey) -> Option<usize> {
+        let is_match = |index: &u32| {
+            let row = &self.rows[*index as usize];
+            row.key == key && row.partition == partition
+        };
+        self.index.find(hash, is_match).map(|index| *index as usize)
+    }
+
+    /// Inserts `row` with `value`. An existing row keeps its `created_height`.
+    #[inline]
+    fn write(&mut self, hasher: &RandomState, mut row: RecordRow, value: &[u8]) {
+        row.value_offset = u32::try_from(self.values.len()).expect("snapshots bound the size of a slice");
+        row.value_length = value.len() as u32;
+        self.values.extend_from_slice(value);
+        self.written_height = self.written_height.max(row.written_height);
+        let hash = hash_key(hasher, row.partition, row.key);
+        if let Some(index) = self.find(hash, row.partition, row.key) {
+            self.rows[index] = RecordRow { created_height: self.rows[index].created_height, ..row };
+            return;
+        }
+        if self.index.len() == self.index.capacity() {
+            self.grow_index(hasher);
+        }
+        self.index
+            .insert_unique(hash, self.rows.len() as u32, |_| unreachable!("the index has spare capacity"));
+        self.rows.push(row);
+    }
+
+    /// Rehashes in row order, which reads memory sequentially.
+    #[cold]
+    fn grow_index(&mut self, hasher: &RandomState) {
+        self.index = HashTable::with_capacity(self.rows.len() * 4 + 3);
+        for (index, row) in self.rows.iter().enumerate() {
+            let hash = hash_key(hasher, row.partition, row.key);
+            self.index.insert_unique(hash, index as u32, |_| unreachable!("the index has spare capacity"));
+        }
+    }
+
+    /// Returns a slice with the rows written above `height`.
+    fn copy_newer_rows(&self, hasher: &RandomState, height: Height) -> Self {
+        let mut copy = Self::default();
+        if self.written_height > height {
+            for row in self.rows.iter().filter(|row| row.written_height > height) {
+                copy.write(hasher, *row, self.get_value(row));
+            }
+        }
+        copy
+    }
+}
+
+#[derive(Default)]
+pub struct RecordCache {
+    /// Indexed by the id's time divided by `SLICE_MS`.
+    slices: BTreeMap<u64, Slice>,
+    hasher: RandomState,
+    /// No record with this id time or a later one was evicted.
+    complete_from_ms: u64,
+}
+
+impl RecordCache {
+    #[inline]
+    pub fn find(&self, partition: Partition, key: RequestKey) -> Option<(&RecordRow, &[u8])> {
+        let slice = self.slices.get(&(key.id.timestamp_ms() / SLICE_MS))?;
+        let row = &slice.rows[slice.find(hash_key(&self.hasher, partition, key), partition, key)?];
+        Some((row, slice.get_value(row)))
+    }
+
+    #[inline]
+    pub fn write(
+        &mut self,
+        partition: Partition,
+        key: RequestKey,
+        value: &[u8],
+        created_height: Height,
+        written_height: Height,
+    ) {
+        let row =
+            RecordRow { key, partition, value_offset: 0, value_length: 0, created_height, written_height };
+        self.slices.entry(key.id.timestamp_ms() / SLICE_MS).or_default().write(&self.hasher, row, value);
+    }
+
+    pub fn get_complete_from_ms(&self) -> u64 {
+        self.complete_from_ms
+    }
+
+    /// Removes rows written at or below `evictable_height`, oldest id first, while their age is above `max_age_ms`
+    /// or the size is above `max_bytes`. Young and future ids stay unless the size is twice the budget.
+    pub fn evict(
+        &mut self,
+        evictable_height: Height,
+        ledger_time_ms: u64,
+        max_age_ms: u64,
+        max_bytes: usize,
+    ) {
+        let mut size_bytes: usize = self.slices.values().map(Slice::get_size_bytes).sum();
+        self.slices.retain(|slice_index, slice| {
+            let end_ms = (slice_index + 1) * SLICE_MS;
+            let age_ms = ledger_time_ms.saturating_sub(end_ms);
+            let limit_bytes = if age_ms > MIN_AGE_MS { max_bytes } else { max_bytes.saturating_mul(2) };
+            if age_ms <= max_age_ms && size_bytes <= limit_bytes {
+                return true;
+            }
+            if slice.rows.iter().all(|row| row.written_height > evictable_height) {
+                return true;
+            }
+            let remainder = slice.copy_newer_rows(&self.hasher, evictable_height);
+            size_bytes = size_bytes - slice.get_size_bytes() + remainder.get_size_bytes();
+            self.complete_from_ms = self.complete_from_ms.max(end_ms);
+            *slice = remainder;
+            !slice.rows.is_empty()
+        });
+    }
+}

@@ -1,0 +1,90 @@
+//! An ordered overlay on the store for everything but accounts and records.
+
+use std::collections::BTreeMap;
+
+use mojave_types::Height;
+use mojave_types::storage::StateReader;
+
+use super::keys::RowKey;
+
+/// The memory of one row besides its value.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
+pub struct CachedRow {
+    /// `None` if the row is absent.
+    pub value: Option<Box<[u8]>>,
+    /// 0 for a row from the store.
+    pub written_height: Height,
+}
+
+#[derive(Default)]
+pub struct RowCache {
+    rows: BTreeMap<RowKey, CachedRow>,
+    /// The size of the rows read from the store since the last eviction.
+    loaded_bytes: usize,
+}
+
+impl RowCache {
+    pub fn find(&self, key: &RowKey) -> Option<&CachedRow> {
+        self.rows.get(key)
+    }
+
+    /// Returns the value of `key`, and caches it if it comes from `store`.
+    pub fn load(&mut self, store: &dyn StateReader, key: RowKey) -> Option<&[u8]> {
+        let row = self.rows.entry(key).or_insert_with(|| {
+            let value = store.get(key.as_bytes());
+            self.loaded_bytes += ROW_OVERHEAD_BYTES + value.as_ref().map_or(0, Vec::len);
+            CachedRow { value: value.map(Vec::into_boxed_slice), written_height: 0 }
+        });
+        row.value.as_deref()
+    }
+
+    /// Returns the previous value if it was cached.
+    pub fn write(
+        &mut self,
+        key: RowKey,
+        value: Option<Box<[u8]>>,
+        written_height: Height,
+    ) -> Option<Box<[u8]>> {
+        self.rows.insert(key, CachedRow { value, written_height })?.value
+    }
+
+    /// Visits the keys in `start..end` in ascending order until `visit` returns false. It passes the value, and the
+    /// height of the last write or 0. A value is `None` if the row was deleted recently.
+    pub fn scan(
+        &self,
+        store: &dyn StateReader,
+        start: RowKey,
+        end: RowKey,
+        mut visit: impl FnMut(&RowKey, Option<&[u8]>, Height) -> bool,
+    ) {
+        let mut cached_rows = self.rows.range(start..end).peekable();
+        let mut is_running = true;
+        store.scan(start.as_bytes(), end.as_bytes(), &mut |stored_key, stored_value| {
+            let stored_key = RowKey::from_bytes(stored_key);
+            while let Some((key, row)) = cached_rows.next_if(|(key, _)| **key <= stored_key) {
+                is_running = visit(key, row.value.as_deref(), row.written_height);
+                if !is_running || *key == stored_key {
+                    return is_running;
+                }
+            }
+            is_running = visit(&stored_key, Some(stored_value), 0);
+            is_running
+        });
+        while is_running && let Some((key, row)) = cached_rows.next() {
+            is_running = visit(key, row.value.as_deref(), row.written_height);
+        }
+    }
+
+    pub fn get_loaded_bytes(&self) -> usize {
+        self.loaded_bytes
+    }
+
+    /// Removes the rows written at or below `evictable_height`.
+    pub fn evict(&mut self, evictable_height: Height) {
+        // Rebuilding from sorted input is linear, unlike removing rows one by one.
+        let rows = std::mem::take(&mut self.rows).into_iter();
+        self.rows = rows.filter(|(_, row)| row.written_height > evictable_height).collect();
+        self.loaded_bytes = 0;
+    }
+}
