@@ -1,7 +1,11 @@
 //! The write-ahead log, the state store and the block archive, on disk and in memory.
 
+#[cfg(feature = "disk")]
+mod disk;
 pub mod memory;
 
+#[cfg(feature = "disk")]
+pub use disk::*;
 pub use mojave_sync::{RowStore, StateStore};
 use mojave_types::storage::Partition;
 

@@ -4,4 +4,4 @@
 
 mod store;
 
-pub use store::{CheckpointId, RowStore, StateStore};
+pub use store::{CheckpointId, RowStore, StateStore, find_first_key};

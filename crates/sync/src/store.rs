@@ -41,3 +41,13 @@ pub trait StateStore: RowStore {
     /// Deletes the replacement, if there is one.
     fn discard_replacement(&self);
 }
+
+/// Returns the smallest key in `start..end`.
+pub fn find_first_key(reader: &dyn StateReader, start: &[u8], end: &[u8]) -> Option<Vec<u8>> {
+    let mut first_key = None;
+    reader.scan(start, end, &mut |key, _| {
+        first_key = Some(key.to_vec());
+        false
+    });
+    first_key
+}

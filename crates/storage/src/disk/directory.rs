@@ -1,0 +1,136 @@
+//! Initializes, locks and opens a data directory, and resets one that is empty or damaged.
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::Digest;
+use mojave_sync::StateStore;
+use mojave_types::ValidatorId;
+use mojave_types::storage::{DiskCondition, Log};
+
+use super::error::{Context, Result, StorageError};
+use super::records::RecordSequence;
+use super::store::DiskStore;
+use super::{DiskArchive, DiskLog, files};
+
+const IDENTITY_NAME: &str = "identity";
+const LOCK_NAME: &str = "lock";
+const LOG_NAME: &str = "log";
+const STATE_NAME: &str = "state";
+const ARCHIVE_NAME: &str = "archive";
+
+pub struct DataDirectory {
+    pub condition: DiskCondition,
+    /// It holds the lock on the directory.
+    pub log: DiskLog,
+    pub store: Arc<dyn StateStore>,
+    pub archive: DiskArchive,
+}
+
+/// The first-start record. It is written last, so a directory that has it is complete.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Identity {
+    network_id: Digest,
+    id: ValidatorId,
+    /// Whether the directory replaced a lost one.
+    was_reset: bool,
+}
+
+impl Identity {
+    fn describe_owner(&self) -> String {
+        format!("validator {} of network {}", self.id, self.network_id)
+    }
+}
+
+/// Prepares the directory of a validator that has never signed anything. Never use it to replace a lost disk.
+pub fn initialize(
+    data_directory: impl AsRef<Path>,
+    genesis_store: impl AsRef<Path>,
+    network_id: Digest,
+    id: ValidatorId,
+) -> Result<()> {
+    let path = data_directory.as_ref();
+    let _lock = lock_directory(path)?;
+    if path.join(IDENTITY_NAME).exists() || path.join(LOG_NAME).exists() {
+        return Err(StorageError::AlreadyInitialized(path.to_owned()));
+    }
+    reset_directory(path, genesis_store.as_ref(), &Identity { network_id, id, was_reset: false })
+}
+
+/// Opens a directory. An empty or damaged one restarts from `genesis_store` as [`DiskCondition::Lost`].
+/// The log's thread calls `on_durable` after each sync.
+pub fn open(
+    data_directory: impl AsRef<Path>,
+    genesis_store: impl AsRef<Path>,
+    network_id: Digest,
+    id: ValidatorId,
+    on_durable: Box<dyn Fn() + Send + Sync>,
+) -> Result<DataDirectory> {
+    let path = data_directory.as_ref();
+    let lock = lock_directory(path)?;
+    let expected = Identity { network_id, id, was_reset: true };
+    let on_durable = Arc::new(on_durable);
+    let open_once = || {
+        let on_durable = on_durable.clone();
+        open_intact(path, &expected, lock.try_clone().context("lock", path)?, Box::new(move || on_durable()))
+    };
+    match open_once() {
+        Err(error @ StorageError::Damaged { .. }) => {
+            tracing::warn!(%error, "the disk is lost; restarting from genesis and recovering from peers");
+            reset_directory(path, genesis_store.as_ref(), &expected)?;
+            open_once()
+        }
+        result => result,
+    }
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    files::create_directory(path)?;
+    let lock_path = path.join(LOCK_NAME);
+    let file = File::create(&lock_path).context("create", &lock_path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StorageError::Locked(path.to_owned())),
+        Err(TryLockError::Error(error)) => Err(error).context("lock", &lock_path),
+    }
+}
+
+fn open_intact(
+    path: &Path,
+    expected: &Identity,
+    lock: File,
+    on_durable: Box<dyn Fn() + Send + Sync>,
+) -> Result<DataDirectory> {
+    let identity_path = path.join(IDENTITY_NAME);
+    let identity: Identity = files::read_value(&identity_path)?;
+    if (identity.network_id, identity.id) != (expected.network_id, expected.id) {
+        return Err(StorageError::WrongOwner {
+            path: path.to_owned(),
+            expected: expected.describe_owner(),
+            actual: identity.describe_owner(),
+        });
+    }
+    let log = DiskLog::open(&path.join(LOG_NAME), lock, on_durable)?;
+    let store = Arc::new(DiskStore::open(&path.join(STATE_NAME), identity_path)?);
+    let archive = DiskArchive::open(&path.join(ARCHIVE_NAME))?;
+    let is_lost = identity.was_reset && log.get_end().0 == 0;
+    let condition = if is_lost { DiskCondition::Lost } else { DiskCondition::Intact };
+    Ok(DataDirectory { condition, log, store, archive })
+}
+
+/// Keeps the block archive: its blocks are certified, and state sync would not restore them.
+fn reset_directory(path: &Path, genesis_store: &Path, identity: &Identity) -> Result<()> {
+    let genesis_tables = DiskStore::list_genesis_tables(genesis_store)?;
+    files::remove_path(&path.join(IDENTITY_NAME))?;
+    files::sync_directory(path)?;
+    files::remove_path(&path.join(LOG_NAME))?;
+    files::remove_path(&path.join(STATE_NAME))?;
+    DiskStore::create(&path.join(STATE_NAME), &genesis_tables)?;
+    RecordSequence::create(&path.join(LOG_NAME))?;
+    if !path.join(ARCHIVE_NAME).exists() {
+        RecordSequence::create(&path.join(ARCHIVE_NAME))?;
+    }
+    files::write_value(&path.join(IDENTITY_NAME), identity)
+}

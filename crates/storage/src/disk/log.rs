@@ -1,0 +1,67 @@
+//! The write-ahead log on disk.
+
+use std::fs::File;
+use std::path::Path;
+
+use mojave_types::storage::{Log, LogPosition};
+
+use super::error::{OrStop, Result};
+use super::records::{Profile, RecordSequence};
+
+const PROFILE: Profile = Profile {
+    thread_name: "log-writer",
+    segment_bytes: 8 << 20,
+    max_spare_count: 48,
+    prewrites_zeros: true,
+    rejects_damage: true,
+};
+
+pub struct DiskLog {
+    records: RecordSequence,
+    /// The lock on the data directory. It is released after `records` has stopped writing.
+    _lock: File,
+}
+
+impl DiskLog {
+    pub(super) fn open(
+        directory: &Path,
+        lock: File,
+        on_durable: Box<dyn Fn() + Send + Sync>,
+    ) -> Result<Self> {
+        Ok(Self { records: RecordSequence::open(directory, &PROFILE, on_durable)?, _lock: lock })
+    }
+}
+
+impl Log for DiskLog {
+    fn append(&mut self, parts: &[&[u8]]) -> LogPosition {
+        LogPosition(self.records.append(parts))
+    }
+
+    fn get_end(&self) -> LogPosition {
+        LogPosition(self.records.get_end())
+    }
+
+    fn request_sync(&mut self) {
+        self.records.request_sync();
+    }
+
+    fn get_durable_end(&self) -> LogPosition {
+        LogPosition(self.records.get_durable_end())
+    }
+
+    fn read(&self, position: LogPosition) -> Option<Vec<u8>> {
+        Some(self.records.read(position.0, usize::MAX).or_stop()?.payload)
+    }
+
+    fn replay(&self, visit: &mut dyn FnMut(LogPosition, &[u8])) {
+        self.records.visit_records(&mut |position, record| visit(LogPosition(position), record)).or_stop();
+    }
+
+    fn release_before(&mut self, position: LogPosition) {
+        self.records.release_before(position.0);
+    }
+
+    fn get_size_bytes(&self) -> u64 {
+        self.records.get_end() - self.records.get_start()
+    }
+}

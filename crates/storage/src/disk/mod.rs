@@ -1,0 +1,16 @@
+//! The data directory of a validator on a real file system.
+
+mod archive;
+mod directory;
+mod error;
+mod files;
+mod log;
+mod records;
+mod store;
+mod system;
+
+pub use archive::DiskArchive;
+pub use directory::{DataDirectory, initialize, open};
+pub use error::{EXIT_CODE_IO_ERROR, Result, StorageError};
+pub use log::DiskLog;
+pub use store::write_genesis_store;

@@ -1,0 +1,229 @@
+//! An append-only sequence of records in segment files, written by a thread of its own.
+//! The write-ahead log and the block archive are each one such sequence.
+
+mod format;
+mod recovery;
+mod writer;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use self::format::{RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, Salt, get_segment_path};
+use self::writer::{Buffer, OpenSegment, Shared, Writer};
+use super::error::{Context, Result};
+use super::files;
+
+/// Unsynced appends go to the writer in pieces of this size, so that a later sync has little left to do.
+const WRITE_BEHIND_BYTES: usize = 256 << 10;
+/// An append blocks while the disk is this far behind, because memory would otherwise have no bound.
+const MAX_UNWRITTEN_BYTES: u64 = 256 << 20;
+
+pub struct Profile {
+    pub thread_name: &'static str,
+    /// A segment ends at the first write after this size.
+    pub segment_bytes: u64,
+    /// The most released segments that are kept for reuse.
+    pub max_spare_count: usize,
+    pub prewrites_zeros: bool,
+    /// Whether opening verifies every record, or only finds the end of the last segment.
+    pub rejects_damage: bool,
+}
+
+pub struct Record {
+    pub payload: Vec<u8>,
+    pub next_position: u64,
+}
+
+pub struct RecordSequence {
+    directory: PathBuf,
+    salt: Salt,
+    shared: Arc<Shared>,
+    /// The records that the writer does not have yet.
+    pending: Buffer,
+    requested_end: u64,
+    writer: Option<JoinHandle<()>>,
+}
+
+impl RecordSequence {
+    /// Creates an empty sequence in a new directory.
+    pub fn create(directory: &Path) -> Result<()> {
+        files::create_directory(directory)?;
+        writer::create_segment(directory, 0, Salt(rand::random()), None).map(drop)
+    }
+
+    /// The writer calls `on_durable` after each sync.
+    pub fn open(
+        directory: &Path,
+        profile: &'static Profile,
+        on_durable: Box<dyn Fn() + Send + Sync>,
+    ) -> Result<Self> {
+        let recovery::Recovered { salt, segment_starts, end, last_file } =
+            recovery::recover(directory, profile)?;
+        let start = *segment_starts.last().expect("recovery returns at least one segment");
+        let shared = Arc::new(Shared::new(segment_starts, end));
+        let writer = Writer {
+            shared: shared.clone(),
+            directory: directory.to_owned(),
+            profile,
+            salt,
+            segment: OpenSegment { file: last_file, start, file_bytes: SEGMENT_HEADER_BYTES + end - start },
+            written_end: end,
+            spare_paths: Vec::new(),
+            on_durable,
+        };
+        let writer = thread::Builder::new()
+            .name(profile.thread_name.to_owned())
+            .spawn(|| writer.run())
+            .context("start the writer of", directory)?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            salt,
+            shared,
+            pending: Buffer { start: end, bytes: Vec::new() },
+            requested_end: end,
+            writer: Some(writer),
+        })
+    }
+
+    pub fn get_start(&self) -> u64 {
+        self.shared.lock().segment_starts[0]
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.pending.get_end()
+    }
+
+    pub fn get_durable_end(&self) -> u64 {
+        self.shared.get_durable_end()
+    }
+
+    pub fn list_segment_starts(&self) -> Vec<u64> {
+        self.shared.lock().segment_starts.iter().copied().collect()
+    }
+
+    pub fn append(&mut self, parts: &[&[u8]]) -> u64 {
+        let position = self.get_end();
+        self.salt.encode_record(position, self.get_durable_end(), parts, &mut self.pending.bytes);
+        if self.pending.bytes.len() >= WRITE_BEHIND_BYTES {
+            self.submit_pending();
+        }
+        position
+    }
+
+    pub fn request_sync(&mut self) {
+        if self.requested_end < self.get_end() {
+            self.requested_end = self.get_end();
+            self.submit_pending();
+        }
+    }
+
+    /// Requests a sync, and returns a function that blocks until it is complete.
+    pub fn prepare_sync(&mut self) -> impl FnOnce() + Send + use<> {
+        self.request_sync();
+        let (shared, end) = (self.shared.clone(), self.get_end());
+        move || drop(shared.wait_until(|_| shared.get_durable_end() >= end))
+    }
+
+    fn submit_pending(&mut self) {
+        let next_buffer = Buffer { start: self.get_end(), bytes: Vec::new() };
+        let buffer = std::mem::replace(&mut self.pending, next_buffer);
+        let mut state = self.shared.wait_until(|state| {
+            state.unwritten.front().is_none_or(|oldest| buffer.start - oldest.start < MAX_UNWRITTEN_BYTES)
+        });
+        if !buffer.bytes.is_empty() {
+            state.unwritten.push_back(Arc::new(buffer));
+        }
+        state.requested_end = self.requested_end;
+        drop(state);
+        self.shared.has_work.notify_one();
+    }
+
+    /// Returns the record at `position`, or `None` if `position` is released or at the end. A payload above
+    /// `max_bytes` is truncated, and its checksum is then not verified.
+    pub fn read(&self, position: u64, max_bytes: usize) -> Result<Option<Record>> {
+        let read_buffer = |buffer: &Buffer| {
+            let bytes = buffer.bytes.get((position - buffer.start) as usize..)?;
+            let header = self.salt.decode_header(position, bytes)?;
+            let payload = bytes[RECORD_HEADER_BYTES..][..header.payload_bytes.min(max_bytes)].to_vec();
+            Some(Record { payload, next_position: position + header.get_record_bytes() as u64 })
+        };
+        if position >= self.pending.start {
+            return Ok(read_buffer(&self.pending));
+        }
+        let state = self.shared.lock();
+        if let Some(buffer) = state.unwritten.iter().rfind(|buffer| buffer.start <= position).cloned() {
+            drop(state);
+            return Ok(read_buffer(&buffer));
+        }
+        let Some(&start) = state.segment_starts.iter().rfind(|start| **start <= position) else {
+            return Ok(None);
+        };
+        drop(state);
+        let path = get_segment_path(&self.directory, start);
+        match self.read_file(&path, SEGMENT_HEADER_BYTES + position - start, position, max_bytes) {
+            Ok(Some(record)) => Ok(Some(record)),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error).context("read", &path),
+            _ => Err(recovery::report_invalid_record(&self.directory, start, position)),
+        }
+    }
+
+    fn read_file(
+        &self,
+        path: &Path,
+        offset: u64,
+        position: u64,
+        max_bytes: usize,
+    ) -> io::Result<Option<Record>> {
+        let file = File::open(path)?;
+        let mut header = [0; RECORD_HEADER_BYTES];
+        file.read_exact_at(&mut header, offset)?;
+        let Some(header) = self.salt.decode_header(position, &header) else { return Ok(None) };
+        let mut payload = vec![0; header.payload_bytes.min(max_bytes)];
+        file.read_exact_at(&mut payload, offset + RECORD_HEADER_BYTES as u64)?;
+        let is_valid = header.payload_bytes > max_bytes || header.matches_payload(&payload);
+        Ok(is_valid.then(|| Record { payload, next_position: position + header.get_record_bytes() as u64 }))
+    }
+
+    /// Visits every retained record in order.
+    pub fn visit_records(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<()> {
+        let state = self.shared.lock();
+        let (starts, buffers) = (state.segment_starts.clone(), state.unwritten.clone());
+        drop(state);
+        let written_end = buffers.front().map_or(self.pending.start, |buffer| buffer.start);
+        for (index, &start) in starts.iter().enumerate().filter(|(_, start)| **start < written_end) {
+            let end = starts.get(index + 1).map_or(written_end, |next_start| written_end.min(*next_start));
+            recovery::visit_segment(&self.directory, self.salt, start, end, visit)?;
+        }
+        for buffer in buffers.iter().map(Arc::as_ref).chain([&self.pending]) {
+            self.salt.visit_records(buffer.start, &buffer.bytes, visit);
+        }
+        Ok(())
+    }
+
+    /// Lets the writer delete or recycle the segments that end at or before `position`.
+    pub fn release_before(&mut self, position: u64) {
+        let mut state = self.shared.lock();
+        let count = state.segment_starts.iter().skip(1).take_while(|start| **start <= position).count();
+        if count > 0 {
+            let released_starts: Vec<u64> = state.segment_starts.drain(..count).collect();
+            state.released_starts.extend(released_starts);
+            self.shared.has_work.notify_one();
+        }
+    }
+}
+
+impl Drop for RecordSequence {
+    /// Completes the requested syncs. Other records may be lost, as in a crash.
+    fn drop(&mut self) {
+        self.shared.lock().is_closed = true;
+        self.shared.has_work.notify_one();
+        if let Some(writer) = self.writer.take() {
+            // The writer stops the process on an error, and has already reported a panic.
+            let _ = writer.join();
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! One RocksDB instance. It changes only by the ingestion of tables, so its memtable and its WAL stay empty.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use mojave_sync::RowStore;
+use mojave_types::storage::{ChangeSet, Partition, StateReader};
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter};
+
+use super::options::{self, Expiry, SharedExpiry};
+use super::{Failure, tables};
+use crate::disk::error::{Context, Result, StorageError};
+use crate::disk::files;
+
+/// The subdirectory of tables that are not yet ingested.
+const INCOMING_NAME: &str = "incoming";
+
+pub struct Database {
+    database: DB,
+    table_options: Options,
+    expiry: SharedExpiry,
+    next_table_number: AtomicU64,
+    failure: Failure,
+}
+
+/// RocksDB reports some missing files as I/O errors or invalid arguments, and others as corruption.
+fn classify_open_error(result: std::result::Result<DB, rocksdb::Error>, path: &Path) -> Result<DB> {
+    match result {
+        Err(error) if ["No such file", "does not exist"].iter().any(|text| error.as_ref().contains(text)) => {
+            Err(StorageError::damaged(path, error))
+        }
+        result => result.context("open", path),
+    }
+}
+
+impl Database {
+    fn new(database: DB, expiry: SharedExpiry, failure: Failure) -> Self {
+        Self {
+            database,
+            table_options: options::create_table_options(),
+            expiry,
+            next_table_number: AtomicU64::new(0),
+            failure,
+        }
+    }
+
+    pub fn open(path: &Path, may_create: bool, failure: Failure) -> Result<Self> {
+        let expiry = SharedExpiry::default();
+        let mut options = options::create_database_options(expiry.clone());
+        options.create_if_missing(may_create);
+        if may_create {
+            files::create_directory(path)?;
+        }
+        let database = classify_open_error(DB::open(&options, path), path)?;
+        files::remove_path(&path.join(INCOMING_NAME))?;
+        files::create_directory(&path.join(INCOMING_NAME))?;
+        Ok(Self::new(database, expiry, failure))
+    }
+
+    pub fn open_checkpoint(path: &Path, failure: Failure) -> Result<Self> {
+        let result = DB::open_for_read_only(&options::create_checkpoint_options(), path, false);
+        Ok(Self::new(classify_open_error(result, path)?, SharedExpiry::default(), failure))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        self.database.path()
+    }
+
+    pub fn set_expiry(&self, expiry: Expiry) {
+        self.expiry.set(expiry);
+    }
+
+    pub fn stop_compactions(&self) {
+        self.database.cancel_all_background_work(true);
+    }
+
+    fn allocate_table_path(&self) -> PathBuf {
+        let number = self.next_table_number.fetch_add(1, Ordering::Relaxed);
+        self.get_path().join(INCOMING_NAME).join(number.to_string())
+    }
+
+    fn ingest_tables(&self, paths: Vec<PathBuf>) -> Result<()> {
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.database
+            .ingest_external_file_opts(&options, paths)
+            .context("ingest tables into", self.get_path())
+    }
+
+    /// Adds tables by hard link, or by copy across file systems. RocksDB never modifies an ingested table.
+    pub fn link_tables(&self, source_paths: &[PathBuf]) -> Result<()> {
+        let link_table = |source_path: &PathBuf| {
+            let path = self.allocate_table_path();
+            fs::hard_link(source_path, &path)
+                .or_else(|_| fs::copy(source_path, &path).map(drop))
+                .context("link or copy", source_path)?;
+            Ok(path)
+        };
+        self.ingest_tables(source_paths.iter().map(link_table).collect::<Result<_>>()?)
+    }
+
+    fn write_and_ingest(&self, runs: Vec<Box<dyn ChangeSet>>) -> Result<()> {
+        let mut paths = Vec::new();
+        for mut run in runs {
+            paths.extend(tables::write_tables(
+                &self.table_options,
+                &self.allocate_table_path(),
+                run.as_mut(),
+                None,
+            )?);
+        }
+        self.ingest_tables(paths)
+    }
+
+    pub fn delete_partitions(&self, partitions: &[Partition]) -> Result<()> {
+        let mut stored_partitions = partitions.to_vec();
+        stored_partitions.sort();
+        stored_partitions.dedup();
+        stored_partitions.retain(|partition| {
+            mojave_sync::find_first_key(self, &partition.prefix(), &partition.end()).is_some()
+        });
+        if stored_partitions.is_empty() {
+            return Ok(());
+        }
+        let path = self.allocate_table_path();
+        let mut writer = SstFileWriter::create(&self.table_options);
+        writer.open(&path).context("create table", &path)?;
+        for partition in &stored_partitions {
+            writer.delete_range(partition.prefix(), partition.end()).context("write table", &path)?;
+        }
+        writer.finish().context("write table", &path)?;
+        self.ingest_tables(vec![path])?;
+        // The tombstones hide the rows. This frees the space of a large partition without a compaction. It
+        // could also delete a table with only a tombstone, which the end key, below any real one, excludes.
+        for partition in &stored_partitions {
+            let last_key = [&partition.prefix()[..], &[0xff; 8]].concat();
+            self.database
+                .delete_file_in_range(&partition.prefix()[..], &last_key)
+                .context("delete tables of", self.get_path())?;
+        }
+        Ok(())
+    }
+
+    pub fn create_checkpoint(&self, path: &Path) -> Result<()> {
+        Checkpoint::new(&self.database)
+            .and_then(|checkpoint| checkpoint.create_checkpoint(path))
+            .context("create checkpoint", path)
+    }
+}
+
+impl StateReader for Database {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        thread_local! {
+            static OPTIONS: ReadOptions = ReadOptions::default();
+        }
+        let result = OPTIONS.with(|options| self.database.get_pinned_opt(key, options));
+        self.failure.check(result.context("read", self.get_path())).map(|value| value.to_vec())
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if start >= end {
+            return;
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(end);
+        let mut iterator = self.database.raw_iterator_opt(options);
+        iterator.seek(start);
+        while let Some((key, value)) = iterator.item()
+            && visit(key, value)
+        {
+            iterator.next();
+        }
+        self.failure.check(iterator.status().context("scan", self.get_path()));
+    }
+}
+
+impl RowStore for Database {
+    fn ingest(&self, runs: Vec<Box<dyn ChangeSet>>) {
+        self.failure.check(self.write_and_ingest(runs));
+    }
+}

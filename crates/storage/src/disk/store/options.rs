@@ -1,0 +1,109 @@
+//! The RocksDB options. journal/state-store.md has the measurements behind them.
+
+use std::ffi::CStr;
+use std::sync::{Arc, Mutex};
+
+use mojave_types::storage::{Partition, get_row_time_ms};
+use rocksdb::compaction_filter::CompactionFilter;
+use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
+use rocksdb::{BlockBasedOptions, CompactionDecision, DBCompressionType, InfoLogger, LogLevel, Options};
+
+/// Options that the Rust binding has no setter for, and those that belong with them.
+///
+/// The partitioner ends a table before `Partition::SHARD`. The range of new moves thereby stays free in the last
+/// level, and staged chunks are ingested there instead of being compacted down.
+const DATABASE_OPTIONS: &str = "
+    allow_fallocate=false;
+    avoid_flush_during_shutdown=true;
+    max_background_jobs=2;
+    max_file_opening_threads=4;
+    stats_dump_period_sec=0;
+    stats_persist_period_sec=0;
+    bytes_per_sync=1048576;
+    max_manifest_file_size=1048576;
+    compaction_style=kCompactionStyleUniversal;
+    compaction_options_universal={size_ratio=20;min_merge_width=4;max_size_amplification_percent=400};
+    level0_file_num_compaction_trigger=12;
+    level0_slowdown_writes_trigger=1000;
+    level0_stop_writes_trigger=1000;
+    periodic_compaction_seconds=0;
+    ttl=0;
+    sst_partitioner_factory={id=SstPartitionerFixedPrefixFactory;length=2}";
+
+const BLOCK_BYTES: usize = 4096;
+const FILTER_BITS_PER_KEY: f64 = 10.0;
+
+fn create_options(has_filters: bool) -> Options {
+    let mut options = Options::default()
+        .get_options_from_string(DATABASE_OPTIONS.split_whitespace().collect::<String>())
+        .expect("the options are constant");
+    let mut table_options = BlockBasedOptions::default();
+    // The executor caches rows and the kernel caches blocks.
+    table_options.disable_cache();
+    table_options.set_block_size(BLOCK_BYTES);
+    if has_filters {
+        table_options.set_bloom_filter(FILTER_BITS_PER_KEY, false);
+    }
+    options.set_block_based_table_factory(&table_options);
+    options.set_compression_type(DBCompressionType::None);
+    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, |level, message| match level {
+        LogLevel::Error | LogLevel::Fatal => tracing::warn!(message, "RocksDB error"),
+        _ => tracing::trace!(message),
+    }));
+    options
+}
+
+pub fn create_table_options() -> Options {
+    create_options(true)
+}
+
+/// A checkpoint is only scanned, so its filters need no memory.
+pub fn create_checkpoint_options() -> Options {
+    create_options(false)
+}
+
+pub fn create_database_options(expiry: SharedExpiry) -> Options {
+    let mut options = create_options(true);
+    options.set_compaction_filter_factory(expiry);
+    options
+}
+
+/// The rows that compaction may delete.
+#[derive(Clone, Default)]
+pub struct Expiry {
+    pub live_partitions: Arc<[Partition]>,
+    pub watermark_ms: u64,
+}
+
+impl CompactionFilter for Expiry {
+    fn filter(&mut self, _level: u32, key: &[u8], _value: &[u8]) -> CompactionDecision {
+        let is_expired = get_row_time_ms(key).is_some_and(|time_ms| time_ms < self.watermark_ms)
+            && crate::is_in_partitions(key, &self.live_partitions);
+        if is_expired { CompactionDecision::Remove } else { CompactionDecision::Keep }
+    }
+
+    fn name(&self) -> &CStr {
+        c"mojave-expiry"
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct SharedExpiry(Arc<Mutex<Expiry>>);
+
+impl SharedExpiry {
+    pub fn set(&self, expiry: Expiry) {
+        *self.0.lock().expect("no thread panics while it holds the lock") = expiry;
+    }
+}
+
+impl CompactionFilterFactory for SharedExpiry {
+    type Filter = Expiry;
+
+    fn create(&mut self, _context: CompactionFilterContext) -> Expiry {
+        self.0.lock().expect("no thread panics while it holds the lock").clone()
+    }
+
+    fn name(&self) -> &CStr {
+        c"mojave-expiry"
+    }
+}
