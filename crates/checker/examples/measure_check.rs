@@ -6,7 +6,8 @@ use std::time::Instant;
 
 use hashbrown::HashMap;
 use mojave_checker::{BlockLog, CheckOptions, History, RequestTag, check_history};
-use mojave_crypto::{MerkleTree, SecretKey, hash_leaf, hash_parts};
+use mojave_crypto::{MerkleTree, hash_leaf};
+use mojave_types::testing::{build_genesis, certify_header};
 use mojave_types::*;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -14,33 +15,10 @@ use rayon::prelude::*;
 const REQUESTS_PER_ROUND: u64 = 4000;
 const INITIAL_BALANCE: Amount = 100_000_000;
 
-fn create_validator_key(shard: usize, index: usize) -> SecretKey {
-    SecretKey::from_seed(&hash_parts(&[&encode(&(shard, index))]).0)
-}
-
-fn create_network(shard_count: usize, population: Population) -> Result<Network, GenesisError> {
-    let create_validator = |shard, index| ValidatorInfo {
-        address: String::new(),
-        public_key: create_validator_key(shard, index).public_key(),
-        coin_key: [0; 32],
-    };
-    let create_committee =
-        |shard| Committee { validators: (0..10).map(|index| create_validator(shard, index)).collect() };
-    let (id, key) = (AccountId::default(), create_validator_key(0, 0).public_key());
-    Network::new(Genesis {
-        format_version: FORMAT_VERSION,
-        name: "measure-check".to_owned(),
-        is_test_network: true,
-        created_at_ms: 0,
-        parameters: Parameters::default(),
-        committees: (0..shard_count).map(create_committee).collect(),
-        planner_key: key,
-        operator_key: key,
-        registrar: id,
-        fee_account: id,
-        accounts: vec![GenesisAccount { id, key, recovery_key: None, balance: 0 }],
-        population: Some(population),
-    })
+fn create_network(shard_count: u16, population: Population) -> Result<Network, GenesisError> {
+    let mut genesis = build_genesis(shard_count, 10);
+    genesis.accounts[0].balance = 0;
+    Network::new(Genesis { population: Some(population), ..genesis })
 }
 
 /// Returns a signed transfer and its recipient. Wallet ranks follow a Zipf distribution of exponent 0.6.
@@ -96,12 +74,7 @@ impl Shard {
             let tag = RequestTag { key: entry.key, digest: entry.digest };
             self.history.record_outcome(now, tag, &self.header, &ProvenEntry { entry: entry.clone(), path });
         }
-        let (header, hash) = (self.header.clone(), self.header.compute_hash());
-        let sign =
-            |index| create_validator_key(header.shard.index(), index).sign(&network.block_domain, &hash);
-        let signatures = (0..7).map(sign).collect();
-        let certificate =
-            Certificate { header, descendants: Vec::new(), signers: ValidatorSet::full(7), signatures };
+        let (certificate, hash) = (certify_header(network, self.header.clone()), self.header.compute_hash());
         self.log.push(&CertifiedBlock { certificate, events: Vec::new(), entries });
         (self.header.parent, self.header.height) = (hash, self.header.height + 1);
     }
@@ -149,7 +122,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let population =
         Population { seed: 1, wallet_count, initial_balance: INITIAL_BALANCE, promoter_accounts: Vec::new() };
-    let network = create_network(shard_count as usize, population.clone())?;
+    let network = create_network(shard_count.try_into()?, population.clone())?;
     let (history, log) = build_input(&network, &population, request_count.into());
     let options =
         CheckOptions { use_threads: u64::from(request_count) > REQUESTS_PER_ROUND, use_porcupine: false };

@@ -2,6 +2,7 @@
 
 use mojave_checker::ViolationKind::*;
 use mojave_types::Status::{Rejected, Saved, Settled};
+use mojave_types::testing::derive_key;
 use mojave_types::*;
 
 use crate::script::*;
@@ -13,7 +14,7 @@ fn resends_conflicts_and_unexecuted_requests_pass() {
     let (request, debit, credit) = script.send_transfer(sender, recipient, 70);
     let conflicting = Request { operation: Operation::FreezeAccount, ..request.clone() };
     script.record_request(&conflicting);
-    script.send_with_key(sender, &create_key(99), Operation::FreezeAccount);
+    script.send_with_key(sender, &derive_key("stranger"), Operation::FreezeAccount);
     let first = script.commit(0, [debit, create_replay_entry(&request, sender, Saved)]);
     script.observe_outcome(&request, first, 0);
     let (header, proven) = script.prove_entry(first, 1);
@@ -130,7 +131,7 @@ fn executed_bad_signature_is_rejected() {
 #[test]
 fn replaced_key_cannot_sign_and_new_key_cannot_undo_a_freeze() {
     let mut script = Script::new();
-    let (account, key, recovery_key) = (get_wallet(0), create_key(50), create_key(51));
+    let (account, key, recovery_key) = (get_wallet(0), derive_key("new"), derive_key("recovery"));
     let rotation =
         Operation::RotateKey { key: key.public_key(), recovery_key: Some(recovery_key.public_key()) };
     let request = script.send(account, rotation.clone());

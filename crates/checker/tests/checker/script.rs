@@ -7,6 +7,7 @@ use mojave_checker::{
     BlockLog, CheckOptions, CheckReport, History, RequestTag, ViolationKind, check_history,
 };
 use mojave_crypto::{MerkleTree, SecretKey, hash_leaf};
+use mojave_types::testing::{build_genesis, certify_header};
 use mojave_types::*;
 
 pub const INITIAL_BALANCE: Amount = 100_000;
@@ -15,10 +16,6 @@ pub const RETENTION_MS: u64 = 3_600_000;
 const PROMOTER_TICKET_COUNT: u32 = 10;
 const PROMOTER_BUCKET: BucketId = BucketId(101);
 const WALLET_COUNT: u32 = 8;
-
-pub fn create_key(label: u8) -> SecretKey {
-    SecretKey::from_seed(&[label; 32])
-}
 
 fn create_population() -> Population {
     let promoter = PromoterAccount {
@@ -50,28 +47,13 @@ pub fn get_registrar() -> AccountId {
 }
 
 fn create_network() -> Network {
-    let create_committee = |shard: u8| Committee {
-        validators: Vec::from_iter((0..4).map(|index| ValidatorInfo {
-            address: String::new(),
-            public_key: create_key(shard * 4 + index).public_key(),
-            coin_key: [0; 32],
-        })),
-    };
-    let key = create_population().derive_secret_key(get_registrar()).public_key();
-    let genesis = Genesis {
-        format_version: FORMAT_VERSION,
-        name: "script".to_owned(),
-        is_test_network: true,
-        created_at_ms: START_MS,
-        parameters: Parameters { fee_bps: 200, record_retention_ms: RETENTION_MS, ..Parameters::default() },
-        committees: vec![create_committee(0), create_committee(1)],
-        planner_key: key,
-        operator_key: key,
-        registrar: get_registrar(),
-        fee_account: get_registrar(),
-        accounts: vec![GenesisAccount { id: get_registrar(), key, recovery_key: None, balance: 0 }],
-        population: Some(create_population()),
-    };
+    let mut genesis = build_genesis(2, 4);
+    genesis.created_at_ms = START_MS;
+    genesis.parameters =
+        Parameters { fee_bps: 200, record_retention_ms: RETENTION_MS, ..Parameters::default() };
+    (genesis.registrar, genesis.fee_account) = (get_registrar(), get_registrar());
+    (genesis.accounts[0].id, genesis.accounts[0].balance) = (get_registrar(), 0);
+    genesis.population = Some(create_population());
     Network::new(genesis).expect("the genesis is valid")
 }
 
@@ -256,7 +238,11 @@ impl Script {
         }
         header.entries_root = build_tree(&entries).root();
         self.heads[usize::from(shard)] = header.clone();
-        self.blocks.push(CertifiedBlock { certificate: self.certify_header(header), events, entries });
+        self.blocks.push(CertifiedBlock {
+            certificate: certify_header(&self.network, header),
+            events,
+            entries,
+        });
         self.blocks.len() - 1
     }
 
@@ -272,14 +258,6 @@ impl Script {
             ShardEvent::BucketActivated { bucket, .. } => receive_value(header, self.bucket_totals[bucket]),
             _ => {}
         }
-    }
-
-    pub fn certify_header(&self, header: BlockHeader) -> Certificate {
-        let hash = header.compute_hash();
-        let sign =
-            |index| create_key(header.shard.0 as u8 * 4 + index).sign(&self.network.block_domain, &hash);
-        let signatures = (0..3).map(sign).collect();
-        Certificate { header, descendants: Vec::new(), signers: ValidatorSet::full(3), signatures }
     }
 
     pub fn prove_entry(&self, block: BlockHandle, index: usize) -> (BlockHeader, ProvenEntry) {
