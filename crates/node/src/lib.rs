@@ -1,12 +1,16 @@
 //! Runs a validator on sockets, threads and disks, and owns the files that describe a network.
 
+pub mod deployment;
 mod fault;
 mod files;
 mod keys;
+mod process;
+mod supervisor;
 
 pub use fault::{Behavior, FaultCommand};
 pub use files::{load_network, save_genesis};
 pub use keys::ValidatorKeys;
+pub use supervisor::{HALT_EXIT_CODE, supervise_processes};
 
 /// A validator prints this line to standard output once it accepts connections.
 pub const LISTENING_LINE: &str = "listening";

@@ -23,6 +23,9 @@ macro_rules! define_commands {
 // Clients.
 
 // Operators.
+mod ceremony;
+mod genesis;
+mod keygen;
 
 // Simulation.
 
@@ -32,6 +35,9 @@ define_commands! {
     // Clients.
 
     // Operators.
+    Keygen => keygen,
+    Ceremony => ceremony,
+    Genesis => genesis,
 
     // Simulation.
 }

@@ -1,0 +1,102 @@
+//! `mojave genesis`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use mojave_client::KeyFile;
+use mojave_node::deployment::{
+    ExchangeDirectory, HostDirectory, HostsFile, Placement, assemble_genesis, derive_test_network,
+};
+use mojave_node::{load_network, save_genesis};
+use mojave_types::Network;
+
+/// Places validators on hosts and writes genesis.json.
+///
+/// The result depends on its inputs alone, so every operator runs it and compares the network id with the others.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("keys").required(true).args(["exchange", "test_network"]))]
+pub struct Arguments {
+    /// The hosts file.
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// The directory in which to write genesis.json.
+    #[arg(long)]
+    directory: PathBuf,
+    /// The exchange directory of a finished ceremony.
+    #[arg(long, value_name = "DIRECTORY")]
+    exchange: Option<PathBuf>,
+    /// Derives all keys from the network's name, with no ceremony, and writes them too. Anyone can compute them.
+    #[arg(long)]
+    test_network: bool,
+    /// With --test-network, writes the validator keys of this host only.
+    #[arg(long, value_name = "NAME", conflicts_with = "exchange")]
+    host: Option<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let file = HostsFile::load(&arguments.hosts)?;
+    let placement = Placement::compute(&file)?;
+    let directory = HostDirectory(arguments.directory);
+    let network = match arguments.exchange {
+        Some(path) => {
+            let network = assemble_genesis(&file, &placement, &ExchangeDirectory::new(path, &file.name))?;
+            check_existing_genesis(&directory, &network)?;
+            network
+        }
+        None => write_test_keys(&file, &placement, &directory, arguments.host.as_deref())?,
+    };
+    save_genesis(directory.get_genesis_path(), &network.genesis)?;
+
+    let (max_per_site, max_faulty) = (placement.max_per_site, network.committee_size.max_faulty());
+    if max_per_site > max_faulty {
+        eprintln!(
+            "warning: a site has {max_per_site} validators of one committee, but a committee tolerates \
+             {max_faulty} faults; the loss of that site stops the shard"
+        );
+    }
+    println!("wrote {}", directory.get_genesis_path().display());
+    println!("network id: {}", network.id);
+    Ok(())
+}
+
+/// Addresses may be replaced, since they are not part of the network id. Anything else would orphan the data.
+fn check_existing_genesis(directory: &HostDirectory, network: &Network) -> Result<()> {
+    let path = directory.get_genesis_path();
+    if path.exists() {
+        let existing_id = load_network(&path)?.id;
+        ensure!(
+            existing_id == network.id,
+            "{} belongs to network {existing_id}, not {}; use another directory",
+            path.display(),
+            network.id
+        );
+    }
+    Ok(())
+}
+
+fn write_test_keys(
+    file: &HostsFile,
+    placement: &Placement,
+    directory: &HostDirectory,
+    host: Option<&str>,
+) -> Result<Network> {
+    let host_index = host.map(|name| file.find_host(name)).transpose()?;
+    let test_network = derive_test_network(file, placement)?;
+    check_existing_genesis(directory, &test_network.network)?;
+    let validators = placement.committees.iter().flatten().zip(test_network.validator_keys.iter().flatten());
+    for (assignment, keys) in validators {
+        let path = directory.get_key_path(assignment.id);
+        if host_index.is_none_or(|index| index == assignment.host_index) && !path.exists() {
+            keys.save(path)?;
+        }
+    }
+    let key_directory = directory.0.join("keys");
+    std::fs::create_dir_all(&key_directory)?;
+    for (name, account, secret_key) in test_network.role_keys {
+        let path = key_directory.join(format!("{name}.key"));
+        if !path.exists() {
+            KeyFile { account, secret_key }.save(path)?;
+        }
+    }
+    Ok(test_network.network)
+}

@@ -1,0 +1,250 @@
+//! Distributed generation of each committee's coin key: the Pedersen protocol of FROST, over files.
+//!
+//! Every member deals a random polynomial, and a coin secret is the sum of the values dealt to its holder, so nobody
+//! learns the whole secret. All members must confirm the same identities, which rules out equivocation. Any member
+//! can make the ceremony fail, and the error names it; none can make it succeed with a wrong key.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use frost_ristretto255::Identifier;
+use frost_ristretto255::keys::dkg::{self, round1, round2};
+use hpke::aead::ChaCha20Poly1305;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256;
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use mojave_crypto::coin::CoinSecret;
+use mojave_crypto::{Digest, SecretKey};
+use mojave_types::{Committee, CommitteeSize, Network, ValidatorId, ValidatorInfo, encode, hash_value};
+use serde::{Deserialize, Serialize};
+
+use super::exchange::{Confirmation, EncryptedShare, HexBytes, Identity, Shares, Signed};
+use super::{ExchangeDirectory, HostDirectory, HostsFile, Placement};
+use crate::files::{Access, FormatVersion, read_json, write_json};
+use crate::keys::{KeyFile, SecretBytes};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CeremonyProgress {
+    /// These files of other members are needed next.
+    Waiting(Vec<PathBuf>),
+    /// The key file has its coin secret, and the confirmation is in the exchange directory.
+    Finished,
+}
+
+/// What a validator keeps between the steps. It is deleted at the end.
+#[derive(Serialize, Deserialize)]
+struct CeremonySecret {
+    format_version: FormatVersion,
+    encryption_seed: SecretBytes,
+    polynomial: round1::SecretPackage,
+    commitment: HexBytes,
+    /// Set before the shares are published. Dealing again to another roster would reveal further shares.
+    roster: Option<Digest>,
+}
+
+/// The identities of one committee.
+struct Roster {
+    members: Vec<(ValidatorId, Signed<Identity>)>,
+    digest: Digest,
+}
+
+impl Roster {
+    fn read(exchange: &ExchangeDirectory, members: &[ValidatorId]) -> Result<Self> {
+        let members = members.iter().map(|id| Ok((*id, exchange.read_signed(*id)?))).collect::<Result<Vec<_>>>()?;
+        Ok(Self { digest: hash_value("mojave/ceremony-roster:", &members), members })
+    }
+
+    fn list_others(&self, id: ValidatorId) -> impl Iterator<Item = &(ValidatorId, Signed<Identity>)> {
+        self.members.iter().filter(move |(member, _)| *member != id)
+    }
+
+    /// Names the member that a FROST error blames.
+    fn explain_error(&self, error: frost_ristretto255::Error) -> anyhow::Error {
+        match self.members.iter().find(|(id, _)| error.culprits().contains(&get_identifier(*id))) {
+            Some((id, _)) => anyhow!("validator {id} published invalid ceremony data: {error}"),
+            None => anyhow!("invalid ceremony data: {error}"),
+        }
+    }
+}
+
+/// Validator `i` holds the value at `i + 1`, as the coin requires.
+fn get_identifier(id: ValidatorId) -> Identifier {
+    Identifier::try_from(u16::from(id.index.0) + 1).expect("the identifier is not zero")
+}
+
+impl CeremonySecret {
+    fn build_identity(&self) -> Identity {
+        let (_, encryption_key) = X25519HkdfSha256::derive_keypair(&self.encryption_seed.0);
+        Identity { encryption_key: HexBytes(encryption_key.to_bytes().to_vec()), commitment: self.commitment.clone() }
+    }
+
+    fn decrypt_share(&self, share: &EncryptedShare, context: &[u8]) -> Result<round2::Package> {
+        let (decryption_key, _) = X25519HkdfSha256::derive_keypair(&self.encryption_seed.0);
+        let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+            &OpModeR::Base,
+            &decryption_key,
+            &Deserializable::from_bytes(&share.encapsulated_key.0)?,
+            context,
+            &share.ciphertext.0,
+            &[],
+        )?;
+        Ok(round2::Package::deserialize(&plaintext)?)
+    }
+}
+
+fn encrypt_share(share: &round2::Package, recipient: &Identity, context: &[u8]) -> Result<EncryptedShare> {
+    let (encapsulated_key, ciphertext) = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+        &OpModeS::Base,
+        &Deserializable::from_bytes(&recipient.encryption_key.0)?,
+        context,
+        &share.serialize()?,
+        &[],
+    )?;
+    let encapsulated_key = HexBytes(encapsulated_key.to_bytes().to_vec());
+    Ok(EncryptedShare { encapsulated_key, ciphertext: HexBytes(ciphertext) })
+}
+
+/// Step 1: creates the validator's private files and publishes its identity. Existing keys are kept.
+pub fn generate_validator_keys(
+    id: ValidatorId,
+    size: CommitteeSize,
+    directory: &HostDirectory,
+    exchange: &ExchangeDirectory,
+) -> Result<()> {
+    let (key_path, secret_path) = (directory.get_key_path(id), directory.get_ceremony_secret_path(id));
+    if !key_path.exists() {
+        let (polynomial, commitment) =
+            dkg::part1(get_identifier(id), size.0 as u16, size.quorum() as u16, rand_core::OsRng)?;
+        let secret = CeremonySecret {
+            format_version: FormatVersion,
+            encryption_seed: SecretBytes(rand::random()),
+            polynomial,
+            commitment: HexBytes(commitment.serialize()?),
+            roster: None,
+        };
+        write_json(&secret_path, &secret, Access::Private)?;
+        let secret_key = SecretBytes(rand::random());
+        KeyFile { format_version: FormatVersion, is_test_key: false, secret_key, coin_secret: None }.save(&key_path)?;
+    }
+    let key_file = KeyFile::load(&key_path)?;
+    ensure!(key_file.coin_secret.is_none(), "{} is already complete; use a new directory", key_path.display());
+    let secret: CeremonySecret = read_json(&secret_path, Access::Private)?;
+    exchange.publish(id, &key_file.get_secret_key(), secret.build_identity())
+}
+
+/// Steps 2 and 3, as far as the files in `exchange` allow. It may be repeated.
+pub fn advance_ceremony(
+    id: ValidatorId,
+    size: CommitteeSize,
+    directory: &HostDirectory,
+    exchange: &ExchangeDirectory,
+) -> Result<CeremonyProgress> {
+    let (key_path, secret_path) = (directory.get_key_path(id), directory.get_ceremony_secret_path(id));
+    let mut key_file = KeyFile::load(&key_path)?;
+    if key_file.coin_secret.is_some() && !secret_path.exists() {
+        return Ok(CeremonyProgress::Finished);
+    }
+    let mut secret: CeremonySecret = read_json(&secret_path, Access::Private)?;
+    let members: Vec<_> = size.members().iter().map(|index| ValidatorId { index, ..id }).collect();
+    let missing_files = exchange.list_missing_files::<Identity>(&members);
+    if !missing_files.is_empty() {
+        return Ok(CeremonyProgress::Waiting(missing_files));
+    }
+    let (key, roster) = (key_file.get_secret_key(), Roster::read(exchange, &members)?);
+    exchange.read_body::<Identity>(id, &key.public_key())?;
+    ensure!(
+        *secret.roster.get_or_insert(roster.digest) == roster.digest,
+        "an identity of shard {} changed after {id} dealt its shares; start again with new keys",
+        id.shard
+    );
+    write_json(&secret_path, &secret, Access::Private)?;
+
+    let mut commitments = BTreeMap::new();
+    for (member, identity) in roster.list_others(id) {
+        let commitment = round1::Package::deserialize(&identity.body.commitment.0);
+        commitments.insert(get_identifier(*member), commitment.with_context(|| format!("commitment of {member}"))?);
+    }
+    let (state, shares) =
+        dkg::part2(secret.polynomial.clone(), &commitments).map_err(|error| roster.explain_error(error))?;
+    if !exchange.get_path::<Shares>(id).exists() {
+        publish_shares(id, &key, &roster, &shares, exchange)?;
+    }
+    let missing_files = exchange.list_missing_files::<Shares>(&members);
+    if !missing_files.is_empty() {
+        return Ok(CeremonyProgress::Waiting(missing_files));
+    }
+
+    let received_shares = receive_shares(id, &secret, &roster, exchange)?;
+    let (own_keys, public_keys) =
+        dkg::part3(&state, &commitments, &received_shares).map_err(|error| roster.explain_error(error))?;
+    let coin_keys = public_keys.verifying_shares().values().map(|key| Ok(HexBytes(key.serialize()?)));
+    let coin_secret = own_keys.signing_share().serialize().try_into().ok();
+    let coin_secret = coin_secret.and_then(|bytes| CoinSecret::from_bytes(&bytes)).context("invalid coin secret")?;
+    key_file.coin_secret = Some(SecretBytes(coin_secret.to_bytes()));
+    key_file.save(&key_path)?;
+    exchange.publish(id, &key, Confirmation { roster: roster.digest, coin_keys: coin_keys.collect::<Result<_>>()? })?;
+    std::fs::remove_file(&secret_path).with_context(|| format!("cannot delete {}", secret_path.display()))?;
+    Ok(CeremonyProgress::Finished)
+}
+
+fn publish_shares(
+    id: ValidatorId,
+    key: &SecretKey,
+    roster: &Roster,
+    shares: &BTreeMap<Identifier, round2::Package>,
+    exchange: &ExchangeDirectory,
+) -> Result<()> {
+    let encrypted_shares = roster.members.iter().map(|(member, identity)| {
+        let context = encode(&(roster.digest, id, member));
+        let share = shares.get(&get_identifier(*member)).map(|share| encrypt_share(share, &identity.body, &context));
+        share.transpose().with_context(|| format!("cannot encrypt to the encryption_key of validator {member}"))
+    });
+    exchange.publish(id, key, Shares { roster: roster.digest, shares: encrypted_shares.collect::<Result<_>>()? })
+}
+
+fn receive_shares(
+    id: ValidatorId,
+    secret: &CeremonySecret,
+    roster: &Roster,
+    exchange: &ExchangeDirectory,
+) -> Result<BTreeMap<Identifier, round2::Package>> {
+    let receive_share = |(author, identity): &(ValidatorId, Signed<Identity>)| {
+        let shares: Shares = exchange.read_body(*author, &identity.public_key)?;
+        ensure!(shares.roster == roster.digest, "validators {author} and {id} have different identity files");
+        let share = shares.shares.get(id.index.index()).and_then(Option::as_ref).context("it is missing");
+        let share = share.and_then(|share| secret.decrypt_share(share, &encode(&(roster.digest, author, id))));
+        Ok((get_identifier(*author), share.with_context(|| format!("invalid share from {author} to {id}"))?))
+    };
+    roster.list_others(id).map(receive_share).collect()
+}
+
+/// Builds the genesis of a real network, if all members of each committee have confirmed the same keys.
+pub fn assemble_genesis(file: &HostsFile, placement: &Placement, exchange: &ExchangeDirectory) -> Result<Network> {
+    let mut committees = Vec::new();
+    for assignments in &placement.committees {
+        let members: Vec<_> = assignments.iter().map(|assignment| assignment.id).collect();
+        let roster = Roster::read(exchange, &members)?;
+        let mut first_confirmation = None;
+        let mut validators = Vec::new();
+        for ((id, identity), assignment) in roster.members.iter().zip(assignments) {
+            let confirmation: Confirmation = exchange.read_body(*id, &identity.public_key)?;
+            ensure!(confirmation.roster == roster.digest, "validator {id} confirmed other identity files");
+            let coin_keys = confirmation.coin_keys;
+            let coin_key = coin_keys.get(id.index.index()).and_then(|key| key.0.as_slice().try_into().ok());
+            let coin_key = coin_key.with_context(|| format!("validator {id} confirmed no coin key of its own"))?;
+            ensure!(
+                *first_confirmation.get_or_insert_with(|| coin_keys.clone()) == coin_keys,
+                "validators {} and {id} confirmed different coin keys",
+                members[0]
+            );
+            validators.push(ValidatorInfo {
+                address: assignment.address.clone(),
+                public_key: identity.public_key,
+                coin_key,
+            });
+        }
+        committees.push(Committee { validators });
+    }
+    Ok(Network::new(file.build_genesis(committees, false)?)?)
+}

@@ -1,0 +1,15 @@
+//! The path from a list of hosts to a genesis file and the keys of each host.
+
+mod ceremony;
+mod dealer;
+mod directory;
+mod exchange;
+mod hosts;
+mod placement;
+
+pub use ceremony::{CeremonyProgress, advance_ceremony, assemble_genesis, generate_validator_keys};
+pub use dealer::{TestNetwork, derive_test_network};
+pub use directory::HostDirectory;
+pub use exchange::ExchangeDirectory;
+pub use hosts::{Host, HostsFile};
+pub use placement::{Assignment, Placement};

@@ -1,0 +1,105 @@
+//! The Prometheus form of a sample.
+
+use std::fmt;
+
+use mojave_types::ValidatorId;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use super::monitor::Sample;
+
+const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000, 2000, 5000, 10_000];
+
+pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
+    let labels = [("shard", id.shard.to_string()), ("validator", id.to_string())];
+    let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
+    let mut registry = Registry::with_prefix_and_labels("mojave", labels);
+    registry.register_collector(Box::new(sample));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}
+
+impl Collector for Sample {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let Self { status, transport } = self;
+        #[rustfmt::skip]
+        let gauges = [
+            ("ready", "1 unless the validator is recovering, syncing or catching up.", status.is_ready.into()),
+            ("round", "The current consensus round.", status.round),
+            ("executed_height", "The newest executed block.", status.executed_height),
+            ("certified_height", "The newest certified block.", status.certified_height),
+            ("epoch", "The version of the ownership map.", status.epoch),
+            ("eligible_validators", "Members that can be leaders.", status.eligible.len() as u64),
+            ("misbehaving_validators", "Members that sent invalid messages.", status.misbehaving.len() as u64),
+            ("dag_bytes", "The size of the DAG in memory.", status.dag_bytes),
+            ("log_bytes", "The size of the write-ahead log.", status.log_bytes),
+            ("pending_requests", "Admitted requests that are not committed.", status.pending_request_count),
+            ("unacknowledged_segments", "The backlog of all channels.", status.unacknowledged_segment_count),
+            ("max_commit_gap_milliseconds", "The longest stall since the start.", status.max_commit_gap_ms),
+            ("validator_connections", "Connections to validators.", transport.validator_connection_count as u64),
+            ("client_connections", "Connections from clients.", transport.client_connection_count as u64),
+            ("validator_buffer_bytes", "Bytes buffered for validators.", transport.validator_buffer_bytes as u64),
+            ("client_buffer_bytes", "Bytes buffered for clients.", transport.client_buffer_bytes as u64),
+        ];
+        for (name, help, value) in gauges {
+            ConstGauge::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
+        }
+        let counters = [
+            ("executed_entries", "Entries in executed blocks.", status.executed_entry_count),
+            ("overloaded_refusals", "Requests refused as overloaded.", status.overloaded_refusal_count),
+            ("event_loop_turns", "Wake-ups of the protocol thread.", transport.turn_count),
+            ("sent_frames", "Frames queued for sending.", transport.sent_frame_count),
+            ("sent_bytes", "Bytes in sent frames.", transport.sent_bytes),
+            ("received_frames", "Frames received.", transport.received_frame_count),
+            ("received_bytes", "Bytes in received frames.", transport.received_bytes),
+            ("dropped_frames", "Frames for a full queue or a closed client.", transport.dropped_frame_count),
+        ];
+        for (name, help, value) in counters {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Counter)?)?;
+        }
+        encode_commit_latency(&status.commit_latency_counts, &mut encoder)
+    }
+}
+
+fn encode_commit_latency(counts: &[(u32, u64)], encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+    let bounds = LATENCY_BUCKETS_MS.iter().map(|bound_ms| f64::from(*bound_ms) / 1000.0).chain([f64::MAX]);
+    let mut buckets: Vec<(f64, u64)> = bounds.map(|bound| (bound, 0)).collect();
+    for (latency_ms, count) in counts {
+        buckets[LATENCY_BUCKETS_MS.partition_point(|bound_ms| bound_ms < latency_ms)].1 += count;
+    }
+    let sum = counts.iter().map(|(latency_ms, count)| f64::from(*latency_ms) / 1000.0 * *count as f64).sum();
+    let total_count = counts.iter().map(|(_, count)| count).sum();
+    let help = "The time from the arrival of a request here to its commit here.";
+    let mut encoder = encoder.encode_descriptor("commit_latency_seconds", help, None, MetricType::Histogram)?;
+    encoder.encode_histogram::<NoLabelSet>(sum, total_count, &buckets, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{ShardId, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn metrics_have_labels_and_cumulative_buckets() {
+        let mut sample = Sample::default();
+        sample.status.round = 7;
+        sample.status.commit_latency_counts = vec![(100, 2), (101, 1), (60_000, 1)];
+        sample.transport.sent_frame_count = 9;
+        let text = encode_metrics(ValidatorId { shard: ShardId(2), index: ValidatorIndex(3) }, sample);
+        for expected in [
+            r#"mojave_round{shard="2",validator="2-3"} 7"#,
+            r#"mojave_sent_frames_total{shard="2",validator="2-3"} 9"#,
+            r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="0.1"} 2"#,
+            r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="0.15"} 3"#,
+            r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="+Inf"} 4"#,
+        ] {
+            assert!(text.lines().any(|line| line == expected), "{expected} is not in {text}");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Runs several child processes, restarts those that exit, and stops them all on SIGTERM or SIGINT.
+
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+/// The exit code of a validator that must not run again until an operator has looked at it.
+pub const HALT_EXIT_CODE: i32 = 3;
+
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
+/// A child that ran for this long also restarts with the minimum delay.
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+/// The time between SIGTERM and SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+
+enum State {
+    Waiting { start_at: Instant },
+    Running { child: Child, started_at: Instant },
+    Halted,
+}
+
+struct Supervised {
+    name: String,
+    command: Command,
+    state: State,
+    restart_delay: Duration,
+}
+
+impl Supervised {
+    fn update_state(&mut self) -> Result<()> {
+        match &mut self.state {
+            State::Waiting { start_at } if *start_at <= Instant::now() => match self.command.spawn() {
+                Ok(child) => {
+                    tracing::info!(validator = self.name, pid = child.id(), "started");
+                    self.state = State::Running { child, started_at: Instant::now() };
+                }
+                Err(error) => {
+                    tracing::error!(validator = self.name, %error, "cannot start");
+                    self.schedule_restart();
+                }
+            },
+            State::Running { child, started_at } => {
+                if let Some(status) = child.try_wait()? {
+                    let run_time = started_at.elapsed();
+                    self.handle_exit(status, run_time);
+                }
+            }
+            State::Waiting { .. } | State::Halted => {}
+        }
+        Ok(())
+    }
+
+    fn handle_exit(&mut self, status: ExitStatus, run_time: Duration) {
+        if status.code() == Some(HALT_EXIT_CODE) {
+            tracing::error!(validator = self.name, "halted; it will not be restarted");
+            self.state = State::Halted;
+            return;
+        }
+        if run_time >= MAX_RESTART_DELAY || status.success() {
+            self.restart_delay = MIN_RESTART_DELAY;
+        }
+        tracing::warn!(validator = self.name, %status, restart_delay = ?self.restart_delay, "exited");
+        self.schedule_restart();
+    }
+
+    fn schedule_restart(&mut self) {
+        self.state = State::Waiting { start_at: Instant::now() + self.restart_delay };
+        self.restart_delay = (self.restart_delay * 2).min(MAX_RESTART_DELAY);
+    }
+}
+
+/// Runs the named commands until a signal arrives or all have halted. Each child gets a pipe as its standard input,
+/// which closes if the supervisor dies.
+pub fn supervise_processes(commands: Vec<(String, Command)>) -> Result<()> {
+    let signals = spawn_signal_thread()?;
+    let create_process = |(name, mut command): (String, Command)| {
+        command.stdin(Stdio::piped()).stdout(Stdio::null());
+        let state = State::Waiting { start_at: Instant::now() };
+        Supervised { name, command, state, restart_delay: MIN_RESTART_DELAY }
+    };
+    let mut processes: Vec<_> = commands.into_iter().map(create_process).collect();
+    loop {
+        processes.iter_mut().try_for_each(Supervised::update_state)?;
+        ensure!(
+            processes.iter().any(|process| !matches!(process.state, State::Halted)),
+            "every validator of this host has halted"
+        );
+        let start_times = processes.iter().filter_map(|process| match process.state {
+            State::Waiting { start_at } => Some(start_at),
+            _ => None,
+        });
+        let timeout = start_times.min().map_or(Duration::MAX, |time| time.duration_since(Instant::now()));
+        if let Ok(SIGTERM | SIGINT) = signals.recv_timeout(timeout) {
+            return stop_processes(processes, &signals);
+        }
+    }
+}
+
+fn spawn_signal_thread() -> Result<Receiver<i32>> {
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGCHLD])?;
+    let (sender, receiver) = mpsc::sync_channel(1);
+    let forward_signals = move || signals.forever().try_for_each(|signal| sender.send(signal));
+    std::thread::Builder::new().name("signals".to_owned()).spawn(forward_signals)?;
+    Ok(receiver)
+}
+
+fn stop_processes(processes: Vec<Supervised>, signals: &Receiver<i32>) -> Result<()> {
+    tracing::info!("stopping all validators");
+    let mut children = Vec::new();
+    for process in processes {
+        if let State::Running { child, .. } = process.state {
+            rustix::process::kill_process(Pid::from_child(&child), Signal::TERM)?;
+            children.push((process.name, child));
+        }
+    }
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    for (name, mut child) in children {
+        while child.try_wait()?.is_none() {
+            if signals.recv_timeout(deadline.duration_since(Instant::now())).is_err() {
+                tracing::warn!(validator = name, timeout = ?STOP_TIMEOUT, "did not stop; sending SIGKILL");
+                child.kill()?;
+                child.wait()?;
+            }
+        }
+    }
+    Ok(())
+}
