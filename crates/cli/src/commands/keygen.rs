@@ -41,7 +41,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 generate_validator_keys(assignment.id, host.committee_size, &host.directory, &host.exchange)?;
                 println!("validator {} will listen on {}", assignment.id, assignment.address);
             }
-            println!("Copy the exchange directory's files to the other operators, then run `mojave ceremony`.");
+            println!(
+                "Copy the exchange directory's files to the other operators, then run `mojave ceremony`."
+            );
             Ok(())
         }
         Kind::Account { path } => generate_key_file(path, Some(AccountId(rand::random()))),

@@ -117,7 +117,6 @@ fn validate_config(config: &EndpointConfig) -> Result<(), String> {
                 .then_some(())
                 .ok_or_else(|| format!("genesis does not list key {key} for validator {id}"))
         }
-        None if config.listener.is_some() => Err("a listener requires a validator identity".to_owned()),
         None => Ok(()),
     }
 }
@@ -127,12 +126,7 @@ impl Endpoint {
         validate_config(&config).map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
         let EndpointConfig { network, identity, listener, emulation, limits } = config;
         let poller = Poller::new()?;
-        let mut listener =
-            listener.map(|listener| configure_listener(listener, limits.dead_peer_timeout)).transpose()?;
-        if let Some(listener) = &mut listener {
-            poller.get_registry().register(listener, LISTENER_TOKEN, Interest::READABLE)?;
-        }
-        Ok(Self {
+        let mut endpoint = Self {
             tls: TlsContext::new(&network, identity.as_ref().map(|(_, secret_key)| secret_key))?,
             network,
             local_id: identity.map(|(id, _)| id),
@@ -140,7 +134,7 @@ impl Endpoint {
             emulation,
             resolver: Resolver::new(poller.get_waker()),
             poller,
-            listener,
+            listener: None,
             is_listener_ready: false,
             next_token: LISTENER_TOKEN.0 + 1,
             sessions: HashMap::default(),
@@ -158,7 +152,23 @@ impl Endpoint {
             ready_sockets: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
             statistics: Statistics::default(),
-        })
+        };
+        listener.map(|listener| endpoint.start_listening(listener)).transpose()?;
+        Ok(endpoint)
+    }
+
+    /// Accepts connections from `listener`, for a validator that was not ready to do so when it created the endpoint.
+    pub fn start_listening(&mut self, listener: std::net::TcpListener) -> io::Result<()> {
+        if self.local_id.is_none() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "a listener requires a validator identity",
+            ));
+        }
+        let mut listener = configure_listener(listener, self.limits.dead_peer_timeout)?;
+        self.poller.get_registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        self.listener = Some(listener);
+        Ok(())
     }
 
     /// Queues `frame` for the next `flush`, and dials if there is no connection. It drops the frame if the queue is

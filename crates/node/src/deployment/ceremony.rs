@@ -51,7 +51,8 @@ struct Roster {
 
 impl Roster {
     fn read(exchange: &ExchangeDirectory, members: &[ValidatorId]) -> Result<Self> {
-        let members = members.iter().map(|id| Ok((*id, exchange.read_signed(*id)?))).collect::<Result<Vec<_>>>()?;
+        let members =
+            members.iter().map(|id| Ok((*id, exchange.read_signed(*id)?))).collect::<Result<Vec<_>>>()?;
         Ok(Self { digest: hash_value("mojave/ceremony-roster:", &members), members })
     }
 
@@ -76,7 +77,10 @@ fn get_identifier(id: ValidatorId) -> Identifier {
 impl CeremonySecret {
     fn build_identity(&self) -> Identity {
         let (_, encryption_key) = X25519HkdfSha256::derive_keypair(&self.encryption_seed.0);
-        Identity { encryption_key: HexBytes(encryption_key.to_bytes().to_vec()), commitment: self.commitment.clone() }
+        Identity {
+            encryption_key: HexBytes(encryption_key.to_bytes().to_vec()),
+            commitment: self.commitment.clone(),
+        }
     }
 
     fn decrypt_share(&self, share: &EncryptedShare, context: &[u8]) -> Result<round2::Package> {
@@ -94,13 +98,14 @@ impl CeremonySecret {
 }
 
 fn encrypt_share(share: &round2::Package, recipient: &Identity, context: &[u8]) -> Result<EncryptedShare> {
-    let (encapsulated_key, ciphertext) = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
-        &OpModeS::Base,
-        &Deserializable::from_bytes(&recipient.encryption_key.0)?,
-        context,
-        &share.serialize()?,
-        &[],
-    )?;
+    let (encapsulated_key, ciphertext) =
+        hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
+            &OpModeS::Base,
+            &Deserializable::from_bytes(&recipient.encryption_key.0)?,
+            context,
+            &share.serialize()?,
+            &[],
+        )?;
     let encapsulated_key = HexBytes(encapsulated_key.to_bytes().to_vec());
     Ok(EncryptedShare { encapsulated_key, ciphertext: HexBytes(ciphertext) })
 }
@@ -125,10 +130,15 @@ pub fn generate_validator_keys(
         };
         write_json(&secret_path, &secret, Access::Private)?;
         let secret_key = SecretBytes(rand::random());
-        KeyFile { format_version: FormatVersion, is_test_key: false, secret_key, coin_secret: None }.save(&key_path)?;
+        KeyFile { format_version: FormatVersion, is_test_key: false, secret_key, coin_secret: None }
+            .save(&key_path)?;
     }
     let key_file = KeyFile::load(&key_path)?;
-    ensure!(key_file.coin_secret.is_none(), "{} is already complete; use a new directory", key_path.display());
+    ensure!(
+        key_file.coin_secret.is_none(),
+        "{} is already complete; use a new directory",
+        key_path.display()
+    );
     let secret: CeremonySecret = read_json(&secret_path, Access::Private)?;
     exchange.publish(id, &key_file.get_secret_key(), secret.build_identity())
 }
@@ -163,7 +173,8 @@ pub fn advance_ceremony(
     let mut commitments = BTreeMap::new();
     for (member, identity) in roster.list_others(id) {
         let commitment = round1::Package::deserialize(&identity.body.commitment.0);
-        commitments.insert(get_identifier(*member), commitment.with_context(|| format!("commitment of {member}"))?);
+        commitments
+            .insert(get_identifier(*member), commitment.with_context(|| format!("commitment of {member}"))?);
     }
     let (state, shares) =
         dkg::part2(secret.polynomial.clone(), &commitments).map_err(|error| roster.explain_error(error))?;
@@ -180,10 +191,15 @@ pub fn advance_ceremony(
         dkg::part3(&state, &commitments, &received_shares).map_err(|error| roster.explain_error(error))?;
     let coin_keys = public_keys.verifying_shares().values().map(|key| Ok(HexBytes(key.serialize()?)));
     let coin_secret = own_keys.signing_share().serialize().try_into().ok();
-    let coin_secret = coin_secret.and_then(|bytes| CoinSecret::from_bytes(&bytes)).context("invalid coin secret")?;
+    let coin_secret =
+        coin_secret.and_then(|bytes| CoinSecret::from_bytes(&bytes)).context("invalid coin secret")?;
     key_file.coin_secret = Some(SecretBytes(coin_secret.to_bytes()));
     key_file.save(&key_path)?;
-    exchange.publish(id, &key, Confirmation { roster: roster.digest, coin_keys: coin_keys.collect::<Result<_>>()? })?;
+    exchange.publish(
+        id,
+        &key,
+        Confirmation { roster: roster.digest, coin_keys: coin_keys.collect::<Result<_>>()? },
+    )?;
     std::fs::remove_file(&secret_path).with_context(|| format!("cannot delete {}", secret_path.display()))?;
     Ok(CeremonyProgress::Finished)
 }
@@ -197,10 +213,17 @@ fn publish_shares(
 ) -> Result<()> {
     let encrypted_shares = roster.members.iter().map(|(member, identity)| {
         let context = encode(&(roster.digest, id, member));
-        let share = shares.get(&get_identifier(*member)).map(|share| encrypt_share(share, &identity.body, &context));
-        share.transpose().with_context(|| format!("cannot encrypt to the encryption_key of validator {member}"))
+        let share =
+            shares.get(&get_identifier(*member)).map(|share| encrypt_share(share, &identity.body, &context));
+        share
+            .transpose()
+            .with_context(|| format!("cannot encrypt to the encryption_key of validator {member}"))
     });
-    exchange.publish(id, key, Shares { roster: roster.digest, shares: encrypted_shares.collect::<Result<_>>()? })
+    exchange.publish(
+        id,
+        key,
+        Shares { roster: roster.digest, shares: encrypted_shares.collect::<Result<_>>()? },
+    )
 }
 
 fn receive_shares(
@@ -213,14 +236,19 @@ fn receive_shares(
         let shares: Shares = exchange.read_body(*author, &identity.public_key)?;
         ensure!(shares.roster == roster.digest, "validators {author} and {id} have different identity files");
         let share = shares.shares.get(id.index.index()).and_then(Option::as_ref).context("it is missing");
-        let share = share.and_then(|share| secret.decrypt_share(share, &encode(&(roster.digest, author, id))));
+        let share =
+            share.and_then(|share| secret.decrypt_share(share, &encode(&(roster.digest, author, id))));
         Ok((get_identifier(*author), share.with_context(|| format!("invalid share from {author} to {id}"))?))
     };
     roster.list_others(id).map(receive_share).collect()
 }
 
 /// Builds the genesis of a real network, if all members of each committee have confirmed the same keys.
-pub fn assemble_genesis(file: &HostsFile, placement: &Placement, exchange: &ExchangeDirectory) -> Result<Network> {
+pub fn assemble_genesis(
+    file: &HostsFile,
+    placement: &Placement,
+    exchange: &ExchangeDirectory,
+) -> Result<Network> {
     let mut committees = Vec::new();
     for assignments in &placement.committees {
         let members: Vec<_> = assignments.iter().map(|assignment| assignment.id).collect();
@@ -232,7 +260,8 @@ pub fn assemble_genesis(file: &HostsFile, placement: &Placement, exchange: &Exch
             ensure!(confirmation.roster == roster.digest, "validator {id} confirmed other identity files");
             let coin_keys = confirmation.coin_keys;
             let coin_key = coin_keys.get(id.index.index()).and_then(|key| key.0.as_slice().try_into().ok());
-            let coin_key = coin_key.with_context(|| format!("validator {id} confirmed no coin key of its own"))?;
+            let coin_key =
+                coin_key.with_context(|| format!("validator {id} confirmed no coin key of its own"))?;
             ensure!(
                 *first_confirmation.get_or_insert_with(|| coin_keys.clone()) == coin_keys,
                 "validators {} and {id} confirmed different coin keys",

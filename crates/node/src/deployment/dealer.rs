@@ -54,5 +54,9 @@ pub fn derive_test_network(file: &HostsFile, placement: &Placement) -> Result<Te
         ("operator", None, operator_key),
         ("planner", None, planner_key),
     ];
-    Ok(TestNetwork { network: Network::new(file.build_genesis(committees, true)?)?, validator_keys, role_keys })
+    Ok(TestNetwork {
+        network: Network::new(file.build_genesis(committees, true)?)?,
+        validator_keys,
+        role_keys,
+    })
 }

@@ -85,7 +85,10 @@ fn compute_digest<T: Message>(author: ValidatorId, body: &T) -> Digest {
 
 impl ExchangeDirectory {
     pub fn new(path: PathBuf, network_name: &str) -> Self {
-        Self { path, domain: Domain::new("mojave/ceremony", &hash_value("mojave/network-name:", network_name)) }
+        Self {
+            path,
+            domain: Domain::new("mojave/ceremony", &hash_value("mojave/network-name:", network_name)),
+        }
     }
 
     pub(super) fn get_path<T: Message>(&self, author: ValidatorId) -> PathBuf {
@@ -108,7 +111,8 @@ impl ExchangeDirectory {
         let signed: Signed<T> = read_json(&path, Access::Public)?;
         let digest = compute_digest(author, &signed.body);
         ensure!(
-            signed.public_key.is_registrable() && signed.public_key.verify(&self.domain, &digest, &signed.signature),
+            signed.public_key.is_registrable()
+                && signed.public_key.verify(&self.domain, &digest, &signed.signature),
             "{} has an invalid signature: it was altered, or made for another validator or network name",
             path.display()
         );
@@ -119,7 +123,10 @@ impl ExchangeDirectory {
     pub(super) fn read_body<T: Message>(&self, author: ValidatorId, key: &PublicKey) -> Result<T> {
         let signed = self.read_signed::<T>(author)?;
         (signed.public_key == *key).then_some(signed.body).with_context(|| {
-            format!("{} is not signed by the key in the identity of {author}", self.get_path::<T>(author).display())
+            format!(
+                "{} is not signed by the key in the identity of {author}",
+                self.get_path::<T>(author).display()
+            )
         })
     }
 }

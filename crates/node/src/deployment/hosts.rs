@@ -6,8 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, BUCKET_COUNT, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount, MAX_COMMITTEE_SIZE,
-    Parameters, Population,
+    AccountId, BUCKET_COUNT, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount,
+    MAX_COMMITTEE_SIZE, Parameters, Population,
 };
 use serde::Deserialize;
 
@@ -71,7 +71,11 @@ impl Host {
     /// Returns `host:port` for the host's validator number `ordinal`.
     pub(super) fn format_address(&self, ordinal: usize) -> Result<String> {
         let port = usize::from(self.first_port) + ordinal;
-        ensure!(port <= u16::MAX.into(), "host {} would need port {port}; lower its first_port", self.get_name());
+        ensure!(
+            port <= u16::MAX.into(),
+            "host {} would need port {port}; lower its first_port",
+            self.get_name()
+        );
         Ok(if self.address.contains(':') {
             format!("[{}]:{port}", self.address)
         } else {
@@ -101,7 +105,10 @@ impl HostsFile {
     pub fn parse(text: &str) -> Result<Self> {
         let file: Self = toml::from_str(text)?;
         let (shards, size, host_count) = (file.shards, file.validators_per_shard, file.hosts.len());
-        ensure!((1..=BUCKET_COUNT).contains(&shards.into()), "shards must be 1 to {BUCKET_COUNT}, got {shards}");
+        ensure!(
+            (1..=BUCKET_COUNT).contains(&shards.into()),
+            "shards must be 1 to {BUCKET_COUNT}, got {shards}"
+        );
         ensure!(
             size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size),
             "validators_per_shard must be 3f+1 (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}"

@@ -23,6 +23,20 @@ pub struct Placement {
     pub max_per_site: usize,
 }
 
+/// The validators on a host or in a site, and its capacity.
+#[derive(Default)]
+struct Load {
+    count: usize,
+    weight: u64,
+}
+
+impl Load {
+    /// Returns `count / weight` in fixed point.
+    fn to_ratio(&self) -> u64 {
+        ((self.count as u64) << 32) / self.weight
+    }
+}
+
 impl Placement {
     /// No host gets two validators of a committee, and no site more than f of them if the hosts allow that.
     /// Within those limits, each validator goes to the host with the least load for its weight.
@@ -30,6 +44,10 @@ impl Placement {
         let size = file.get_committee_size();
         let site_limit = compute_site_limit(file);
         let mut loads = vec![0_usize; file.hosts.len()];
+        let mut site_loads = BTreeMap::<&str, Load>::new();
+        for host in &file.hosts {
+            site_loads.entry(&host.site).or_default().weight += u64::from(host.weight);
+        }
         let mut placement = Self { committees: Vec::new(), max_per_site: 0 };
         let mut addresses = BTreeSet::new();
         for shard in (0..file.shards).map(ShardId) {
@@ -41,13 +59,18 @@ impl Placement {
                     .filter(|(host_index, _)| committee.iter().all(|member| member.host_index != *host_index))
                     .filter(|(_, host)| count_in_site(&host.site) < site_limit)
                     .min_by_key(|(host_index, host)| {
-                        let relative_load = ((loads[*host_index] as u64 + 1) << 32) / u64::from(host.weight);
-                        (relative_load, count_in_site(&host.site))
+                        let host_load = Load { count: loads[*host_index] + 1, weight: host.weight.into() };
+                        (
+                            host_load.to_ratio(),
+                            count_in_site(&host.site),
+                            site_loads[host.site.as_str()].to_ratio(),
+                        )
                     })
                     .expect("the site limit leaves a host for every member");
                 let address = host.format_address(loads[host_index])?;
                 ensure!(addresses.insert(address.clone()), "two validators would listen on {address}");
                 loads[host_index] += 1;
+                site_loads.entry(&host.site).or_default().count += 1;
                 *site_counts.entry(&host.site).or_default() += 1;
                 committee.push(Assignment { id: ValidatorId { shard, index }, host_index, address });
             }

@@ -47,7 +47,12 @@ impl Collector for Sample {
             ("client_buffer_bytes", "Bytes buffered for clients.", transport.client_buffer_bytes as u64),
         ];
         for (name, help, value) in gauges {
-            ConstGauge::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
+            ConstGauge::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
         }
         let counters = [
             ("executed_entries", "Entries in executed blocks.", status.executed_entry_count),
@@ -60,7 +65,12 @@ impl Collector for Sample {
             ("dropped_frames", "Frames for a full queue or a closed client.", transport.dropped_frame_count),
         ];
         for (name, help, value) in counters {
-            ConstCounter::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Counter)?)?;
+            ConstCounter::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
         }
         encode_commit_latency(&status.commit_latency_counts, &mut encoder)
     }
@@ -75,7 +85,8 @@ fn encode_commit_latency(counts: &[(u32, u64)], encoder: &mut DescriptorEncoder<
     let sum = counts.iter().map(|(latency_ms, count)| f64::from(*latency_ms) / 1000.0 * *count as f64).sum();
     let total_count = counts.iter().map(|(_, count)| count).sum();
     let help = "The time from the arrival of a request here to its commit here.";
-    let mut encoder = encoder.encode_descriptor("commit_latency_seconds", help, None, MetricType::Histogram)?;
+    let mut encoder =
+        encoder.encode_descriptor("commit_latency_seconds", help, None, MetricType::Histogram)?;
     encoder.encode_histogram::<NoLabelSet>(sum, total_count, &buckets, None)
 }
 

@@ -85,7 +85,9 @@ async fn get_health(State(sampler): State<Sampler>) -> Result<&'static str, Fail
 
 async fn get_readiness(State(sampler): State<Sampler>) -> Result<&'static str, Failure> {
     let is_ready = sampler.take_sample().await?.status.is_ready;
-    is_ready.then_some("ready\n").ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, syncing or catching up\n"))
+    is_ready
+        .then_some("ready\n")
+        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, syncing or catching up\n"))
 }
 
 async fn get_metrics(State(sampler): State<Sampler>) -> Result<impl IntoResponse, Failure> {

@@ -41,7 +41,8 @@ impl Ceremony {
 
     fn generate_keys(&self, index: usize) {
         let size = self.file.get_committee_size();
-        generate_validator_keys(make_id(index), size, &self.get_directory(index), &self.exchange).expect("keygen");
+        generate_validator_keys(make_id(index), size, &self.get_directory(index), &self.exchange)
+            .expect("keygen");
     }
 
     fn replace_keys(&self, index: usize) {
@@ -50,7 +51,12 @@ impl Ceremony {
     }
 
     fn advance_member(&self, index: usize) -> Result<CeremonyProgress> {
-        advance_ceremony(make_id(index), self.file.get_committee_size(), &self.get_directory(index), &self.exchange)
+        advance_ceremony(
+            make_id(index),
+            self.file.get_committee_size(),
+            &self.get_directory(index),
+            &self.exchange,
+        )
     }
 
     fn advance_all(&self) -> Result<()> {
@@ -80,7 +86,8 @@ fn every_quorum_computes_the_same_coin_and_no_smaller_set_does() {
         (index, keys.coin_secret.create_share(&base).1)
     };
     let shares: Vec<_> = (0..7).map(create_share).collect();
-    let mut verifier = CoinVerifier::new(network.genesis.committees[0].validators.iter().map(|info| info.coin_key));
+    let mut verifier =
+        CoinVerifier::new(network.genesis.committees[0].validators.iter().map(|info| info.coin_key));
     let coin = verifier.combine_shares(&base, &shares);
     assert!(shares.windows(5).all(|quorum| verifier.combine_shares(&base, quorum) == coin));
     assert!(shares.windows(4).all(|subset| verifier.combine_shares(&base, subset) != coin));
@@ -95,7 +102,10 @@ fn progress_names_the_missing_files() {
     ceremony.generate_keys(3);
     ceremony.advance_all().unwrap();
     assert_error_contains(ceremony.assemble_network(), "0-0.confirmation.json");
-    assert_error_contains(ValidatorKeys::load(ceremony.get_directory(0).get_key_path(make_id(0))), "no coin_secret");
+    assert_error_contains(
+        ValidatorKeys::load(ceremony.get_directory(0).get_key_path(make_id(0))),
+        "no coin_secret",
+    );
 }
 
 #[test]
@@ -114,8 +124,11 @@ fn altered_or_renamed_file_is_rejected() {
     let ceremony = Ceremony::start(4);
     ceremony.advance_all().unwrap();
     let path = ceremony.get_exchange_path("0-1.shares.json");
-    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("\"ciphertext\": \"", "\"ciphertext\": \"00"))
-        .unwrap();
+    std::fs::write(
+        &path,
+        std::fs::read_to_string(&path).unwrap().replace("\"ciphertext\": \"", "\"ciphertext\": \"00"),
+    )
+    .unwrap();
     assert_error_contains(ceremony.advance_member(0), "0-1.shares.json has an invalid signature");
     std::fs::copy(ceremony.get_exchange_path("0-2.shares.json"), &path).unwrap();
     assert_error_contains(ceremony.advance_member(0), "0-1.shares.json has an invalid signature");

@@ -27,7 +27,10 @@ fn test_keys_are_private_and_work_on_their_own_test_network_only() {
 
     let mut genesis = network.genesis.clone();
     genesis.is_test_network = false;
-    assert_error_contains(ValidatorKeys::load_for_network(&path, &Network::new(genesis).unwrap()), "test keys");
+    assert_error_contains(
+        ValidatorKeys::load_for_network(&path, &Network::new(genesis).unwrap()),
+        "test keys",
+    );
 
     std::fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
     assert_error_contains(ValidatorKeys::load_for_network(&path, &network), "chmod 600");

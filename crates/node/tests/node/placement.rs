@@ -34,8 +34,11 @@ fn load_follows_the_weights() {
 #[test]
 fn invalid_hosts_files_name_the_problem() {
     let parse = |committee_size: usize, addresses: &[&str]| {
-        let hosts: String = addresses.iter().map(|address| format!("{{address='{address}',site='a'}},")).collect();
-        HostsFile::parse(&format!("name='n'\nshards=1\nvalidators_per_shard={committee_size}\nhosts=[{hosts}]"))
+        let hosts: String =
+            addresses.iter().map(|address| format!("{{address='{address}',site='a'}},")).collect();
+        HostsFile::parse(&format!(
+            "name='n'\nshards=1\nvalidators_per_shard={committee_size}\nhosts=[{hosts}]"
+        ))
     };
     assert_error_contains(parse(5, &["a", "b", "c", "d", "e"]), "must be 3f+1");
     assert_error_contains(parse(4, &["a", "b", "c"]), "there are 3 hosts");
