@@ -5,11 +5,13 @@ mod fault;
 mod files;
 mod keys;
 mod process;
+mod store;
 mod supervisor;
 
 pub use fault::{Behavior, FaultCommand};
 pub use files::{load_network, save_genesis};
 pub use keys::ValidatorKeys;
+pub use store::{build_genesis_store, build_missing_genesis_store, initialize_data_directory};
 pub use supervisor::{HALT_EXIT_CODE, supervise_processes};
 
 /// A validator prints this line to standard output once it accepts connections.

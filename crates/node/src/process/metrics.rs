@@ -77,7 +77,8 @@ impl Collector for Sample {
 }
 
 fn encode_commit_latency(counts: &[(u32, u64)], encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
-    let bounds = LATENCY_BUCKETS_MS.iter().map(|bound_ms| f64::from(*bound_ms) / 1000.0).chain([f64::MAX]);
+    let bounds =
+        LATENCY_BUCKETS_MS.iter().map(|bound_ms| f64::from(*bound_ms) / 1000.0).chain([f64::INFINITY]);
     let mut buckets: Vec<(f64, u64)> = bounds.map(|bound| (bound, 0)).collect();
     for (latency_ms, count) in counts {
         buckets[LATENCY_BUCKETS_MS.partition_point(|bound_ms| bound_ms < latency_ms)].1 += count;
