@@ -224,7 +224,7 @@ impl<'a> Replay<'a> {
         let candidates =
             self.records.list_candidates(self.context.logs, entry.key, self.get_watermarks(position.block));
         let is_valid = (entry.balance_change, entry.balance) == (0, 0)
-            && candidates.iter().flatten().any(|record| {
+            && candidates.iter().flatten().flatten().any(|record| {
                 (record.digest, record.status, &record.seats) == (entry.digest, entry.status, &entry.seats)
             });
         if !is_valid {
@@ -243,7 +243,10 @@ impl<'a> Replay<'a> {
             Query::Record { key, .. } => {
                 let records =
                     self.records.list_candidates(self.context.logs, key, self.get_watermarks(read.block));
-                records.into_iter().map(Answer::Record).collect()
+                records
+                    .into_iter()
+                    .map(|record| record.map_or_else(Answer::Refused, Answer::Record))
+                    .collect()
             }
             _ => Vec::from_iter(self.bucket.answer_query(&event.query)),
         };

@@ -2,7 +2,7 @@
 //! that entry, so only its position is kept.
 
 use hashbrown::HashMap;
-use mojave_types::{Entry, ReceiptBody, Record, RequestKey, Step};
+use mojave_types::{Entry, ReceiptBody, Record, Refusal, RequestKey, Step};
 
 use crate::Context;
 use crate::logs::{Logs, Position};
@@ -72,21 +72,22 @@ impl Records {
         }
     }
 
-    /// Returns every value that the record of `key` may have, given the bounds of the watermark.
+    /// Returns every result that a look-up of `key` may have, given the bounds of the watermark.
     pub fn list_candidates(
         &self,
         logs: &Logs,
         key: RequestKey,
         watermarks: (u64, u64),
-    ) -> Vec<Option<Record>> {
+    ) -> Vec<Result<Option<Record>, Refusal>> {
         let mut candidates = Vec::new();
         if key.id.timestamp_ms() >= watermarks.0 {
-            candidates.push(self.writers.get(&key).map(|position| build_record(logs, *position)));
-            candidates
-                .extend(self.writers_if_parked.get(&key).map(|position| Some(build_record(logs, *position))));
+            candidates.push(Ok(self.writers.get(&key).map(|position| build_record(logs, *position))));
+            candidates.extend(
+                self.writers_if_parked.get(&key).map(|position| Ok(Some(build_record(logs, *position)))),
+            );
         }
         if key.id.timestamp_ms() < watermarks.1 {
-            candidates.push(None);
+            candidates.push(Err(Refusal::OutcomeUnknown));
         }
         candidates
     }
