@@ -1,0 +1,297 @@
+//! The move protocol, step by step. Wallet i starts in bucket i on shard i modulo the shard count.
+
+use mojave_crypto::Digest;
+use mojave_types::Status::{Saved, Settled};
+use mojave_types::storage::Partition;
+use mojave_types::*;
+
+use crate::harness::*;
+
+const BUCKET: BucketId = BucketId(1);
+
+/// Moves `BUCKET` from shard 1 towards shard 2 until the destination has sent `Ready`.
+fn advance_to_ready(test: &mut TestNetwork) -> MoveId {
+    let id = test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2) && test.attest(2));
+    id
+}
+
+/// Continues until the control shard has started the new epoch.
+fn advance_to_switch(test: &mut TestNetwork) {
+    advance_to_ready(test);
+    assert!(test.relay(2, 1) && test.relay(1, 0));
+    assert_eq!(test.get_executor(0).get_header().epoch, 1);
+}
+
+fn abort_move(test: &mut TestNetwork, id: MoveId) {
+    let plan = test.build_plan(PlanAction::Abort(id));
+    assert_eq!(test.commit(0, vec![plan])[0].events.last(), Some(&ShardEvent::MoveAborted { id }));
+}
+
+fn count_rows(test: &TestNetwork, shard: usize, partition: Partition) -> usize {
+    test.shards[shard].primary.read_partitions(&[partition]).0.len()
+}
+
+fn list_tasks(test: &mut TestNetwork, shard: u16) -> Vec<MoveTask> {
+    test.get_executor(shard).list_move_tasks(ValidatorIndex(3))
+}
+
+#[test]
+fn changes_during_the_copy_arrive_and_the_old_copy_is_deleted() {
+    let mut test = TestNetwork::new(3);
+    let [_, holder, _, _, neighbor] = test.get_wallets();
+    let [sent_ticket, listed_ticket] = [0, 1].map(|seat| test.buy_ticket(holder, seat));
+    let event = sent_ticket.event;
+    let id = advance_to_ready(&mut test);
+
+    let requests = [
+        test.sign(holder, Operation::TransferTicket { ticket: sent_ticket, to: neighbor }),
+        test.sign(holder, Operation::ListTicket { ticket: listed_ticket, price: 10 }),
+        test.sign(neighbor, build_purchase(event.issuer, event, &[2], 5000)),
+    ];
+    test.commit(1, requests.clone().map(Item::Request).to_vec());
+    test.drain();
+    assert_eq!(test.find_active_shard(BUCKET), Some(2));
+    assert_eq!(test.get_ticket_state(holder, sent_ticket), None);
+    assert_eq!(test.submit(&requests[0]).unwrap().step, Step::Replay);
+    assert_eq!(test.run(neighbor, build_purchase(holder, event, &[1], 10)), Settled);
+    let second_sale = test.run(holder, build_purchase(event.issuer, event, &[2], 5000));
+    assert_eq!(second_sale, Status::Rejected(RejectCode::SeatUnavailable));
+
+    test.wait_for_snapshots();
+    assert_eq!(count_rows(&test, 1, Partition::for_genesis(BUCKET)), 0);
+    assert!(test.shards[2].primary.live_partitions.contains(&Partition::for_move(id)));
+    assert_eq!((list_tasks(&mut test, 1), list_tasks(&mut test, 2)), (vec![], vec![]));
+    test.verify_history();
+}
+
+#[test]
+fn cut_falls_between_two_items_of_one_commit() {
+    let mut test = TestNetwork::new(3);
+    let [_, sender, _, _, to] = test.get_wallets();
+    advance_to_switch(&mut test);
+    let [before, after] = [1, 2].map(|amount| test.sign(sender, Operation::Transfer { to, amount }));
+    let marker = test.build_missing_bundle(0, 1).unwrap();
+    let blocks = test.commit(1, vec![Item::Request(before.clone()), marker, Item::Request(after.clone())]);
+
+    assert_eq!(
+        blocks.iter().map(|block| (block.header.epoch, block.entries.len())).collect::<Vec<_>>(),
+        [(0, 2), (1, 0)]
+    );
+    let wrong_shard = Refusal::WrongShard { owner: ShardId(2) };
+    assert_eq!(blocks[1].refusals, [(after.request.key, sender, wrong_shard)]);
+    let cut_height = blocks[1].header.height;
+    assert_eq!(test.read_at(1, cut_height, Query::Account(sender)), Some(Answer::Refused(wrong_shard)));
+
+    assert!(test.relay(1, 2));
+    assert_eq!(test.submit_to(2, &before).unwrap().step, Step::Replay);
+    assert_eq!(test.submit_to(2, &after).unwrap().status, Saved);
+    test.drain();
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 3);
+    test.verify_history();
+}
+
+#[test]
+fn early_receipts_are_parked_until_the_handoff() {
+    let mut test = TestNetwork::new(3);
+    let [remote_sender, recipient, local_sender] = test.get_wallets();
+    advance_to_switch(&mut test);
+    let remote = test.sign(remote_sender, Operation::Transfer { to: recipient, amount: 5 });
+    test.submit(&remote).unwrap();
+    assert!(test.relay(0, 2));
+    let local = test.sign(local_sender, Operation::Transfer { to: recipient, amount: 6 });
+    test.now_ms += 60_000;
+    test.submit(&local).unwrap();
+    test.sync_secondary(2);
+
+    assert_eq!(test.get_executor(2).get_header().totals.parked, Value { money: 11, tickets: 0 });
+    let early = test.sign(recipient, Operation::FreezeAccount);
+    assert!(matches!(test.submit_to(2, &early), Err(Refusal::Migrating { .. })));
+    test.drain();
+    assert_eq!(test.get_executor(2).get_header().totals.parked, Value::default());
+    assert_eq!(test.get_balance(recipient), INITIAL_BALANCE + 11);
+    assert_eq!(test.get_record(local.request.key, recipient).unwrap().status, Settled);
+    test.verify_history();
+}
+
+#[test]
+fn receipt_outlives_two_moves_and_one_commit_starts_both_epochs() {
+    for last_owner in [0, 1] {
+        let mut test = TestNetwork::new(4);
+        let [_, recipient, _, sender] = test.get_wallets();
+        let signed = test.sign(sender, Operation::Transfer { to: recipient, amount: 5 });
+        test.submit(&signed).unwrap();
+        for destination in [2, last_owner] {
+            test.start_move(BUCKET, destination);
+            test.drain_shards(&[0, 1, 2]);
+            assert_eq!(test.find_active_shard(BUCKET), Some(destination));
+        }
+        let markers = test.build_missing_bundle(0, 3).unwrap();
+        assert_eq!(
+            test.commit(3, vec![markers]).iter().map(|block| block.header.epoch).collect::<Vec<_>>(),
+            [0, 1, 2]
+        );
+
+        test.wait_for_snapshots();
+        test.restart_secondary(last_owner);
+        assert_eq!(test.get_final_entry(signed.request.key).status, Settled);
+        assert_eq!(test.get_balance(recipient), INITIAL_BALANCE + 5);
+        test.verify_history();
+    }
+}
+
+#[test]
+fn control_shard_is_source_and_destination() {
+    let mut test = TestNetwork::new(2);
+    let [wallet, other] = test.get_wallets();
+    for destination in [1, 0, 1] {
+        test.move_bucket(wallet.bucket(), destination);
+        assert_eq!(test.run(wallet, Operation::Transfer { to: other, amount: 1 }), Settled);
+    }
+    assert_eq!(test.get_balance(wallet), INITIAL_BALANCE - 3);
+    test.verify_history();
+}
+
+#[test]
+fn manifest_needs_matching_attestations_of_distinct_validators() {
+    let mut test = TestNetwork::new(3);
+    let id = test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1));
+    let forged = Item::Attestation(Attestation::Exported {
+        id,
+        manifest: ManifestId { digest: Digest([1; 32]), size_bytes: 1 },
+    });
+    let mut items = vec![(ValidatorIndex(3), forged); 3];
+    items.extend(test.list_attestations(1, 0));
+    items.extend(test.list_attestations(1, 0));
+    assert_eq!(test.commit_from(1, items)[0].sent, []);
+
+    let items = test.list_attestations(1, 1);
+    test.commit_from(1, items);
+    assert!(test.relay(1, 2));
+    assert!(
+        matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { manifest, .. }] if manifest.size_bytes > 1)
+    );
+    assert_eq!(test.list_attestations(1, 2), []);
+    test.verify_history();
+}
+
+#[test]
+fn ready_waits_for_a_quorum_and_then_for_the_grace_period() {
+    let mut test = TestNetwork::new(3);
+    let id = test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+    test.commit_from(2, [0, 1, 1, 0].map(attest).to_vec());
+    assert_eq!(test.get_executor(2).get_tick_deadline_ms(), None);
+
+    test.commit_from(2, vec![attest(2)]);
+    let deadline_ms = test.now_ms + test.network.genesis.parameters.staging_grace_ms;
+    assert_eq!(test.get_executor(2).get_tick_deadline_ms(), Some(deadline_ms));
+    assert_eq!(test.commit(2, vec![Item::Tick])[0].sent, []);
+    assert!(matches!(
+        list_tasks(&mut test, 2)[..],
+        [MoveTask::Stage { is_required: false, needs_attestation: true, .. }]
+    ));
+
+    test.now_ms = deadline_ms;
+    assert_eq!(test.commit(2, vec![Item::Tick])[0].sent.len(), 1);
+    assert!(matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { is_required: true, .. }]));
+    test.verify_history();
+}
+
+#[test]
+fn late_ready_of_an_aborted_move_does_not_advance_the_next() {
+    let mut test = TestNetwork::new(3);
+    let [_, wallet, _, _, to] = test.get_wallets();
+    let first_id = advance_to_ready(&mut test);
+    abort_move(&mut test, first_id);
+    test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1) && test.relay(2, 1));
+    assert!(test.shards[1].blocks.last().unwrap().sent.is_empty());
+
+    assert_eq!(test.run(wallet, Operation::Transfer { to, amount: 4 }), Settled);
+    test.wait_for_snapshots();
+    assert_eq!(test.find_active_shard(BUCKET), Some(2));
+    assert_eq!(test.get_balance(wallet), INITIAL_BALANCE - 4);
+    assert_eq!(count_rows(&test, 2, Partition::for_move(first_id)), 0);
+    test.verify_history();
+}
+
+#[test]
+fn abort_that_overtakes_the_manifest_leaves_no_task() {
+    let mut test = TestNetwork::new(3);
+    let id = test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1) && test.attest(1));
+    abort_move(&mut test, id);
+    assert!(test.relay(0, 2) && test.relay(1, 2));
+    assert_eq!(list_tasks(&mut test, 2), []);
+    test.drain();
+    assert_eq!((list_tasks(&mut test, 1), test.find_active_shard(BUCKET)), (vec![], Some(1)));
+    test.verify_history();
+}
+
+#[test]
+fn deltas_of_an_aborted_move_do_not_reach_a_later_copy() {
+    let mut test = TestNetwork::new(3);
+    let [_, wallet, _, _, to] = test.get_wallets();
+    let id = advance_to_ready(&mut test);
+    let signed = test.sign(wallet, Operation::Transfer { to, amount: 1 });
+    test.submit(&signed).unwrap();
+    assert!(test.relay(2, 1) && test.relay(1, 2));
+    abort_move(&mut test, id);
+    assert_eq!(test.run(wallet, Operation::Transfer { to, amount: 2 }), Settled);
+    assert_eq!(test.get_executor(0).get_header().epoch, 0);
+
+    test.move_bucket(BUCKET, 2);
+    assert_eq!(test.get_balance(wallet), INITIAL_BALANCE - 3);
+    test.verify_history();
+}
+
+#[test]
+fn large_backlog_is_sent_in_bounded_parts_under_traffic() {
+    let mut test = TestNetwork::with_parameters(
+        3,
+        Parameters { snapshot_interval_entries: 5000, ..Parameters::default() },
+    );
+    let [_, wallet, _, _, to] = test.get_wallets();
+    let mut requests = Vec::new();
+    let mut send_transfers = |test: &mut TestNetwork, count: usize| {
+        requests.extend((0..count).map(|_| test.sign(wallet, Operation::Transfer { to, amount: 1 })));
+        let items = requests[requests.len() - count..].iter().cloned().map(Item::Request).collect();
+        let runs = test.commit(1, items)[0].sent.iter();
+        runs.flat_map(|(_, run)| &run.segments).map(Vec::len).sum::<usize>()
+    };
+    advance_to_ready(&mut test);
+    (0..8).for_each(|_| _ = send_transfers(&mut test, 3000));
+    assert!(test.relay(2, 1));
+    for _ in 0..2 {
+        assert!((400_000..800_000).contains(&send_transfers(&mut test, 100)));
+        test.restart_secondary(1);
+    }
+    assert!(test.get_executor(1).get_tick_deadline_ms().is_some());
+    test.drain();
+
+    assert_eq!(test.get_balance(wallet), INITIAL_BALANCE - requests.len() as u64);
+    let entries = &test.commit(2, requests.iter().cloned().map(Item::Request).collect())[0].entries;
+    assert!(entries.len() == requests.len() && entries.iter().all(|entry| entry.step == Step::Replay));
+    test.verify_history();
+}
+
+#[test]
+fn many_parked_receipts_are_applied_over_several_blocks() {
+    let mut test = TestNetwork::new(3);
+    let [_, to, sender] = test.get_wallets();
+    advance_to_switch(&mut test);
+    assert!(test.relay(0, 2));
+    let items = (0..21_000)
+        .map(|_| Item::Request(test.sign(sender, Operation::Transfer { to, amount: 1 })))
+        .collect();
+    test.commit(2, items);
+    assert!(test.relay(0, 1) && test.relay(1, 2));
+    assert_eq!(test.get_executor(2).get_header().totals.parked.money, 1000);
+    test.drain();
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 21_000);
+    assert_eq!(test.get_control_view().moves, []);
+    test.verify_history();
+}

@@ -1,0 +1,96 @@
+//! Reads at earlier heights, and prefetching.
+
+use mojave_types::testing::derive_key;
+use mojave_types::*;
+
+use crate::harness::*;
+
+#[test]
+fn earlier_heights_keep_their_answers_after_later_writes_and_a_flush() {
+    let mut test =
+        TestNetwork::with_parameters(1, Parameters { snapshot_interval_entries: 1, ..Parameters::default() });
+    let [holder, to] = test.get_wallets();
+    let (ticket, new_account) = (test.buy_ticket(holder, 0), get_unknown_account(0));
+    let (event, key) = (ticket.event, derive_key("new").public_key());
+    let requests = [
+        test.sign(holder, Operation::TransferTicket { ticket, to }),
+        test.sign(holder, build_purchase(event.issuer, event, &[1], 5000)),
+        test.sign(holder, Operation::RotateKey { key, recovery_key: Some(key) }),
+        test.sign(
+            test.network.genesis.registrar,
+            Operation::OpenAccount { account: new_account, key, recovery_key: None },
+        ),
+    ];
+    let queries = [
+        Query::Account(holder),
+        Query::Account(new_account),
+        Query::Record { key: requests[1].request.key, account: holder },
+        Query::Ticket { holder, ticket },
+        Query::Tickets { holder, after: None, limit: 10 },
+        Query::Event(event),
+        Query::UnsoldSeats { event, first_seat: 0, limit: 2 },
+        Query::Accounts { bucket: holder.bucket(), after: None, limit: 10 },
+        Query::Header,
+        Query::Control,
+    ];
+    let height = test.get_executor(0).get_height();
+    let answers = queries.clone().map(|query| test.read(query));
+    for signed in &requests {
+        assert_eq!(test.settle(signed).status, Status::Settled);
+    }
+    for (query, answer) in queries.into_iter().zip(answers) {
+        assert_ne!(test.read(query.clone()), answer);
+        assert_eq!(test.shards[0].secondary.executor.read(height, &query), Some(answer.clone()));
+        assert_eq!(test.read_at(0, height, query), Some(answer));
+    }
+    test.verify_history();
+}
+
+#[test]
+fn height_is_readable_until_its_successor_is_old() {
+    let mut test = TestNetwork::new(1);
+    assert_eq!(test.read_at(0, u64::MAX, Query::Header), None);
+    test.now_ms += 3_600_000;
+    test.commit(0, vec![Item::Tick]);
+    assert!(test.read_at(0, 0, Query::Header).is_some());
+    test.now_ms += 3_600_000;
+    test.commit(0, vec![Item::Tick]);
+    assert_eq!(
+        [0, 1, 2, 3].map(|height| test.read_at(0, height, Query::Header).is_some()),
+        [false, true, true, false]
+    );
+}
+
+#[test]
+fn misrouted_and_invalid_queries_are_refused() {
+    let mut test = TestNetwork::new(2);
+    let wrong_shard = Some(Answer::Refused(Refusal::WrongShard { owner: ShardId(0) }));
+    assert_eq!(test.read_at(1, 0, Query::Control), wrong_shard);
+    assert_eq!(test.read_at(1, 0, Query::Account(test.get_wallet(0))), wrong_shard);
+    let invalid = Query::Accounts { bucket: BucketId(u16::MAX), after: None, limit: 1 };
+    assert_eq!(test.read_at(0, 0, invalid), Some(Answer::Refused(Refusal::Malformed)));
+}
+
+#[test]
+fn stale_prefetched_account_is_discarded() {
+    let mut test =
+        TestNetwork::with_parameters(2, Parameters { snapshot_interval_entries: 1, ..Parameters::default() });
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
+    let items = [Item::Request(signed.clone())];
+    assert!(test.get_executor(0).plan_prefetch(items.iter()).is_empty());
+    let plan = test.shards[0].secondary.executor.plan_prefetch(items.iter());
+    assert!(!plan.is_empty());
+    let stale_rows = plan.run();
+
+    test.settle(&signed);
+    test.shards[0].secondary.flush_snapshot();
+    (0..20).for_each(|_| _ = test.commit(0, vec![Item::Tick]));
+    let executor = &mut test.shards[0].secondary.executor;
+    executor.insert_prefetched(stale_rows);
+    let plan = executor.plan_prefetch(items.iter());
+    assert!(!plan.is_empty());
+    executor.insert_prefetched(plan.run());
+    assert!(executor.plan_prefetch(items.iter()).is_empty());
+    assert_eq!(test.get_balance(sender), INITIAL_BALANCE - 1);
+}
