@@ -1,5 +1,23 @@
 //! Routing, retries, certificate checks and quorum reads.
+//!
+//! [`ClientCore`] is the protocol, without I/O. [`Driver`] connects it to sockets on the caller's thread, and
+//! [`Client`] runs a driver on a background thread.
 
+mod client;
+mod config;
+mod driver;
+mod error;
+mod event;
 mod key_file;
+mod pending;
+mod protocol;
 
+pub use client::Client;
+pub use config::ClientConfig;
+pub use driver::Driver;
+pub use error::ClientError;
+pub use event::{CallId, ClientCounters, ClientEvent, Outcome, ReadResult, RequestRecord};
 pub use key_file::KeyFile;
+pub use mojave_network::LinkEmulation;
+pub use pending::Pending;
+pub use protocol::{CertificateCache, ClientCore};

@@ -67,9 +67,74 @@ impl MerklePath {
     }
 }
 
+/// Verifies many paths of one tree. It hashes each path only up to where it joins the previous valid one.
+pub struct PathVerifier {
+    root: Digest,
+    /// The previous valid path, and the node on it at each depth, lowest first.
+    path: MerklePath,
+    nodes: Vec<Digest>,
+}
+
+impl PathVerifier {
+    pub fn new(root: Digest) -> Self {
+        Self { root, path: MerklePath::default(), nodes: Vec::new() }
+    }
+
+    /// Returns the same as `path.verify(leaf, root)`.
+    pub fn verify(&mut self, leaf: Digest, path: &MerklePath) -> bool {
+        let length = path.siblings.len();
+        if length > 32 || u64::from(path.index) >> length != 0 {
+            return false;
+        }
+        let mut is_comparable = length == self.nodes.len();
+        self.nodes.resize(length, Digest::default());
+        let mut node = leaf;
+        for (depth, sibling) in path.siblings.iter().enumerate() {
+            if is_comparable && path.index >> depth == self.path.index >> depth {
+                if node == self.nodes[depth] && path.siblings[depth..] == self.path.siblings[depth..] {
+                    node = self.root;
+                    break;
+                }
+                is_comparable = false;
+            }
+            self.nodes[depth] = node;
+            node = if path.index >> depth & 1 == 0 {
+                hash_node(&node, sibling)
+            } else {
+                hash_node(sibling, &node)
+            };
+        }
+        if node == self.root {
+            self.path.index = path.index;
+            self.path.siblings.clone_from(&path.siblings);
+        } else {
+            self.nodes.clear();
+        }
+        node == self.root
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn path_verifier_rejects_any_altered_sibling_after_a_valid_path() {
+        let leaves: Vec<_> = (0..13_u8).map(|byte| hash_leaf(&[byte])).collect();
+        let tree = MerkleTree::new(leaves.clone());
+        let mut verifier = PathVerifier::new(tree.root());
+        for (first, second) in (0..13).flat_map(|first| (0..13).map(move |second| (first, second))) {
+            for depth in 0..4 {
+                let mut path = tree.build_path(second);
+                assert!(verifier.verify(leaves[second], &path));
+                assert!(verifier.verify(leaves[first], &tree.build_path(first)));
+                assert_eq!(verifier.verify(leaves[first], &path), first == second);
+                assert!(verifier.verify(leaves[first], &tree.build_path(first)));
+                path.siblings[depth].0[0] ^= 1;
+                assert!(!verifier.verify(leaves[second], &path));
+            }
+        }
+    }
 
     #[test]
     fn path_proves_only_its_own_leaf_and_index() {

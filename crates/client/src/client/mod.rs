@@ -1,0 +1,194 @@
+//! A cloneable handle to a [`Driver`] on a background thread.
+
+mod worker;
+
+use std::io;
+use std::sync::Arc;
+
+use mojave_crypto::SecretKey;
+use mojave_network::{Clock, LinkEmulation};
+use mojave_types::{
+    Account, AccountId, Answer, CertifiedBlock, ControlView, Height, Micros, Network, Operation, PlanVerdict,
+    Query, Request, RequestId, RequestKey, ShardId, SignedPlan, SignedRequest, ValidatorId, ValidatorStatus,
+};
+pub(crate) use worker::CallGuard;
+use worker::Connection;
+
+use crate::pending::Promise;
+use crate::{
+    CallId, ClientConfig, ClientCore, ClientError, ClientEvent, Driver, Outcome, Pending, ReadResult,
+    RequestRecord,
+};
+
+/// Extracts the result from the event variant that ends a kind of call.
+macro_rules! extract_result {
+    ($variant:ident) => {
+        |event| match event {
+            ClientEvent::$variant { result, .. } => Some(result),
+            _ => None,
+        }
+    };
+}
+
+/// Completes `promise`, unless it is complete already or nobody waits for it.
+fn resolve<T>(promise: &mut Option<Promise<T>>, result: Result<T, ClientError>) {
+    if let Some(promise) = promise.take() {
+        _ = promise.send(result);
+    }
+}
+
+/// Every method starts its call at once; the method of the same name on [`ClientCore`] describes it. The
+/// thread stops when the last handle and the last [`Pending`] are dropped.
+#[derive(Clone)]
+pub struct Client {
+    network: Arc<Network>,
+    connection: Arc<Connection>,
+}
+
+impl Client {
+    /// Starts the thread. Validators are dialed when a call first needs them.
+    pub fn connect(
+        network: Arc<Network>,
+        config: ClientConfig,
+        emulation: Option<LinkEmulation>,
+    ) -> io::Result<Self> {
+        let (max_in_flight, timeout) = (config.max_in_flight, config.timeout);
+        let driver = Driver::new(network.clone(), config, emulation)?;
+        Ok(Self { network, connection: Arc::new(Connection::spawn(driver, max_in_flight, timeout)?) })
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// Describes the newest connection failure, which may explain why a call found a shard unreachable.
+    pub fn get_connection_error(&self) -> Option<String> {
+        self.connection.get_connection_error()
+    }
+
+    /// Signs `operation` under a new id, without an expiry. To retry, submit the result again; never sign again.
+    pub fn sign(&self, account: AccountId, secret_key: &SecretKey, operation: Operation) -> SignedRequest {
+        let key = RequestKey { account, id: RequestId::new(Clock::new().now() / 1000, rand::random()) };
+        Request { key, expires_at_ms: None, operation }.sign(&self.network, secret_key)
+    }
+
+    fn create_guard(&self) -> Arc<CallGuard> {
+        Arc::new(CallGuard::new(self.connection.clone()))
+    }
+
+    fn start_call<T: Send + 'static>(
+        &self,
+        start: impl FnOnce(&mut ClientCore, Micros) -> Result<CallId, ClientError> + Send + 'static,
+        extract: impl Fn(ClientEvent) -> Option<Result<T, ClientError>> + Send + 'static,
+        needs_deadline: bool,
+    ) -> Pending<T> {
+        let (promise, pending) = Pending::new(self.create_guard());
+        let mut promise = Some(promise);
+        let handler = move |event: Result<ClientEvent, ClientError>| {
+            if let Some(result) = event.map_or_else(|error| Some(Err(error)), &extract) {
+                resolve(&mut promise, result);
+            }
+        };
+        pending.get_guard().start(Box::new(start), Box::new(handler), needs_deadline);
+        pending
+    }
+
+    /// Resolves to the final outcome.
+    pub fn submit(&self, request: SignedRequest) -> Pending<Outcome> {
+        self.start_call(|core, now| core.submit(request, now), extract_result!(Finished), false)
+    }
+
+    /// Resolves first to the first certified entry, which may be final, and second to the final outcome.
+    pub fn submit_with_saved(&self, request: SignedRequest) -> (Pending<Outcome>, Pending<Outcome>) {
+        let guard = self.create_guard();
+        let (saved_promise, saved) = Pending::new(guard.clone());
+        let (final_promise, finished) = Pending::new(guard.clone());
+        let (mut saved_promise, mut final_promise) = (Some(saved_promise), Some(final_promise));
+        let handler = move |event: Result<ClientEvent, ClientError>| match event {
+            Ok(ClientEvent::Saved { outcome, .. }) => {
+                resolve(&mut saved_promise, Ok(outcome));
+            }
+            Ok(ClientEvent::Finished { result, .. }) => {
+                resolve(&mut saved_promise, result.clone());
+                resolve(&mut final_promise, result);
+            }
+            Ok(_) => {}
+            Err(error) => {
+                resolve(&mut saved_promise, Err(error.clone()));
+                resolve(&mut final_promise, Err(error));
+            }
+        };
+        guard.start(Box::new(|core, now| core.submit(request, now)), Box::new(handler), false);
+        (saved, finished)
+    }
+
+    pub fn read(&self, query: Query) -> Pending<ReadResult> {
+        self.start_call(|core, now| core.read(query, now), extract_result!(Read), false)
+    }
+
+    pub fn read_shard(&self, shard: ShardId, query: Query) -> Pending<ReadResult> {
+        self.start_call(move |core, now| core.read_shard(shard, query, now), extract_result!(Read), false)
+    }
+
+    pub fn read_at(&self, shard: ShardId, height: Height, query: Query) -> Pending<ReadResult> {
+        self.start_call(
+            move |core, now| core.read_at(shard, height, query, now),
+            extract_result!(Read),
+            false,
+        )
+    }
+
+    /// Reads `query`, and resolves to what `extract` takes from the answer of the matching variant.
+    pub fn read_with<T: Send + 'static>(&self, query: Query, extract: fn(Answer) -> Option<T>) -> Pending<T> {
+        let convert = move |read: ReadResult| {
+            let describe =
+                || ClientError::InvalidArgument("the answer is not of the expected variant".to_owned());
+            extract(read.answer).ok_or_else(describe)
+        };
+        let extract_read = extract_result!(Read);
+        let extract = move |event| extract_read(event).map(|result: Result<_, _>| result.and_then(convert));
+        self.start_call(|core, now| core.read(query, now), extract, false)
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Pending<Option<Account>> {
+        self.read_with(Query::Account(account), |answer| match answer {
+            Answer::Account(account) => Some(account),
+            _ => None,
+        })
+    }
+
+    pub fn get_control_view(&self) -> Pending<ControlView> {
+        self.read_with(Query::Control, |answer| match answer {
+            Answer::Control(view) => Some(*view),
+            _ => None,
+        })
+    }
+
+    pub fn look_up(&self, key: RequestKey) -> Pending<Option<RequestRecord>> {
+        self.start_call(move |core, now| core.look_up(key, now), extract_result!(LookedUp), false)
+    }
+
+    pub fn prove(&self, key: RequestKey) -> Pending<Outcome> {
+        self.start_call(move |core, now| core.prove(key, now), extract_result!(Finished), false)
+    }
+
+    pub fn submit_plan(&self, plan: SignedPlan) -> Pending<PlanVerdict> {
+        self.start_call(|core, now| core.submit_plan(plan, now), extract_result!(PlanDecided), false)
+    }
+
+    /// Resolves to one or more verified blocks from `first_height`. It waits for that block until the timeout.
+    pub fn get_blocks(&self, shard: ShardId, first_height: Height) -> Pending<Vec<CertifiedBlock>> {
+        self.start_call(
+            move |core, now| core.follow_blocks(shard, first_height, now),
+            extract_result!(Blocks),
+            true,
+        )
+    }
+
+    pub fn get_validator_status(&self, validator: ValidatorId) -> Pending<ValidatorStatus> {
+        let extract_status = extract_result!(ValidatorStatus);
+        let extract =
+            move |event| extract_status(event).map(|result: Result<Box<_>, _>| result.map(|status| *status));
+        self.start_call(move |core, now| core.get_validator_status(validator, now), extract, false)
+    }
+}

@@ -1,0 +1,200 @@
+//! The background thread of a [`super::Client`], and the queue through which handles reach it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use mojave_network::Waker;
+use mojave_types::Micros;
+
+use crate::{CallId, ClientCore, ClientError, ClientEvent, Driver};
+
+/// Starts a call on the core.
+pub type Starter = Box<dyn FnOnce(&mut ClientCore, Micros) -> Result<CallId, ClientError> + Send>;
+/// Receives the events of a call, or the error with which it failed outside the core.
+pub type Handler = Box<dyn FnMut(Result<ClientEvent, ClientError>) + Send>;
+
+const MAX_IDLE_WAIT: Duration = Duration::from_secs(60);
+
+/// What the thread and the handles know about one call.
+pub struct CallState {
+    /// The call's id plus 1, or 0 before it has started.
+    id: AtomicU64,
+    is_finished: AtomicBool,
+}
+
+enum Command {
+    Start { state: Arc<CallState>, start: Starter, handler: Handler, needs_deadline: bool },
+    Cancel(Arc<CallState>),
+}
+
+#[derive(Default)]
+struct Inbox {
+    commands: Vec<Command>,
+    is_closed: bool,
+    connection_error: Option<String>,
+}
+
+/// The handles' end of the queue. Dropping it stops the thread.
+pub struct Connection {
+    inbox: Arc<Mutex<Inbox>>,
+    waker: Waker,
+    max_in_flight: usize,
+}
+
+/// Cancels its call when it is dropped, and keeps the thread running until then.
+pub struct CallGuard {
+    state: Arc<CallState>,
+    connection: Arc<Connection>,
+}
+
+fn lock(inbox: &Mutex<Inbox>) -> MutexGuard<'_, Inbox> {
+    inbox.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Connection {
+    pub fn spawn(driver: Driver, max_in_flight: usize, timeout: Micros) -> std::io::Result<Self> {
+        let (inbox, waker) = (Arc::<Mutex<Inbox>>::default(), driver.get_waker());
+        let worker = Worker {
+            driver,
+            inbox: inbox.clone(),
+            timeout,
+            calls: HashMap::default(),
+            deadlines: BTreeMap::new(),
+        };
+        std::thread::Builder::new().name("mojave-client".to_owned()).spawn(move || worker.run())?;
+        Ok(Self { inbox, waker, max_in_flight })
+    }
+
+    pub fn get_connection_error(&self) -> Option<String> {
+        lock(&self.inbox).connection_error.clone()
+    }
+
+    fn push(&self, command: Command) {
+        let mut inbox = lock(&self.inbox);
+        match command {
+            _ if inbox.is_closed => {}
+            Command::Start { mut handler, .. } if inbox.commands.len() >= self.max_in_flight => {
+                drop(inbox);
+                handler(Err(ClientError::TooManyCalls { limit: self.max_in_flight }));
+            }
+            command => {
+                inbox.commands.push(command);
+                if inbox.commands.len() == 1 {
+                    self.waker.wake();
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        lock(&self.inbox).is_closed = true;
+        self.waker.wake();
+    }
+}
+
+impl CallGuard {
+    pub fn new(connection: Arc<Connection>) -> Self {
+        let state = Arc::new(CallState { id: AtomicU64::new(0), is_finished: AtomicBool::new(false) });
+        Self { state, connection }
+    }
+
+    /// `needs_deadline` is for a call that the core never times out.
+    pub fn start(&self, start: Starter, handler: Handler, needs_deadline: bool) {
+        self.connection.push(Command::Start { state: self.state.clone(), start, handler, needs_deadline });
+    }
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        if !self.state.is_finished.load(Ordering::Relaxed) {
+            self.connection.push(Command::Cancel(self.state.clone()));
+        }
+    }
+}
+
+struct Worker {
+    driver: Driver,
+    inbox: Arc<Mutex<Inbox>>,
+    timeout: Micros,
+    calls: HashMap<CallId, (Arc<CallState>, Handler)>,
+    /// Deadlines ascend with the id.
+    deadlines: BTreeMap<CallId, Micros>,
+}
+
+impl Worker {
+    fn run(mut self) {
+        while let Some(commands) = self.take_commands() {
+            let now = self.driver.now();
+            commands.into_iter().for_each(|command| self.apply_command(command, now));
+            while let Some((&call, _)) =
+                self.deadlines.iter().next().filter(|(_, deadline)| **deadline <= now)
+            {
+                self.finish(call, Some(Err(ClientError::Timeout { last_refusal: None })));
+            }
+            let deadline_wait =
+                self.deadlines.values().next().map(|deadline| Duration::from_micros(deadline - now));
+            if let Err(error) =
+                self.driver.run_once(deadline_wait.unwrap_or(MAX_IDLE_WAIT).min(MAX_IDLE_WAIT))
+            {
+                lock(&self.inbox).connection_error = Some(format!("cannot poll the sockets: {error}"));
+                break;
+            }
+            if let Some(error) = self.driver.take_connection_error() {
+                lock(&self.inbox).connection_error = Some(error);
+            }
+            while let Some(event) = self.driver.core.next_event() {
+                if !matches!(event, ClientEvent::Saved { .. }) {
+                    self.finish(event.call(), Some(Ok(event)));
+                } else if let Some((_, handler)) = self.calls.get_mut(&event.call()) {
+                    handler(Ok(event));
+                }
+            }
+        }
+        // Dropping the handlers fails their calls with `ClientError::Stopped`.
+        lock(&self.inbox).is_closed = true;
+        let commands = std::mem::take(&mut lock(&self.inbox).commands);
+        drop(commands);
+    }
+
+    fn take_commands(&self) -> Option<Vec<Command>> {
+        let mut inbox = lock(&self.inbox);
+        (!inbox.is_closed).then(|| std::mem::take(&mut inbox.commands))
+    }
+
+    fn apply_command(&mut self, command: Command, now: Micros) {
+        match command {
+            Command::Start { state, start, mut handler, needs_deadline } => {
+                match start(&mut self.driver.core, now) {
+                    Ok(call) => {
+                        state.id.store(call.0 + 1, Ordering::Relaxed);
+                        self.calls.insert(call, (state, handler));
+                        if needs_deadline {
+                            self.deadlines.insert(call, now.saturating_add(self.timeout));
+                        }
+                    }
+                    Err(error) => handler(Err(error)),
+                }
+            }
+            Command::Cancel(state) => {
+                if let Some(id) = state.id.load(Ordering::Relaxed).checked_sub(1) {
+                    self.finish(CallId(id), None);
+                }
+            }
+        }
+    }
+
+    /// Ends `call`, and passes `result` to its handler unless the call was cancelled.
+    fn finish(&mut self, call: CallId, result: Option<Result<ClientEvent, ClientError>>) {
+        let Some((state, mut handler)) = self.calls.remove(&call) else { return };
+        if self.deadlines.remove(&call).is_some() || result.is_none() {
+            self.driver.core.cancel(call);
+        }
+        state.is_finished.store(true, Ordering::Relaxed);
+        result.into_iter().for_each(&mut handler);
+    }
+}

@@ -1,0 +1,31 @@
+//! The limits and timeouts of a client.
+
+use mojave_types::Micros;
+
+use crate::CertificateCache;
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// The most unfinished calls of all kinds.
+    pub max_in_flight: usize,
+    /// The time after which a call fails with an unknown outcome.
+    pub timeout: Micros,
+    /// The time after which a silent validator is replaced, until latency has been measured.
+    pub initial_retry_timeout: Micros,
+    /// The least time by which an answer may be later than usual before it is considered lost.
+    pub min_retry_timeout: Micros,
+    /// Clones of one configuration share this cache.
+    pub certificates: CertificateCache,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            max_in_flight: 1_000_000,
+            timeout: 60_000_000,
+            initial_retry_timeout: 1_000_000,
+            min_retry_timeout: 50_000,
+            certificates: CertificateCache::default(),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The ways in which a call fails.
+
+use mojave_types::{Height, Refusal, ShardId};
+
+use crate::Outcome;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error("the calls in flight are at max_in_flight = {limit}")]
+    TooManyCalls { limit: usize },
+    /// The outcome of a write is unknown. Resending the same request is safe.
+    #[error("no final answer before the timeout{}", describe_refusal(*.last_refusal))]
+    Timeout { last_refusal: Option<Refusal> },
+    /// Like `Timeout`, but the shard sent nothing at all during the call.
+    #[error("no answer from shard {shard}; check that it runs at the addresses in genesis")]
+    Unreachable { shard: ShardId },
+    /// f+1 validators agree on a refusal that a resend does not cure, or the client confirmed it itself.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// The outcome belongs to the other body.
+    #[error("a different request was executed under id {}", .0.entry().key.id)]
+    IdConflict(Box<Outcome>),
+    #[error("the validators of shard {shard} no longer have block {height}")]
+    BlocksUnavailable { shard: ShardId, height: Height, next_height: Option<Height> },
+    #[error("the validators of shard {shard} no longer have the state at height {height}")]
+    HeightUnavailable { shard: ShardId, height: Height },
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+fn describe_refusal(refusal: Option<Refusal>) -> String {
+    refusal.map(|refusal| format!(" (last refusal: {refusal})")).unwrap_or_default()
+}

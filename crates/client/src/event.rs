@@ -1,0 +1,115 @@
+//! The results of calls.
+
+use std::sync::Arc;
+
+use mojave_types::{
+    AccountId, Answer, BlockHeader, Certificate, CertifiedBlock, Entry, Height, OutcomeProof, PlanVerdict,
+    ProvenEntry, Record, ShardId, Status, ValidatorStatus,
+};
+
+use crate::ClientError;
+
+/// Identifies one call of one core. Ids are consecutive from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// An entry whose Merkle path and certificate were verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub certificate: Arc<Certificate>,
+    pub proven: ProvenEntry,
+}
+
+impl Outcome {
+    pub fn status(&self) -> Status {
+        self.proven.entry.status
+    }
+
+    pub fn entry(&self) -> &Entry {
+        &self.proven.entry
+    }
+
+    pub fn header(&self) -> &BlockHeader {
+        &self.certificate.header
+    }
+
+    pub fn to_proof(&self) -> OutcomeProof {
+        OutcomeProof { certificate: Certificate::clone(&self.certificate), proven: self.proven.clone() }
+    }
+}
+
+/// What f+1 validators answered at one height. It is never `Answer::Refused`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadResult {
+    pub shard: ShardId,
+    pub height: Height,
+    pub answer: Answer,
+}
+
+/// A request's record in the bucket of `account`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequestRecord {
+    pub account: AccountId,
+    pub shard: ShardId,
+    pub record: Record,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientEvent {
+    /// A submission's first certified entry, unless that is already final.
+    Saved {
+        call: CallId,
+        outcome: Outcome,
+    },
+    /// The end of a submission or a proof. An outcome is final.
+    Finished {
+        call: CallId,
+        result: Result<Outcome, ClientError>,
+    },
+    Read {
+        call: CallId,
+        result: Result<ReadResult, ClientError>,
+    },
+    /// `None` means that the request has not been executed so far.
+    LookedUp {
+        call: CallId,
+        result: Result<Option<RequestRecord>, ClientError>,
+    },
+    PlanDecided {
+        call: CallId,
+        result: Result<PlanVerdict, ClientError>,
+    },
+    /// Verified, consecutive blocks. The next page is requested when this event is taken.
+    Blocks {
+        call: CallId,
+        result: Result<Vec<CertifiedBlock>, ClientError>,
+    },
+    ValidatorStatus {
+        call: CallId,
+        result: Result<Box<ValidatorStatus>, ClientError>,
+    },
+}
+
+impl ClientEvent {
+    pub fn call(&self) -> CallId {
+        match self {
+            Self::Saved { call, .. }
+            | Self::Finished { call, .. }
+            | Self::Read { call, .. }
+            | Self::LookedUp { call, .. }
+            | Self::PlanDecided { call, .. }
+            | Self::Blocks { call, .. }
+            | Self::ValidatorStatus { call, .. } => *call,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientCounters {
+    /// Submissions and watches that were sent again because a validator was silent or failed.
+    pub resends: u64,
+    pub refusals: u64,
+    /// Replies that did not decode or verify, or that contradicted a quorum.
+    pub invalid_replies: u64,
+    pub verified_certificates: u64,
+}

@@ -1,0 +1,180 @@
+//! The methods that start a call.
+
+use mojave_types::{
+    AccountId, BUCKET_COUNT, ClientMessage, Height, MAX_CLIENT_FRAME_BYTES, Micros, Query, Refusal,
+    RequestId, RequestKey, ShardId, SignedPlan, SignedRequest, ValidatorId, ValidatorSet, encode,
+};
+use rand::RngExt;
+
+use super::ClientCore;
+use super::follower::Follower;
+use super::procedures::Procedure;
+use super::reads::Target;
+use super::submissions::Submission;
+use crate::{CallId, ClientError};
+
+/// The longest wait for one validator's status.
+const STATUS_TIMEOUT: Micros = 2_000_000;
+
+fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), ClientError> {
+    if condition { Ok(()) } else { Err(ClientError::InvalidArgument(describe())) }
+}
+
+impl ClientCore {
+    fn allocate_call(&mut self, now: Micros) -> Result<CallId, ClientError> {
+        let limit = self.context.config.max_in_flight;
+        if self.count_in_flight() >= limit {
+            return Err(ClientError::TooManyCalls { limit });
+        }
+        self.set_time(now);
+        self.call_count += 1;
+        Ok(CallId(self.call_count - 1))
+    }
+
+    fn check_shard(&self, shard: ShardId) -> Result<(), ClientError> {
+        let shard_count = self.context.network.shard_count();
+        require(shard.index() < shard_count, || format!("shard must be below {shard_count}, got {shard}"))
+    }
+
+    pub fn create_request_id(&mut self, now: Micros) -> RequestId {
+        RequestId::new(now / 1000, self.context.rng.random())
+    }
+
+    /// Sends `request`, always as the same bytes, until it is final. Several calls may share one request key.
+    pub fn submit(&mut self, request: SignedRequest, now: Micros) -> Result<CallId, ClientError> {
+        let is_oversized = || encode(&request).len() >= MAX_CLIENT_FRAME_BYTES;
+        if !request.request.operation.is_well_formed() && is_oversized() {
+            return Err(ClientError::Refused(Refusal::Malformed));
+        }
+        let call = self.allocate_call(now)?;
+        self.submissions.insert(Submission::submit(call, request, &mut self.context));
+        Ok(call)
+    }
+
+    /// Reads linearizably from the owner of the query's bucket, or from the control shard if it has none.
+    pub fn read(&mut self, query: Query, now: Micros) -> Result<CallId, ClientError> {
+        self.start_read(query, Target::Owner, now)
+    }
+
+    /// Reads linearizably from `shard`. Every refusal is an error.
+    pub fn read_shard(&mut self, shard: ShardId, query: Query, now: Micros) -> Result<CallId, ClientError> {
+        self.check_shard(shard)?;
+        self.start_read(query, Target::Shard(shard), now)
+    }
+
+    /// Reads from `shard` at exactly `height`, which must be recent. Every refusal is an error.
+    pub fn read_at(
+        &mut self,
+        shard: ShardId,
+        height: Height,
+        query: Query,
+        now: Micros,
+    ) -> Result<CallId, ClientError> {
+        self.check_shard(shard)?;
+        self.start_read(query, Target::Height(shard, height), now)
+    }
+
+    fn start_read(&mut self, query: Query, target: Target, now: Micros) -> Result<CallId, ClientError> {
+        let bucket = query.get_bucket().unwrap_or_default();
+        require(bucket.index() < BUCKET_COUNT, || {
+            format!("bucket must be below {BUCKET_COUNT}, got {bucket}")
+        })?;
+        let call = self.allocate_call(now)?;
+        let deadline = self.context.add_to_now(self.context.config.timeout);
+        self.reads.start(call, query, target, 0, deadline, &mut self.context);
+        Ok(call)
+    }
+
+    /// Reads the records of `key` along its route, and returns the last one.
+    pub fn look_up(&mut self, key: RequestKey, now: Micros) -> Result<CallId, ClientError> {
+        self.start_procedure(Procedure::LookUp { key, sender_record: None }, now)
+    }
+
+    /// Waits for the final outcome of `key` and obtains a proof of it, without the request's body.
+    pub fn prove(&mut self, key: RequestKey, now: Micros) -> Result<CallId, ClientError> {
+        self.start_procedure(Procedure::Prove { key }, now)
+    }
+
+    /// Sends `plan` until the control state shows its verdict.
+    pub fn submit_plan(&mut self, plan: SignedPlan, now: Micros) -> Result<CallId, ClientError> {
+        let genesis = &self.context.network.genesis;
+        require([genesis.planner_key, genesis.operator_key].contains(&plan.public_key), || {
+            format!("key {} is neither operator_key nor planner_key in genesis", plan.public_key)
+        })?;
+        let size = encode(&plan).len();
+        require(size < MAX_CLIENT_FRAME_BYTES, || {
+            format!("a plan must be below {MAX_CLIENT_FRAME_BYTES} bytes, got {size}")
+        })?;
+        self.start_procedure(Procedure::Plan { signed: Box::new(plan), resend_at: 0 }, now)
+    }
+
+    fn start_procedure(&mut self, mut procedure: Procedure, now: Micros) -> Result<CallId, ClientError> {
+        let call = self.allocate_call(now)?;
+        let deadline = self.context.add_to_now(self.context.config.timeout);
+        let continuation = procedure.start(&mut self.context);
+        self.continue_procedure(call, procedure, deadline, continuation);
+        Ok(call)
+    }
+
+    /// Emits the blocks of `shard` from `first_height` on, until the call is cancelled or finds a gap.
+    pub fn follow_blocks(
+        &mut self,
+        shard: ShardId,
+        first_height: Height,
+        now: Micros,
+    ) -> Result<CallId, ClientError> {
+        self.check_shard(shard)?;
+        require(first_height > 0, || "first_height must be at least 1, got 0".to_owned())?;
+        let call = self.allocate_call(now)?;
+        let mut follower = Follower::new(call, shard, first_height);
+        follower.request_page(&mut self.context);
+        self.followers.insert(call, follower);
+        Ok(call)
+    }
+
+    /// Asks `validator`, once, for its unverifiable report on itself.
+    pub fn get_validator_status(
+        &mut self,
+        validator: ValidatorId,
+        now: Micros,
+    ) -> Result<CallId, ClientError> {
+        let is_known = self.context.network.get_validator(validator).is_some();
+        require(is_known, || format!("validator {validator} is not in genesis"))?;
+        let call = self.allocate_call(now)?;
+        self.context.send(validator, &ClientMessage::GetStatus { id: call.0 });
+        let deadline = self.context.add_to_now(self.context.config.timeout.min(STATUS_TIMEOUT));
+        self.status_calls.insert(call, (validator, deadline));
+        Ok(call)
+    }
+
+    /// Ends `call` without a further event, apart from those already queued. A sent request may still execute.
+    pub fn cancel(&mut self, call: CallId) {
+        self.submissions.remove(call);
+        self.reads.remove(call);
+        self.procedures.remove(&call);
+        self.followers.remove(&call);
+        self.status_calls.remove(&call);
+    }
+
+    /// Sends `frame` as it is, and ignores any answer.
+    pub fn send_raw(&mut self, to: ValidatorId, frame: &[u8]) {
+        self.context.send_raw(to, frame);
+    }
+
+    /// Submits `request` once, without tracking it, to another validator than the one that has it.
+    pub fn send_duplicate(&mut self, request: &SignedRequest, now: Micros) -> ValidatorId {
+        self.set_time(now);
+        let key = request.request.key;
+        let mut excluded =
+            self.submissions.find_validator(&key).iter().map(|validator| validator.index).collect();
+        let validator = self.context.choose_writer(self.get_owner(key.account.bucket()), &mut excluded);
+        self.context.send(validator, &ClientMessage::Submit(request.clone()));
+        validator
+    }
+
+    /// Returns a responsive validator of the shard that owns `account`.
+    pub fn choose_validator(&mut self, account: AccountId, now: Micros) -> ValidatorId {
+        self.set_time(now);
+        self.context.choose_writer(self.get_owner(account.bucket()), &mut ValidatorSet::default())
+    }
+}

@@ -1,0 +1,177 @@
+//! The state that all kinds of call share: what is known about each committee, and the outputs.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use mojave_types::{
+    BlockHeader, ClientMessage, Height, Micros, Network, Refusal, ShardId, ValidatorId, ValidatorIndex,
+    ValidatorSet, encode_into,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::health::Health;
+use super::latency::{LatencyEstimate, compute_backoff};
+use super::routing::Routes;
+use super::timers::Timers;
+use crate::{ClientConfig, ClientCounters, ClientError, ClientEvent};
+
+/// The delay after a first refusal. It doubles with each further one.
+const MIN_REFUSAL_DELAY: Micros = 40_000;
+const MAX_REFUSAL_DELAY: Micros = 2_000_000;
+
+pub struct ShardState {
+    pub write_health: Health,
+    pub read_health: Health,
+    /// From the newest verified header, which has `newest_height`.
+    pub eligible: ValidatorSet,
+    newest_height: Height,
+    pub last_heard_at: Option<Micros>,
+    /// From a submission to its first certificate.
+    pub save_latency: LatencyEstimate,
+    /// From the first certificate to the last, with the counterparty on this shard: one way, then round trip.
+    pub completion_latencies: [LatencyEstimate; 2],
+    pub probe_latency: LatencyEstimate,
+    pub read_latency: LatencyEstimate,
+    /// The theoretical arrival time of the rate limiter on resends to a stalled shard.
+    pub stalled_resend_at: Micros,
+}
+
+pub struct Context {
+    pub network: Arc<Network>,
+    pub config: ClientConfig,
+    pub rng: ChaCha12Rng,
+    pub now: Micros,
+    pub shards: Vec<ShardState>,
+    pub routes: Routes,
+    pub timers: Timers,
+    pub counters: ClientCounters,
+    pub events: VecDeque<ClientEvent>,
+    /// Validators whose unanswered submissions and watches must be sent elsewhere.
+    pub failed_validators: BTreeSet<ValidatorId>,
+    /// The outgoing frames, concatenated, and the destination and the end offset of each.
+    frame_bytes: Vec<u8>,
+    frames: Vec<(ValidatorId, usize)>,
+}
+
+impl Context {
+    pub fn new(network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let size = network.committee_size;
+        let mut create_health = || Health::new(size, ValidatorIndex(rng.random_range(0..size.0 as u8)));
+        let shards = network.shards().map(|_| ShardState {
+            write_health: create_health(),
+            read_health: create_health(),
+            eligible: size.members(),
+            newest_height: 0,
+            last_heard_at: None,
+            save_latency: LatencyEstimate::default(),
+            completion_latencies: Default::default(),
+            probe_latency: LatencyEstimate::default(),
+            read_latency: LatencyEstimate::default(),
+            stalled_resend_at: 0,
+        });
+        Self {
+            shards: shards.collect(),
+            routes: Routes::new(network.shard_count()),
+            network,
+            config,
+            rng,
+            now: 0,
+            timers: Timers::default(),
+            counters: ClientCounters::default(),
+            events: VecDeque::new(),
+            failed_validators: BTreeSet::new(),
+            frame_bytes: Vec::new(),
+            frames: Vec::new(),
+        }
+    }
+
+    pub fn add_to_now(&self, delay: Micros) -> Micros {
+        self.now.saturating_add(delay)
+    }
+
+    pub fn send(&mut self, to: ValidatorId, message: &ClientMessage) {
+        encode_into(message, &mut self.frame_bytes);
+        self.frames.push((to, self.frame_bytes.len()));
+    }
+
+    pub fn send_raw(&mut self, to: ValidatorId, frame: &[u8]) {
+        self.frame_bytes.extend_from_slice(frame);
+        self.frames.push((to, self.frame_bytes.len()));
+    }
+
+    pub fn drain_frames(&mut self, mut send: impl FnMut(ValidatorId, &[u8])) {
+        let mut start = 0;
+        for (to, end) in self.frames.drain(..) {
+            send(to, &self.frame_bytes[start..end]);
+            start = end;
+        }
+        self.frame_bytes.clear();
+    }
+
+    /// Chooses a validator of `shard` for a write and adds it to `tried`, which is cleared once it is full.
+    pub fn choose_writer(&mut self, shard: ShardId, tried: &mut ValidatorSet) -> ValidatorId {
+        if *tried == self.network.committee_size.members() {
+            *tried = ValidatorSet::default();
+        }
+        let state = &mut self.shards[shard.index()];
+        let index = state.write_health.choose(state.eligible, *tried).unwrap_or_default();
+        tried.insert(index);
+        ValidatorId { shard, index }
+    }
+
+    pub fn observe_header(&mut self, header: &BlockHeader) {
+        let state = &mut self.shards[header.shard.index()];
+        if header.height > state.newest_height {
+            (state.newest_height, state.eligible) = (header.height, header.eligible);
+            self.routes.observe_epoch(header.shard, header.epoch);
+        }
+    }
+
+    /// Stops using `validator`, whose connection closed or whose reply was invalid.
+    pub fn report_failure(&mut self, validator: ValidatorId) {
+        let state = &mut self.shards[validator.shard.index()];
+        state.write_health.suspect(validator.index, self.now);
+        state.read_health.suspect(validator.index, self.now);
+        self.failed_validators.insert(validator);
+    }
+
+    pub fn report_invalid_reply(&mut self, validator: ValidatorId) {
+        self.counters.invalid_replies += 1;
+        self.report_failure(validator);
+    }
+
+    /// Requests the ownership map from any shard, in case a silent shard no longer owns the bucket.
+    pub fn refresh_routes_anywhere(&mut self) {
+        let shard = ShardId(self.rng.random_range(0..self.shards.len() as u16));
+        self.routes.request_refresh(shard);
+    }
+
+    /// Returns the delay after `refusal`, which follows `earlier_count` others. The backoff bounds the
+    /// validator's hint on both sides, so that one validator can neither stall a call nor make it spin.
+    pub fn compute_refusal_delay(&mut self, refusal: Refusal, earlier_count: u8) -> Micros {
+        let backoff = compute_backoff(MIN_REFUSAL_DELAY, earlier_count, MAX_REFUSAL_DELAY);
+        let delay = match refusal {
+            Refusal::Overloaded { retry_after_ms } => {
+                (Micros::from(retry_after_ms) * 1000).clamp(backoff, 2 * backoff)
+            }
+            Refusal::Migrating { retry_after_ms } => {
+                (Micros::from(retry_after_ms) * 1000).clamp(backoff / 4, 2 * backoff)
+            }
+            _ if earlier_count == 0 => return 0,
+            _ => backoff / 8,
+        };
+        delay + self.rng.random_range(0..=delay / 4)
+    }
+
+    /// Returns the error of a call to `shard` that has reached its deadline.
+    pub fn build_timeout_error(&self, shard: ShardId, last_refusal: Option<Refusal>) -> ClientError {
+        let started_at = self.now.saturating_sub(self.config.timeout);
+        if last_refusal.is_none() && self.shards[shard.index()].last_heard_at < Some(started_at) {
+            ClientError::Unreachable { shard }
+        } else {
+            ClientError::Timeout { last_refusal }
+        }
+    }
+}

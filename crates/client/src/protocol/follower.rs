@@ -1,0 +1,159 @@
+//! Follows one shard's certified blocks, a page at a time and from each validator in turn.
+
+use mojave_types::{
+    CertifiedBlock, ClientMessage, Height, Micros, ShardId, ValidatorId, ValidatorIndex, ValidatorSet, decode,
+};
+
+use super::context::Context;
+use super::latency::{MAX_RETRY_TIMEOUT, compute_backoff};
+use super::timers::Timer;
+use crate::{CallId, ClientError};
+
+/// The pause before the next validator is asked, once all have been asked for one height.
+const CYCLE_DELAY: Micros = 250_000;
+
+pub struct Follower {
+    call: CallId,
+    shard: ShardId,
+    next_height: Height,
+    /// The validator asked last, and when the next one is. It is `None` while the caller has not taken a page.
+    request: Option<(ValidatorIndex, Micros)>,
+    is_resumed: bool,
+    /// The validators asked for `next_height` in this cycle through the committee.
+    tried: ValidatorSet,
+    /// The validators that were silent or failed. They are asked last.
+    avoided: ValidatorSet,
+    unavailable: ValidatorSet,
+    /// The lowest height above `next_height` that a validator in `unavailable` claims to have.
+    next_available_height: Option<Height>,
+}
+
+impl Follower {
+    pub fn new(call: CallId, shard: ShardId, first_height: Height) -> Self {
+        Self {
+            call,
+            shard,
+            next_height: first_height,
+            request: None,
+            is_resumed: false,
+            tried: ValidatorSet::default(),
+            avoided: ValidatorSet::default(),
+            unavailable: ValidatorSet::default(),
+            next_available_height: None,
+        }
+    }
+
+    pub fn request_page(&mut self, context: &mut Context) {
+        let state = &mut context.shards[self.shard.index()];
+        let preferred = ValidatorSet(state.eligible.0 & !self.avoided.0);
+        let index = state.read_health.choose(preferred, self.tried).unwrap_or_default();
+        self.tried.insert(index);
+        let message = ClientMessage::GetBlocks { id: self.call.0, first_height: self.next_height };
+        context.send(ValidatorId { shard: self.shard, index }, &message);
+        self.wait(
+            index,
+            compute_backoff(context.config.initial_retry_timeout, 0, MAX_RETRY_TIMEOUT),
+            context,
+        );
+    }
+
+    /// Requests the next page at the next timer tick.
+    pub fn resume(&mut self, context: &mut Context) {
+        context.timers.schedule(context.now, Timer::Follower(self.call));
+        self.is_resumed = true;
+    }
+
+    fn wait(&mut self, validator: ValidatorIndex, delay: Micros, context: &mut Context) {
+        self.request = Some((validator, context.add_to_now(delay)));
+        context.timers.schedule(context.add_to_now(delay), Timer::Follower(self.call));
+    }
+
+    /// Silence is normal while the shard is idle, so it only moves the request to the next validator.
+    pub fn handle_timer(&mut self, context: &mut Context) -> Result<(), ClientError> {
+        if std::mem::take(&mut self.is_resumed) {
+            self.request_page(context);
+        }
+        let Some((validator, _)) = self.request.filter(|(_, due_at)| *due_at <= context.now) else {
+            return Ok(());
+        };
+        let size = context.network.committee_size;
+        if self.avoided.len() >= size.max_faulty() && !self.avoided.contains(validator) {
+            self.avoided = ValidatorSet::default();
+        }
+        self.avoided.insert(validator);
+        if self.tried == size.members() {
+            if self.unavailable.len() >= size.weak_quorum() {
+                let (shard, height) = (self.shard, self.next_height);
+                return Err(ClientError::BlocksUnavailable {
+                    shard,
+                    height,
+                    next_height: self.next_available_height,
+                });
+            }
+            self.start_cycle();
+        }
+        self.request_page(context);
+        Ok(())
+    }
+
+    fn start_cycle(&mut self) {
+        (self.tried, self.unavailable, self.next_available_height) = Default::default();
+    }
+
+    /// Moves on without waiting for the timeout, if `validator` is the one asked last.
+    pub fn handle_failure(&mut self, validator: ValidatorId, context: &mut Context) {
+        if validator.shard == self.shard && self.request.is_some_and(|(index, _)| index == validator.index) {
+            let is_cycle_complete = self.tried == context.network.committee_size.members();
+            self.wait(validator.index, if is_cycle_complete { CYCLE_DELAY } else { 0 }, context);
+        }
+    }
+
+    pub fn handle_unavailable(
+        &mut self,
+        from: ValidatorId,
+        next_height: Option<Height>,
+        context: &mut Context,
+    ) {
+        if from.shard == self.shard && self.tried.contains(from.index) && self.unavailable.insert(from.index)
+        {
+            let claimed = next_height.filter(|height| *height > self.next_height);
+            self.next_available_height = self.next_available_height.into_iter().chain(claimed).min();
+            self.handle_failure(from, context);
+        }
+    }
+
+    /// Returns the verified blocks from `next_height` on. A reply to an earlier request may overlap them.
+    pub fn handle_blocks(
+        &mut self,
+        from: ValidatorId,
+        encoded_blocks: Vec<Vec<u8>>,
+        context: &mut Context,
+    ) -> Option<Vec<CertifiedBlock>> {
+        if from.shard != self.shard || self.request.is_none() {
+            return None;
+        }
+        let mut blocks = Vec::new();
+        for bytes in encoded_blocks {
+            let block = decode::<CertifiedBlock>(&bytes).ok();
+            if block.as_ref().is_some_and(|block| block.certificate.header.height < self.next_height) {
+                continue;
+            }
+            let Some(block) = block.filter(|block| {
+                let header = &block.certificate.header;
+                (header.shard, header.height) == (self.shard, self.next_height)
+                    && block.verify(&context.network, &mut context.rng).is_ok()
+            }) else {
+                context.report_invalid_reply(from);
+                self.handle_failure(from, context);
+                break;
+            };
+            self.next_height += 1;
+            blocks.push(block);
+        }
+        blocks.last()?;
+        self.request = None;
+        self.avoided.remove(from.index);
+        self.start_cycle();
+        Some(blocks)
+    }
+}

@@ -1,0 +1,256 @@
+//! The client protocol, without I/O: calls, frames and time go in; frames and events come out.
+
+#![deny(clippy::disallowed_methods)]
+
+mod calls;
+mod certificates;
+mod context;
+mod follower;
+mod health;
+mod latency;
+mod procedures;
+mod reads;
+mod routing;
+mod submissions;
+mod timers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub use certificates::CertificateCache;
+use context::Context;
+use follower::Follower;
+use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, ShardId, ValidatorId, decode};
+use procedures::{Continuation, Procedure};
+use reads::{Reads, Target};
+use submissions::Submissions;
+use timers::Timer;
+
+use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, ReadResult};
+
+/// A client of all shards. It is deterministic, given its seed.
+///
+/// One turn of its caller's loop is: `handle_frame` and `handle_disconnect` for each input, new calls, `poll`,
+/// `next_event` until it returns `None`, `drain_frames`, and a wait until `next_deadline`.
+pub struct ClientCore {
+    context: Context,
+    call_count: u64,
+    submissions: Submissions,
+    reads: Reads,
+    /// Each has one read in `reads`, under its own id, and a deadline.
+    procedures: BTreeMap<CallId, (Procedure, Micros)>,
+    followers: BTreeMap<CallId, Follower>,
+    /// The validator and the deadline of each call. Deadlines ascend with the id.
+    status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
+}
+
+impl ClientCore {
+    /// `seed` must be unpredictable outside of simulations: it yields request ids and verifies signatures.
+    pub fn new(network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
+        Self {
+            context: Context::new(network, config, seed),
+            call_count: 0,
+            submissions: Submissions::default(),
+            reads: Reads::default(),
+            procedures: BTreeMap::new(),
+            followers: BTreeMap::new(),
+            status_calls: BTreeMap::new(),
+        }
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.context.network
+    }
+
+    /// Returns the owner of `bucket` in the routing table, which may be out of date.
+    pub fn get_owner(&self, bucket: BucketId) -> ShardId {
+        self.context.routes.get_owner(bucket)
+    }
+
+    pub fn count_in_flight(&self) -> usize {
+        let internal_count = usize::from(self.context.routes.get_refresh().is_some());
+        self.submissions.len() + self.reads.len() + self.followers.len() + self.status_calls.len()
+            - internal_count
+    }
+
+    pub fn get_counters(&self) -> ClientCounters {
+        self.context.counters
+    }
+
+    fn set_time(&mut self, now: Micros) {
+        self.context.now = self.context.now.max(now);
+    }
+
+    /// Handles an encoded `ServerMessage`.
+    pub fn handle_frame(&mut self, from: ValidatorId, frame: &[u8], now: Micros) {
+        self.set_time(now);
+        let context = &mut self.context;
+        if context.network.get_validator(from).is_none() {
+            return;
+        }
+        context.shards[from.shard.index()].last_heard_at = Some(context.now);
+        let Ok(message) = decode::<ServerMessage>(frame) else { return context.report_invalid_reply(from) };
+        match message {
+            ServerMessage::Entries { certificate, entries } => {
+                self.submissions.handle_entries(from, certificate, entries, context);
+            }
+            ServerMessage::Refused { key, account, refusal } => {
+                self.submissions.handle_refusal(from, key, account, refusal, context);
+            }
+            ServerMessage::Height { id, executed } => self.reads.handle_height(from, id, executed, context),
+            ServerMessage::Answers { id, answers } => {
+                self.reads.handle_answers(from, id, Some(answers), context)
+            }
+            ServerMessage::ReadUnavailable { id } => self.reads.handle_answers(from, id, None, context),
+            ServerMessage::Blocks { id, blocks } => {
+                let follower = self.followers.get_mut(&CallId(id));
+                if let Some(blocks) =
+                    follower.and_then(|follower| follower.handle_blocks(from, blocks, context))
+                {
+                    context.events.push_back(ClientEvent::Blocks { call: CallId(id), result: Ok(blocks) });
+                }
+            }
+            ServerMessage::BlocksUnavailable { id, next_height } => {
+                if let Some(follower) = self.followers.get_mut(&CallId(id)) {
+                    follower.handle_unavailable(from, next_height, context);
+                }
+            }
+            ServerMessage::Status { id, status } => {
+                let call = CallId(id);
+                if self.status_calls.get(&call).is_some_and(|(validator, _)| *validator == from) {
+                    self.status_calls.remove(&call);
+                    context.events.push_back(ClientEvent::ValidatorStatus { call, result: Ok(status) });
+                }
+            }
+            ServerMessage::Malformed => {}
+        }
+    }
+
+    /// Handles a closed connection or a failed dial, after which `validator` has forgotten this client.
+    pub fn handle_disconnect(&mut self, validator: ValidatorId, now: Micros) {
+        self.set_time(now);
+        let context = &mut self.context;
+        if context.network.get_validator(validator).is_none() {
+            return;
+        }
+        context.report_failure(validator);
+        self.reads.handle_disconnect(validator, context);
+        for follower in self.followers.values_mut() {
+            follower.handle_failure(validator, context);
+        }
+        for (call, _) in self.status_calls.extract_if(.., |_, (asked, _)| *asked == validator) {
+            let result = Err(ClientError::Unreachable { shard: validator.shard });
+            context.events.push_back(ClientEvent::ValidatorStatus { call, result });
+        }
+    }
+
+    /// Verifies the certificates received since the last poll, runs the timers and sends the reads.
+    pub fn poll(&mut self, now: Micros) {
+        self.set_time(now);
+        self.submissions.verify_replies(&mut self.context);
+        for timer in self.context.timers.take_due(self.context.now) {
+            self.handle_timer(timer);
+        }
+        self.reads.expire(&self.context);
+        for (call, result) in std::mem::take(&mut self.reads.finished) {
+            self.handle_read(call, result);
+        }
+        let context = &mut self.context;
+        self.submissions.poll(context);
+        while let Some(oldest) =
+            self.status_calls.first_entry().filter(|oldest| oldest.get().1 <= context.now)
+        {
+            let result = Err(ClientError::Timeout { last_refusal: None });
+            context.events.push_back(ClientEvent::ValidatorStatus { call: oldest.remove_entry().0, result });
+        }
+        if let Some((call, shard, replaced)) = context.routes.start_refresh(context.now) {
+            replaced.into_iter().for_each(|replaced| self.reads.remove(replaced));
+            self.reads.start(call, Query::Ownership, Target::Shard(shard), 0, Micros::MAX, context);
+        }
+        self.reads.send_due(context);
+    }
+
+    fn handle_timer(&mut self, timer: Timer) {
+        let context = &mut self.context;
+        match timer {
+            Timer::Submission(call) => self.submissions.handle_timer(call, context),
+            Timer::DelayedRead(call) => self.reads.enqueue(call),
+            Timer::Probe(id) => self.reads.handle_probe_timer(id, context),
+            Timer::ReadBatch(id) => self.reads.handle_batch_timer(id, context),
+            Timer::Follower(call) => {
+                if let Some(Err(error)) =
+                    self.followers.get_mut(&call).map(|follower| follower.handle_timer(context))
+                {
+                    self.followers.remove(&call);
+                    context.events.push_back(ClientEvent::Blocks { call, result: Err(error) });
+                }
+            }
+        }
+    }
+
+    fn handle_read(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
+        if self.context.routes.get_refresh() == Some(call) {
+            let ownership = match result {
+                Ok(ReadResult { answer: Answer::Ownership(ownership), .. }) => Some(ownership),
+                _ => None,
+            };
+            if self.context.routes.finish_refresh(ownership) {
+                self.submissions.handle_new_routes();
+            }
+        } else if let Some((mut procedure, deadline)) = self.procedures.remove(&call) {
+            let continuation = procedure.handle_read(call, deadline, result, &mut self.context);
+            self.continue_procedure(call, procedure, deadline, continuation);
+        } else {
+            self.context.events.push_back(ClientEvent::Read { call, result });
+        }
+    }
+
+    fn continue_procedure(
+        &mut self,
+        call: CallId,
+        procedure: Procedure,
+        deadline: Micros,
+        next: Continuation,
+    ) {
+        match next {
+            Continuation::Read { query, delay } => {
+                self.reads.start(call, query, Target::Owner, delay, deadline, &mut self.context);
+                self.procedures.insert(call, (procedure, deadline));
+            }
+            Continuation::Watch(submission) => self.submissions.insert(*submission),
+            Continuation::Finish(event) => self.context.events.push_back(*event),
+        }
+    }
+
+    /// Passes each encoded `ClientMessage` to `send`.
+    pub fn drain_frames(&mut self, send: impl FnMut(ValidatorId, &[u8])) {
+        self.context.drain_frames(send);
+    }
+
+    pub fn next_event(&mut self) -> Option<ClientEvent> {
+        let event = self.context.events.pop_front()?;
+        if let ClientEvent::Blocks { call, result: Ok(_) } = &event
+            && let Some(follower) = self.followers.get_mut(call)
+        {
+            // The caller may cancel on this page, so the request waits for the next poll.
+            follower.resume(&mut self.context);
+        }
+        Some(event)
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.context.events.is_empty()
+    }
+
+    /// Returns when `poll` next has work. The time may be in the past.
+    pub fn next_deadline(&self) -> Option<Micros> {
+        let deadlines = [
+            self.context.timers.next_deadline(),
+            self.context.routes.next_deadline(),
+            self.submissions.next_deadline(&self.context),
+            self.reads.next_deadline(),
+            self.status_calls.values().next().map(|(_, deadline)| *deadline),
+        ];
+        deadlines.into_iter().flatten().min().filter(|deadline| *deadline != Micros::MAX)
+    }
+}

@@ -1,0 +1,117 @@
+//! Calls that consist of consecutive reads: status look-ups, proofs by key and plans.
+
+use mojave_types::{
+    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, RequestKey, SignedPlan, ValidatorSet,
+};
+
+use super::context::Context;
+use super::submissions::Submission;
+use crate::{CallId, ClientError, ClientEvent, ReadResult, RequestRecord};
+
+/// The pause between reads that wait for a verdict or for a request's first record.
+const POLL_INTERVAL: Micros = 100_000;
+
+pub enum Procedure {
+    /// `sender_record` is set while the counterparty's record is being read.
+    LookUp {
+        key: RequestKey,
+        sender_record: Option<RequestRecord>,
+    },
+    Prove {
+        key: RequestKey,
+    },
+    Plan {
+        signed: Box<SignedPlan>,
+        resend_at: Micros,
+    },
+}
+
+/// What a procedure does next.
+pub enum Continuation {
+    Read { query: Query, delay: Micros },
+    Watch(Box<Submission>),
+    Finish(Box<ClientEvent>),
+}
+
+fn read_record(key: RequestKey, account: AccountId, delay: Micros) -> Continuation {
+    Continuation::Read { query: Query::Record { key, account }, delay }
+}
+
+fn finish(event: ClientEvent) -> Continuation {
+    Continuation::Finish(Box::new(event))
+}
+
+impl Procedure {
+    /// Sends a plan if that is due, and returns the first read.
+    pub fn start(&mut self, context: &mut Context) -> Continuation {
+        match self {
+            Self::LookUp { key, .. } | Self::Prove { key } => read_record(*key, key.account, 0),
+            Self::Plan { signed, resend_at } => {
+                if *resend_at <= context.now {
+                    // Plans are rare and repeats are ignored, so one of f+1 recipients is made to be honest.
+                    let (message, mut tried) =
+                        (ClientMessage::SubmitPlan(signed.clone()), ValidatorSet::default());
+                    for _ in 0..context.network.committee_size.weak_quorum() {
+                        let validator = context.choose_writer(CONTROL_SHARD, &mut tried);
+                        context.send(validator, &message);
+                    }
+                    *resend_at = context.add_to_now(10 * POLL_INTERVAL);
+                }
+                Continuation::Read { query: Query::Control, delay: POLL_INTERVAL }
+            }
+        }
+    }
+
+    pub fn handle_read(
+        &mut self,
+        call: CallId,
+        deadline: Micros,
+        result: Result<ReadResult, ClientError>,
+        context: &mut Context,
+    ) -> Continuation {
+        let ReadResult { shard, answer, .. } = match (result, &self) {
+            (Ok(read), _) => read,
+            (Err(error), Self::LookUp { .. }) => {
+                return finish(ClientEvent::LookedUp { call, result: Err(error) });
+            }
+            (Err(error), Self::Prove { .. }) => {
+                return finish(ClientEvent::Finished { call, result: Err(error) });
+            }
+            (Err(error), Self::Plan { .. }) => {
+                return finish(ClientEvent::PlanDecided { call, result: Err(error) });
+            }
+        };
+        match (&mut *self, answer) {
+            (Self::LookUp { key, sender_record }, Answer::Record(Some(record))) => {
+                let account = sender_record.as_ref().and_then(|sender| sender.record.next_hop);
+                let next_hop = record.next_hop.filter(|_| sender_record.is_none());
+                let found = Some(RequestRecord { account: account.unwrap_or(key.account), shard, record });
+                let Some(next_hop) = next_hop else {
+                    return finish(ClientEvent::LookedUp { call, result: Ok(found) });
+                };
+                *sender_record = found;
+                read_record(*key, next_hop, 0)
+            }
+            (Self::LookUp { sender_record, .. }, _) => {
+                finish(ClientEvent::LookedUp { call, result: Ok(sender_record.take()) })
+            }
+            (Self::Prove { key }, Answer::Record(Some(record))) => {
+                let submission =
+                    Submission::watch(call, *key, record.digest, record.next_hop, deadline, context);
+                Continuation::Watch(Box::new(submission))
+            }
+            (Self::Prove { key }, _) => read_record(*key, key.account, POLL_INTERVAL),
+            (Self::Plan { signed, .. }, answer) => {
+                let verdicts = if let Answer::Control(view) = answer { view.verdicts } else { Vec::new() };
+                let digest = signed.plan.compute_digest();
+                let is_from_operator = signed.public_key == context.network.genesis.operator_key;
+                let mut verdicts =
+                    verdicts.into_iter().filter(|verdict| verdict.is_from_operator == is_from_operator);
+                match verdicts.find(|verdict| verdict.digest == digest) {
+                    Some(verdict) => finish(ClientEvent::PlanDecided { call, result: Ok(verdict) }),
+                    None => self.start(context),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! One `Read` message: many queries at one height, asked of as few validators as can yield f+1 matches.
+
+use mojave_types::{
+    Answer, ClientMessage, Height, Micros, Query, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+};
+
+use crate::CallId;
+use crate::protocol::context::Context;
+use crate::protocol::timers::Timer;
+
+pub struct Batch {
+    pub id: u64,
+    pub shard: ShardId,
+    pub height: Height,
+    /// The probe that found `height`, unless the caller chose it.
+    pub probe: Option<u64>,
+    pub reads: Vec<CallId>,
+    pub queries: Vec<Query>,
+    pub preferred: ValidatorSet,
+    pub progress: Progress,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    pub due_at: Micros,
+    pub has_timed_out: bool,
+    /// The validators that no longer have the height or are too busy.
+    pub unavailable: ValidatorSet,
+    sent_at: Micros,
+    asked: ValidatorSet,
+    /// The validators that were asked and have neither replied nor failed.
+    awaited: ValidatorSet,
+    /// Each distinct list of answers, with the validators that sent it.
+    votes: Vec<(Vec<Answer>, ValidatorSet)>,
+}
+
+impl Batch {
+    pub fn start(&mut self, timeout_count: u8, context: &mut Context) {
+        self.progress.sent_at = context.now;
+        self.ask_enough(context);
+        let health = &mut context.shards[self.shard.index()].read_health;
+        if let Some(suspect) = health.start_test(self.id, self.progress.asked, context.now) {
+            self.send(ValidatorSet::from_iter([suspect]), context);
+        }
+        self.start_timer(timeout_count, context);
+    }
+
+    fn start_timer(&mut self, timeout_count: u8, context: &mut Context) {
+        let timeout =
+            context.shards[self.shard.index()].read_latency.get_timeout(&context.config, timeout_count);
+        self.progress.due_at = context.add_to_now(timeout);
+        context.timers.schedule(self.progress.due_at, Timer::ReadBatch(self.id));
+    }
+
+    fn send(&self, validators: ValidatorSet, context: &mut Context) {
+        if validators.is_empty() {
+            return;
+        }
+        let message = ClientMessage::Read { id: self.id, height: self.height, queries: self.queries.clone() };
+        for index in validators.iter() {
+            context.send(ValidatorId { shard: self.shard, index }, &message);
+        }
+    }
+
+    /// Asks further validators until those awaited can complete f+1 matches. Returns whether they can.
+    pub fn ask_enough(&mut self, context: &mut Context) -> bool {
+        let progress = &mut self.progress;
+        let match_count = progress.votes.iter().map(|(_, voters)| voters.len()).max().unwrap_or(0);
+        let missing_count = context.network.committee_size.weak_quorum().saturating_sub(match_count);
+        let health = &mut context.shards[self.shard.index()].read_health;
+        let mut added = ValidatorSet::default();
+        while progress.awaited.len() < missing_count {
+            let Some(validator) = health.choose(self.preferred, progress.asked) else { break };
+            progress.asked.insert(validator);
+            progress.awaited.insert(validator);
+            added.insert(validator);
+        }
+        self.send(added, context);
+        self.progress.awaited.len() >= missing_count
+    }
+
+    /// Asks all remaining validators. The silent ones become suspects if another has answered.
+    pub fn ask_all(&mut self, timeout_count: u8, context: &mut Context) {
+        let progress = &mut self.progress;
+        if !progress.votes.is_empty() {
+            for validator in progress.awaited.iter() {
+                context.shards[self.shard.index()].read_health.suspect(validator, context.now);
+            }
+        }
+        let added = ValidatorSet(context.network.committee_size.members().0 & !progress.asked.0);
+        progress.asked.0 |= added.0;
+        progress.awaited.0 |= added.0;
+        progress.has_timed_out = true;
+        self.send(added, context);
+        self.start_timer(timeout_count.saturating_add(1), context);
+    }
+
+    /// Stops waiting for `validator`. Returns whether it was awaited.
+    pub fn stop_waiting(&mut self, validator: ValidatorIndex) -> bool {
+        let was_awaited = self.progress.awaited.contains(validator);
+        self.progress.awaited.remove(validator);
+        was_awaited
+    }
+
+    /// Adds the answers of a validator that was awaited. Returns them once f+1 validators agree.
+    pub fn add_answers(
+        &mut self,
+        validator: ValidatorIndex,
+        answers: Vec<Answer>,
+        context: &mut Context,
+    ) -> Option<Vec<Answer>> {
+        let Progress { votes, sent_at, has_timed_out, .. } = &mut self.progress;
+        let index = votes.iter().position(|(other, _)| *other == answers).unwrap_or_else(|| {
+            votes.push((answers, ValidatorSet::default()));
+            votes.len() - 1
+        });
+        votes[index].1.insert(validator);
+        if votes[index].1.len() < context.network.committee_size.weak_quorum() {
+            return None;
+        }
+        let (answers, voters) = votes.swap_remove(index);
+        let state = &mut context.shards[self.shard.index()];
+        if !*has_timed_out || !state.read_health.has_answered_since(None, *sent_at) {
+            state.read_latency.record(context.now.saturating_sub(*sent_at));
+        }
+        for voter in voters.iter() {
+            state.read_health.record_answer(voter, *sent_at, context.now);
+        }
+        for index in votes.iter().flat_map(|(_, dissenters)| dissenters.iter()) {
+            context.report_invalid_reply(ValidatorId { shard: self.shard, index });
+        }
+        Some(answers)
+    }
+}

@@ -1,0 +1,209 @@
+//! All submissions in flight, and the dispatch of certified entries and refusals to them.
+
+mod leg;
+mod submission;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use mojave_crypto::{PathVerifier, hash_leaf};
+use mojave_types::{
+    AccountId, Certificate, Micros, ProvenEntry, Refusal, RequestKey, ValidatorId, encode_into,
+};
+pub use submission::Submission;
+use submission::get_test_token;
+
+use super::certificates::verify_certificates;
+use super::context::Context;
+use crate::{CallId, ClientError, ClientEvent, Outcome};
+
+/// The most `Entries` messages that wait for the next poll to verify their certificates together.
+const MAX_UNVERIFIED_REPLIES: usize = 1024;
+/// Rerouting visits every submission, so it runs at most once per this interval.
+const MIN_REROUTE_INTERVAL: Micros = 20_000;
+
+struct Reply {
+    from: ValidatorId,
+    certificate: Certificate,
+    entries: Vec<ProvenEntry>,
+}
+
+#[derive(Default)]
+pub struct Submissions {
+    /// Deadlines ascend with the id.
+    calls: BTreeMap<CallId, Box<Submission>>,
+    /// The newest call of each key. It is never iterated.
+    by_key: HashMap<RequestKey, CallId>,
+    unverified_replies: Vec<Reply>,
+    have_routes_changed: bool,
+    next_reroute_at: Micros,
+    entry_bytes: Vec<u8>,
+}
+
+impl Submissions {
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn insert(&mut self, mut submission: Submission) {
+        submission.next_with_key = self.by_key.insert(submission.key, submission.call);
+        self.calls.insert(submission.call, Box::new(submission));
+    }
+
+    pub fn remove(&mut self, call: CallId) {
+        let Some(removed) = self.calls.remove(&call) else { return };
+        let Some(newest) = self.by_key.remove(&removed.key) else { return };
+        let mut cursor = Some(newest);
+        while let Some(newer) = cursor.and_then(|newer| self.calls.get_mut(&newer)) {
+            cursor = newer.next_with_key;
+            if cursor == Some(call) {
+                newer.next_with_key = removed.next_with_key;
+            }
+        }
+        if let Some(newest) = if newest == call { removed.next_with_key } else { Some(newest) } {
+            self.by_key.insert(removed.key, newest);
+        }
+    }
+
+    fn finish(&mut self, call: CallId, result: Result<Outcome, ClientError>, context: &mut Context) {
+        self.remove(call);
+        context.events.push_back(ClientEvent::Finished { call, result });
+    }
+
+    /// Returns the validator to which the newest call of `key` last sent it.
+    pub fn find_validator(&self, key: &RequestKey) -> Option<ValidatorId> {
+        Some(self.calls.get(self.by_key.get(key)?)?.get_sender_validator())
+    }
+
+    pub fn handle_entries(
+        &mut self,
+        from: ValidatorId,
+        certificate: Certificate,
+        entries: Vec<ProvenEntry>,
+        context: &mut Context,
+    ) {
+        if certificate.header.shard != from.shard {
+            return context.report_invalid_reply(from);
+        }
+        let tokens = entries.iter().map(|proven| get_test_token(&proven.entry.key));
+        context.shards[from.shard.index()].write_health.finish_test(from.index, tokens, context.now);
+        if entries.iter().any(|proven| self.by_key.contains_key(&proven.entry.key)) {
+            self.unverified_replies.push(Reply { from, certificate, entries });
+        }
+        if self.unverified_replies.len() >= MAX_UNVERIFIED_REPLIES {
+            self.verify_replies(context);
+        }
+    }
+
+    pub fn verify_replies(&mut self, context: &mut Context) {
+        if self.unverified_replies.is_empty() {
+            return;
+        }
+        let replies = std::mem::take(&mut self.unverified_replies);
+        let certificates: Vec<_> = replies.iter().map(|reply| &reply.certificate).collect();
+        let certificates = verify_certificates(&certificates, context);
+        for (reply, certificate) in replies.into_iter().zip(certificates) {
+            match certificate {
+                Some(certificate) => self.apply_reply(reply.from, &certificate, reply.entries, context),
+                None => context.report_invalid_reply(reply.from),
+            }
+        }
+    }
+
+    fn apply_reply(
+        &mut self,
+        from: ValidatorId,
+        certificate: &Arc<Certificate>,
+        entries: Vec<ProvenEntry>,
+        context: &mut Context,
+    ) {
+        context.observe_header(&certificate.header);
+        let mut paths = PathVerifier::new(certificate.header.entries_root);
+        let mut saved_calls = Vec::new();
+        for proven in entries {
+            let Some(&call) = self.by_key.get(&proven.entry.key) else { continue };
+            self.entry_bytes.clear();
+            encode_into(&proven.entry, &mut self.entry_bytes);
+            if !paths.verify(hash_leaf(&self.entry_bytes), &proven.path) {
+                context.report_invalid_reply(from);
+                break;
+            }
+            let mut next = Some((call, Outcome { certificate: certificate.clone(), proven }));
+            while let Some((call, outcome)) = next.take() {
+                let Some(submission) = self.calls.get_mut(&call) else { break };
+                next = submission.next_with_key.map(|older| (older, outcome.clone()));
+                submission.record_answer(from, outcome.entry(), context);
+                if outcome.entry().digest != submission.digest {
+                    self.finish(call, Err(ClientError::IdConflict(Box::new(outcome))), context);
+                } else if outcome.status().is_final() {
+                    self.finish(call, Ok(outcome), context);
+                } else {
+                    saved_calls.push(call);
+                    if submission.handle_saved(outcome.entry().account, context) {
+                        context.events.push_back(ClientEvent::Saved { call, outcome });
+                    }
+                }
+            }
+        }
+        for call in saved_calls {
+            if let Some(submission) = self.calls.get_mut(&call) {
+                submission.resume_watching(context);
+            }
+        }
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        from: ValidatorId,
+        key: RequestKey,
+        account: AccountId,
+        refusal: Refusal,
+        context: &mut Context,
+    ) {
+        let mut next = self.by_key.get(&key).copied();
+        while let Some(submission) = next.and_then(|call| self.calls.get_mut(&call)) {
+            let call = submission.call;
+            next = submission.next_with_key;
+            if let Err(error) = submission.handle_refusal(from, account, refusal, context) {
+                self.finish(call, Err(error), context);
+            }
+        }
+    }
+
+    pub fn handle_timer(&mut self, call: CallId, context: &mut Context) {
+        if let Some(submission) = self.calls.get_mut(&call) {
+            submission.handle_timer(context);
+        }
+    }
+
+    pub fn handle_new_routes(&mut self) {
+        self.have_routes_changed = true;
+    }
+
+    fn get_reroute_deadline(&self, context: &Context) -> Option<Micros> {
+        (self.have_routes_changed || !context.failed_validators.is_empty()).then_some(self.next_reroute_at)
+    }
+
+    /// Fails the calls that have reached their deadline, and reroutes after failures and moves.
+    pub fn poll(&mut self, context: &mut Context) {
+        while let Some(oldest) = self.calls.values().next().filter(|oldest| oldest.deadline <= context.now) {
+            let error = context.build_timeout_error(oldest.get_awaited_shard(context), oldest.last_refusal);
+            self.finish(oldest.call, Err(error), context);
+        }
+        if self.get_reroute_deadline(context).is_some_and(|deadline| deadline <= context.now) {
+            self.have_routes_changed = false;
+            self.next_reroute_at = context.add_to_now(MIN_REROUTE_INTERVAL.max(self.calls.len() as u64 / 2));
+            let failed_validators = std::mem::take(&mut context.failed_validators);
+            for submission in self.calls.values_mut() {
+                submission.reroute(|validator| failed_validators.contains(&validator), context);
+            }
+        }
+    }
+
+    pub fn next_deadline(&self, context: &Context) -> Option<Micros> {
+        let verify_at = (!self.unverified_replies.is_empty()).then_some(0);
+        let expire_at = self.calls.values().next().map(|oldest| oldest.deadline);
+        [verify_at, expire_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,408 @@
+//! One request, from its first `Submit` to its final certified entry.
+
+use mojave_crypto::Digest;
+use mojave_types::{
+    AccountId, ClientMessage, Entry, Micros, Refusal, RequestKey, ShardId, SignedRequest, Step, ValidatorId,
+    ValidatorSet,
+};
+
+use super::leg::{Leg, LegState, ROLES, Role, increment};
+use crate::protocol::context::Context;
+use crate::protocol::latency::{LatencyEstimate, MAX_RETRY_TIMEOUT, compute_backoff};
+use crate::protocol::timers::Timer;
+use crate::{CallId, ClientError};
+
+/// A shard that answers nothing gets one resend per this interval. The first answer releases the others.
+const STALLED_RESEND_INTERVAL: Micros = 10_000;
+const STALLED_RESEND_BURST: u64 = 64;
+const MIN_RECONNECT_DELAY: Micros = 5000;
+const MAX_RECONNECT_DELAY: Micros = 2_000_000;
+
+pub struct Submission {
+    pub call: CallId,
+    pub key: RequestKey,
+    pub digest: Digest,
+    pub deadline: Micros,
+    /// The next older call with the same key.
+    pub next_with_key: Option<CallId>,
+    pub last_refusal: Option<Refusal>,
+    /// `None` once the request is saved, from when on the legs only watch.
+    request: Option<SignedRequest>,
+    saved_at: Micros,
+    has_recipient: bool,
+    is_round_trip: bool,
+    /// Indexed by role. The recipient's leg is used only if `has_recipient`.
+    legs: [Leg; 2],
+    /// The distinct permanent refusals so far.
+    permanent_refusals: Vec<(ValidatorId, Refusal)>,
+    /// The time of the earliest timer that has not fired.
+    timer_at: Micros,
+}
+
+/// Returns the token by which a suspect's answer to a duplicate of `key` is recognized.
+pub fn get_test_token(key: &RequestKey) -> u64 {
+    (u128::from_be_bytes(key.id.0) ^ u128::from_be_bytes(key.account.0)) as u64
+}
+
+impl Submission {
+    fn new(call: CallId, key: RequestKey, digest: Digest, counterparty: Option<AccountId>) -> Self {
+        let counterparty = counterparty.unwrap_or(key.account);
+        Self {
+            call,
+            key,
+            digest,
+            deadline: Micros::MAX,
+            next_with_key: None,
+            last_refusal: None,
+            request: None,
+            saved_at: 0,
+            has_recipient: counterparty != key.account,
+            is_round_trip: false,
+            legs: [Leg::new(key.account), Leg::new(counterparty)],
+            permanent_refusals: Vec::new(),
+            timer_at: Micros::MAX,
+        }
+    }
+
+    /// Submits `request`. A one-way operation also watches its recipient at once, if another shard owns it.
+    pub fn submit(call: CallId, request: SignedRequest, context: &mut Context) -> Self {
+        let body = &request.request;
+        let mut submission =
+            Self::new(call, body.key, body.compute_digest(), body.operation.get_counterparty());
+        submission.deadline = context.add_to_now(context.config.timeout);
+        submission.is_round_trip = body.operation.is_round_trip();
+        submission.has_recipient &= !submission.is_round_trip;
+        submission.request = Some(request);
+        submission.send(Role::Sender, context);
+        let sender_shard = submission.get_sender_validator().shard;
+        if submission.has_recipient && submission.get_counterparty_shard(context) != sender_shard {
+            submission.send(Role::Recipient, context);
+        }
+        submission
+    }
+
+    /// Watches both ends of a request that is known to be executed.
+    pub fn watch(
+        call: CallId,
+        key: RequestKey,
+        digest: Digest,
+        counterparty: Option<AccountId>,
+        deadline: Micros,
+        context: &mut Context,
+    ) -> Self {
+        let mut submission = Self::new(call, key, digest, counterparty);
+        (submission.deadline, submission.saved_at) = (deadline, context.now);
+        submission.watch_idle_legs(context);
+        submission
+    }
+
+    pub fn get_sender_validator(&self) -> ValidatorId {
+        self.legs[Role::Sender as usize].current.validator
+    }
+
+    /// Returns the shard whose answer is missing.
+    pub fn get_awaited_shard(&self, context: &Context) -> ShardId {
+        if self.is_saved() { self.get_counterparty_shard(context) } else { self.get_sender_validator().shard }
+    }
+
+    fn get_counterparty_shard(&self, context: &Context) -> ShardId {
+        context.routes.get_owner(self.legs[Role::Recipient as usize].account.bucket())
+    }
+
+    fn is_saved(&self) -> bool {
+        self.request.is_none()
+    }
+
+    fn is_submit(&self, role: Role) -> bool {
+        role == Role::Sender && !self.is_saved()
+    }
+
+    fn get_completion_latency<'a>(&self, context: &'a mut Context) -> &'a mut LatencyEstimate {
+        let shard = self.get_counterparty_shard(context);
+        &mut context.shards[shard.index()].completion_latencies[usize::from(self.is_round_trip)]
+    }
+
+    fn set_due_time(&mut self, role: Role, due_at: Micros, context: &mut Context) {
+        self.legs[role as usize].due_at = due_at;
+        if due_at < self.timer_at {
+            self.timer_at = due_at;
+            context.timers.schedule(due_at, Timer::Submission(self.call));
+        }
+    }
+
+    fn send(&mut self, role: Role, context: &mut Context) {
+        let leg = &mut self.legs[role as usize];
+        let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
+        let validator = context.choose_writer(shard, &mut leg.tried);
+        leg.start_attempt(validator, context.now);
+        let Some(request) = self.request.as_ref().filter(|_| role == Role::Sender) else {
+            context.send(validator, &ClientMessage::Watch { key: self.key, account: leg.account });
+            return self.start_watch_timer(role, context);
+        };
+        let message = ClientMessage::Submit(request.clone());
+        context.send(validator, &message);
+        let state = &mut context.shards[shard.index()];
+        let expected = state.save_latency.get_expected(&context.config);
+        let excluded = ValidatorSet::from_iter([validator.index]);
+        if let Some(index) = state.write_health.start_test(get_test_token(&self.key), excluded, context.now) {
+            context.send(ValidatorId { shard, index }, &message);
+        }
+        let delay = compute_backoff(expected, leg.timeout_count, MAX_RETRY_TIMEOUT);
+        self.set_due_time(role, context.add_to_now(delay), context);
+    }
+
+    fn send_after(&mut self, role: Role, delay: Micros, context: &mut Context) {
+        if delay == 0 {
+            return self.send(role, context);
+        }
+        self.legs[role as usize].state = LegState::Delayed;
+        self.set_due_time(role, context.add_to_now(delay), context);
+    }
+
+    /// No answer to a watch is due before the request is saved.
+    fn start_watch_timer(&mut self, role: Role, context: &mut Context) {
+        let due_at = if self.is_saved() {
+            let latency = *self.get_completion_latency(context);
+            let leg = &self.legs[role as usize];
+            let timeout = latency.get_timeout(&context.config, leg.timeout_count);
+            context.add_to_now(timeout).min(leg.current.sent_at.saturating_add(MAX_RETRY_TIMEOUT))
+        } else {
+            Micros::MAX
+        };
+        self.set_due_time(role, due_at, context);
+    }
+
+    fn watch_idle_legs(&mut self, context: &mut Context) {
+        for role in ROLES {
+            if self.legs[role as usize].state == LegState::Idle
+                && (role == Role::Sender || self.has_recipient)
+            {
+                self.send(role, context);
+            }
+        }
+    }
+
+    pub fn handle_timer(&mut self, context: &mut Context) {
+        if self.timer_at > context.now {
+            return;
+        }
+        self.timer_at = Micros::MAX;
+        for role in ROLES {
+            let leg = &self.legs[role as usize];
+            match leg.state {
+                _ if leg.due_at > context.now => self.set_due_time(role, leg.due_at, context),
+                LegState::Idle => {}
+                LegState::Delayed => self.send(role, context),
+                LegState::Sent if self.is_submit(role) => self.check_late_submit(context),
+                LegState::Sent => self.resend_after_timeout(role, context),
+                LegState::Overtaken => {
+                    self.blame_silent_validator(context);
+                    self.resend_after_timeout(role, context);
+                }
+            }
+        }
+    }
+
+    /// A late `Submit` counts as lost once the shard has answered a later one. Otherwise the whole shard is
+    /// slow, and resends, which would only add to its load, are rate-limited.
+    fn check_late_submit(&mut self, context: &mut Context) {
+        let leg = &mut self.legs[Role::Sender as usize];
+        let state = &mut context.shards[leg.current.validator.shard.index()];
+        let margin = state.save_latency.get_margin(&context.config);
+        if state.write_health.has_answered_since(None, leg.current.sent_at) {
+            leg.state = LegState::Overtaken;
+            return self.set_due_time(Role::Sender, context.add_to_now(margin), context);
+        }
+        let age = context.now.saturating_sub(leg.current.sent_at);
+        let burst_start = context.now.saturating_sub(STALLED_RESEND_BURST * STALLED_RESEND_INTERVAL);
+        let resend_at = state.stalled_resend_at.max(burst_start).saturating_add(STALLED_RESEND_INTERVAL);
+        if age >= state.save_latency.get_timeout(&context.config, leg.timeout_count)
+            && resend_at <= context.now
+        {
+            state.stalled_resend_at = resend_at;
+            self.resend_after_timeout(Role::Sender, context);
+        } else {
+            self.set_due_time(Role::Sender, context.add_to_now(margin.max(age) / 4), context);
+        }
+    }
+
+    fn blame_silent_validator(&self, context: &mut Context) {
+        let attempt = self.legs[Role::Sender as usize].current;
+        let index = attempt.validator.index;
+        let health = &mut context.shards[attempt.validator.shard.index()].write_health;
+        if health.has_answered_since(Some(index), attempt.sent_at.saturating_add(1)) {
+            health.record_miss(index, context.now);
+        } else if health.suspect(index, context.now) {
+            context.failed_validators.insert(attempt.validator);
+        }
+    }
+
+    fn resend_after_timeout(&mut self, role: Role, context: &mut Context) {
+        let leg = &mut self.legs[role as usize];
+        let is_repeated = increment(&mut leg.timeout_count) > 0;
+        leg.hint = None;
+        context.counters.resends += 1;
+        self.send(role, context);
+        if is_repeated {
+            context.refresh_routes_anywhere();
+            if self.is_saved() {
+                // After a move, the last hop may have been applied at once, and recorded on the other end.
+                self.watch_idle_legs(context);
+            }
+        }
+    }
+
+    /// Resends what waits for a failed validator, and the watches on a shard that no longer owns their account.
+    pub fn reroute(&mut self, is_failed: impl Fn(ValidatorId) -> bool, context: &mut Context) {
+        for role in ROLES {
+            let is_watch = !self.is_submit(role);
+            let leg = &mut self.legs[role as usize];
+            if !leg.is_waiting() {
+                continue;
+            }
+            let validator = leg.current.validator;
+            if is_failed(validator) {
+                let failure_count = increment(&mut leg.failure_count);
+                let backoff = compute_backoff(MIN_RECONNECT_DELAY, failure_count, MAX_RECONNECT_DELAY);
+                if usize::from(failure_count) >= context.network.committee_size.max_faulty() {
+                    leg.hint = None;
+                    context.refresh_routes_anywhere();
+                }
+                context.counters.resends += 1;
+                self.send_after(role, if failure_count == 0 { 0 } else { backoff }, context);
+            } else if is_watch
+                && leg.hint.is_none()
+                && context.routes.get_owner(leg.account.bucket()) != validator.shard
+            {
+                self.send(role, context);
+            }
+        }
+    }
+
+    /// Returns an error if the refusal ends the call.
+    pub fn handle_refusal(
+        &mut self,
+        from: ValidatorId,
+        account: AccountId,
+        refusal: Refusal,
+        context: &mut Context,
+    ) -> Result<(), ClientError> {
+        let is_refused = |role: &Role| {
+            let leg = &self.legs[*role as usize];
+            leg.account == account && leg.is_waiting_for(from)
+        };
+        let Some(role) = ROLES.into_iter().find(is_refused) else { return Ok(()) };
+        context.counters.refusals += 1;
+        if self.is_refusal_confirmed(role, from, refusal, context) {
+            return Err(ClientError::Refused(refusal));
+        }
+        if role == Role::Sender {
+            self.last_refusal = Some(refusal);
+        }
+        let leg = &mut self.legs[role as usize];
+        leg.current.was_refused = true;
+        if let Refusal::WrongShard { owner } = refusal {
+            leg.hint = context.network.get_committee(owner).map(|_| owner);
+            context.routes.request_refresh(from.shard);
+        }
+        let delay = context.compute_refusal_delay(refusal, increment(&mut leg.refusal_count));
+        self.send_after(role, delay, context);
+        Ok(())
+    }
+
+    fn is_refusal_confirmed(
+        &mut self,
+        role: Role,
+        from: ValidatorId,
+        refusal: Refusal,
+        context: &Context,
+    ) -> bool {
+        let request = self.request.as_ref().filter(|_| role == Role::Sender);
+        match (refusal, request) {
+            (Refusal::BadSignature, Some(request)) => !request.verify(&context.network),
+            (Refusal::Malformed, Some(request)) => !request.request.operation.is_well_formed(),
+            (Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown, Some(_)) => {
+                self.add_permanent_refusal(from, refusal, context)
+            }
+            (Refusal::OutcomeUnknown, None) if self.is_saved() => {
+                self.add_permanent_refusal(from, refusal, context)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether f+1 validators of one committee have now sent `refusal`.
+    fn add_permanent_refusal(&mut self, from: ValidatorId, refusal: Refusal, context: &Context) -> bool {
+        if !self.permanent_refusals.contains(&(from, refusal)) {
+            self.permanent_refusals.push((from, refusal));
+        }
+        let is_match =
+            |(validator, other): &&(ValidatorId, Refusal)| validator.shard == from.shard && *other == refusal;
+        self.permanent_refusals.iter().filter(is_match).count()
+            >= context.network.committee_size.weak_quorum()
+    }
+
+    /// Updates the latency estimates and the health of validators with a verified entry of this key.
+    pub fn record_answer(&self, from: ValidatorId, entry: &Entry, context: &mut Context) {
+        let now = context.now;
+        let is_replay = entry.step == Step::Replay;
+        if self.is_saved() && entry.status.is_final() && !is_replay && now > self.saved_at {
+            self.get_completion_latency(context).record(now - self.saved_at);
+        }
+        let role = if entry.account == self.key.account { Role::Sender } else { Role::Recipient };
+        let leg = &self.legs[role as usize];
+        let state = &mut context.shards[from.shard.index()];
+        let previous = leg.previous.filter(|previous| previous.validator.shard == from.shard);
+        if leg.is_waiting_for(from) {
+            if self.is_submit(role) {
+                state.save_latency.record(now.saturating_sub(leg.current.sent_at));
+                state.write_health.record_answer(from.index, leg.current.sent_at, now);
+            }
+            // A replay shows that the previous validator could have answered the watch.
+            let is_missed = |was_refused| was_refused || (is_replay && !self.is_submit(role));
+            if let Some(previous) = previous.filter(|previous| is_missed(previous.was_refused)) {
+                state.write_health.record_miss(previous.validator.index, now);
+            }
+        } else if let Some(previous) =
+            previous.filter(|previous| previous.validator == from && self.is_submit(role))
+        {
+            // An answer this soon after the resend cannot result from it.
+            let resend_age = now.saturating_sub(leg.current.sent_at);
+            if state.save_latency.get_mean().is_none_or(|mean| resend_age < mean * 3 / 4) {
+                state.save_latency.record(now.saturating_sub(previous.sent_at));
+                state.write_health.record_late_answer(from.index, now);
+            }
+        }
+    }
+
+    /// Follows the route after a verified entry that is not final. Returns whether it is the first entry.
+    pub fn handle_saved(&mut self, account: AccountId, context: &mut Context) -> bool {
+        let is_first = self.request.take().is_some();
+        if is_first {
+            (self.saved_at, self.last_refusal) = (context.now, None);
+            let [sender, recipient] = &mut self.legs;
+            if self.has_recipient || !sender.is_waiting() {
+                sender.stop();
+            } else {
+                (sender.state, sender.timeout_count, sender.previous) = (LegState::Sent, 0, None);
+            }
+            let waiting = [sender.is_waiting(), recipient.is_waiting()];
+            for role in ROLES.into_iter().filter(|role| waiting[*role as usize]) {
+                self.start_watch_timer(role, context);
+            }
+        }
+        if self.has_recipient && account == self.legs[Role::Recipient as usize].account {
+            // The recipient returned the value, so the sender's account has the last hop.
+            self.has_recipient = false;
+            self.legs[Role::Recipient as usize].stop();
+        }
+        is_first
+    }
+
+    /// Watches both ends if nothing is awaited any more. It runs after all entries of one message.
+    pub fn resume_watching(&mut self, context: &mut Context) {
+        if self.legs.iter().all(|leg| leg.state == LegState::Idle) {
+            self.watch_idle_legs(context);
+        }
+    }
+}
