@@ -4,9 +4,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mojave_crypto::SecretKey;
 use mojave_network::{Endpoint, EndpointConfig, Event, Limits, LinkEmulation, Peer};
-use mojave_types::*;
+use mojave_types::testing::{build_genesis, derive_validator_key};
+use mojave_types::{Genesis, Network, ShardId, ValidatorId, ValidatorIndex};
 
 /// Ends a test that hangs. No assertion depends on it.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -17,10 +17,6 @@ pub fn make_id(index: u8) -> ValidatorId {
 
 pub fn make_peer(index: u8) -> Peer {
     Peer::Validator(make_id(index))
-}
-
-pub fn make_key(index: u8) -> SecretKey {
-    SecretKey::from_seed(&[index; 32])
 }
 
 pub struct Fixture {
@@ -34,26 +30,10 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let listeners: Vec<_> = (0..4).map(|_| TcpListener::bind("127.0.0.1:0").expect("bind")).collect();
-        let validators = listeners.iter().zip(0..).map(|(listener, index)| ValidatorInfo {
-            address: listener.local_addr().expect("address").to_string(),
-            public_key: make_key(index).public_key(),
-            coin_key: [0; 32],
-        });
-        let (id, key) = (AccountId::default(), make_key(99).public_key());
-        let genesis = Genesis {
-            format_version: FORMAT_VERSION,
-            name: "test".to_owned(),
-            is_test_network: true,
-            created_at_ms: 0,
-            parameters: Parameters::default(),
-            committees: vec![Committee { validators: validators.collect() }],
-            planner_key: key,
-            operator_key: key,
-            registrar: id,
-            fee_account: id,
-            accounts: vec![GenesisAccount { id, key, recovery_key: None, balance: 0 }],
-            population: None,
-        };
+        let mut genesis = build_genesis(1, 4);
+        for (validator, listener) in genesis.committees[0].validators.iter_mut().zip(&listeners) {
+            validator.address = listener.local_addr().expect("address").to_string();
+        }
         Self { genesis, listeners, emulation: None, limits: Limits::default() }
     }
 
@@ -64,7 +44,7 @@ impl Fixture {
     pub fn make_config(&self, index: Option<u8>) -> EndpointConfig {
         EndpointConfig {
             network: Arc::new(Network::new(self.genesis.clone()).expect("valid genesis")),
-            identity: index.map(|index| (make_id(index), make_key(index))),
+            identity: index.map(|index| (make_id(index), derive_validator_key(make_id(index)))),
             listener: index.map(|index| self.listeners[usize::from(index)].try_clone().expect("clone")),
             emulation: self.emulation,
             limits: self.limits.clone(),

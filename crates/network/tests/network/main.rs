@@ -1,4 +1,6 @@
 //! Endpoints on loopback.
 
+mod authentication;
 mod delivery;
 mod fixture;
+mod limits;

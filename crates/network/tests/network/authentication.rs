@@ -1,0 +1,104 @@
+//! Who may connect, and what a misconfigured dialer is told.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use mojave_network::{ConnectionError, Endpoint, LinkEmulation};
+use mojave_types::Lane;
+use mojave_types::testing::derive_key;
+
+use crate::fixture::*;
+
+/// Sends to validator 1, whose address `listener` has, and returns the dialer once it has seen the failure.
+fn dial_until_failure(mut dialer: Recorder, mut listener: Recorder) -> Recorder {
+    dialer.endpoint.send(make_peer(1), Lane::Data, b"frame");
+    poll_until([&mut dialer, &mut listener], |[dialer, _]| dialer.disconnected == [make_peer(1)]);
+    assert_eq!(listener.frames, []);
+    assert_eq!(dialer.endpoint.count_queued_bytes(make_peer(1), Lane::Data), 0);
+    dialer
+}
+
+fn get_error(dialer: &Recorder) -> &ConnectionError {
+    dialer.endpoint.get_last_error(make_id(1), Lane::Data).expect("the dial failed")
+}
+
+#[test]
+fn another_network_is_named_in_the_error() {
+    let mut fixture = Fixture::new();
+    let listener = fixture.start_validator(1);
+    fixture.genesis.name = "another".to_owned();
+    let dialer = dial_until_failure(fixture.start_client(), listener);
+    assert!(matches!(get_error(&dialer), ConnectionError::WrongNetwork(_)), "{}", get_error(&dialer));
+}
+
+#[test]
+fn another_validator_at_the_address_receives_nothing() {
+    let mut fixture = Fixture::new();
+    *fixture.get_address(1) = fixture.get_address(2).clone();
+    let dialer = dial_until_failure(fixture.start_validator(0), fixture.start_validator(2));
+    assert!(matches!(get_error(&dialer), ConnectionError::WrongKey), "{}", get_error(&dialer));
+    assert_eq!(dialer.connected, []);
+}
+
+/// Starts validator `index` with a key that genesis does not list, while it claims the right network id.
+fn start_impostor(fixture: &Fixture, index: u8) -> Recorder {
+    let mut config = fixture.make_config(Some(index));
+    let key = derive_key("impostor");
+    let network = std::sync::Arc::get_mut(&mut config.network).expect("the network is not shared");
+    network.genesis.committees[0].validators[usize::from(index)].public_key = key.public_key();
+    config.identity = Some((make_id(index), key));
+    Recorder::new(config)
+}
+
+#[test]
+fn listener_with_an_unlisted_key_receives_nothing() {
+    let fixture = Fixture::new();
+    let dialer = dial_until_failure(fixture.start_client(), start_impostor(&fixture, 1));
+    assert!(matches!(get_error(&dialer), ConnectionError::WrongKey), "{}", get_error(&dialer));
+}
+
+#[test]
+fn dialer_with_an_unlisted_key_delivers_nothing() {
+    let fixture = Fixture::new();
+    dial_until_failure(start_impostor(&fixture, 0), fixture.start_validator(1));
+}
+
+#[test]
+fn bytes_that_are_not_tls_do_not_disturb_the_listener() {
+    let mut fixture = Fixture::new();
+    let (mut validator, mut client) = (fixture.start_validator(1), fixture.start_client());
+    let mut stream = TcpStream::connect(fixture.get_address(1).as_str()).unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    client.endpoint.send(make_peer(1), Lane::Data, b"frame");
+    poll_until([&mut validator, &mut client], |[validator, _]| !validator.frames.is_empty());
+    assert_eq!(validator.endpoint.get_statistics().client_connection_count, 1);
+}
+
+#[test]
+fn real_network_refuses_emulation() {
+    let mut fixture = Fixture { emulation: Some(LinkEmulation::default()), ..Fixture::new() };
+    fixture.genesis.is_test_network = false;
+    let error = Endpoint::new(fixture.make_config(None)).err().unwrap();
+    assert!(error.to_string().contains("is_test_network"), "{error}");
+}
+
+#[test]
+fn partition_drops_both_directions_until_it_ends() {
+    let fixture = Fixture::new();
+    let (mut first, mut second) = (fixture.start_validator(0), fixture.start_validator(1));
+    first.endpoint.set_unreachable([make_id(1)].into());
+    first.endpoint.send(make_peer(1), Lane::Data, b"lost");
+    second.endpoint.send(make_peer(0), Lane::Data, b"lost");
+    poll_until([&mut first, &mut second], |[first, _]| !first.connected.is_empty());
+    // The end of the stream follows the frame, so the frame has been read when the close is seen.
+    assert_eq!(second.frames, []);
+    drop(second);
+    poll_until([&mut first], |[first]| !first.disconnected.is_empty());
+    assert_eq!((first.frames.len(), first.endpoint.get_statistics().dropped_frame_count), (0, 1));
+
+    let mut second = fixture.start_validator(1);
+    first.endpoint.set_unreachable([].into());
+    first.endpoint.send(make_peer(1), Lane::Data, b"healed");
+    poll_until([&mut first, &mut second], |[_, second]| !second.frames.is_empty());
+    assert_eq!(second.frames, [(make_peer(0), b"healed".to_vec())]);
+}
