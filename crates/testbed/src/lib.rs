@@ -1,1 +1,20 @@
-//! Local networks, load generation, fault injection and reports.
+//! Test networks on real processes, sockets and disks: launching, load, faults and reports. Linux only.
+
+mod bench;
+mod console;
+mod load;
+mod local;
+pub mod report;
+pub mod workload;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use bench::{Bench, BenchOptions, LiveSecond, ObservedMove, Recording};
+pub use console::{Console, Interrupt, Progress};
+pub use load::LiveCounts;
+pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, Role, bind_lifetime_to_launcher};
+
+/// A thread that panicked fails the run when it is joined, so its lock may be taken meanwhile.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,149 @@
+//! A thread that copies each shard's certified blocks to a file as they appear.
+//!
+//! It does not use `mojave-client`, because it knows which validators are faulty and must never wait for one of
+//! them: the arrival times of blocks measure moves and commit gaps.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use borsh::BorshDeserialize;
+use mojave_checker::BlockLog;
+use mojave_network::{Clock, Endpoint, EndpointConfig, Event, Limits, Peer};
+use mojave_types::{
+    ClientMessage, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    decode, encode,
+};
+
+use super::chain::{BlockPrefix, Chain};
+use crate::local::host;
+use crate::lock;
+
+/// Without a new block for this long, the follower also asks the next validator.
+const RETRY_TIMEOUT: Micros = 300_000;
+const POLL_TIMEOUT: Duration = Duration::from_millis(20);
+const MIN_TURN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Returns an endpoint for observing a network. What it sends is not delayed by link emulation.
+pub fn open_observer_endpoint(network: &Arc<Network>) -> Result<Endpoint> {
+    let limits = Limits { min_turn_interval: MIN_TURN_INTERVAL, ..Limits::default() };
+    let config = EndpointConfig { network: network.clone(), identity: None, listener: None, emulation: None, limits };
+    Ok(Endpoint::new(config)?)
+}
+
+/// Waits for frames, and returns those that decode.
+pub fn receive_messages(endpoint: &mut Endpoint, timeout: Duration) -> Result<Vec<(ValidatorId, ServerMessage)>> {
+    let mut messages = Vec::new();
+    endpoint.flush();
+    endpoint.poll(Some(timeout), &mut |event| {
+        if let Event::Frame { from: Peer::Validator(from), bytes } = event {
+            messages.extend(decode(bytes).ok().map(|message| (from, message)));
+        }
+    })?;
+    Ok(messages)
+}
+
+struct Shared {
+    chain: Mutex<Chain>,
+    /// Per shard, the validators that may be asked. No set is empty.
+    sources: Mutex<Vec<ValidatorSet>>,
+    should_stop: AtomicBool,
+}
+
+pub struct Follower {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl Follower {
+    pub fn start(network: &Arc<Network>, clock: Clock, path: &Path, cpus: &[usize]) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            chain: Mutex::new(Chain::new(network.shard_count())),
+            sources: Mutex::new(vec![network.committee_size.members(); network.shard_count()]),
+            should_stop: AtomicBool::new(false),
+        });
+        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let (network, thread_shared, cpus) = (network.clone(), shared.clone(), cpus.to_vec());
+        let thread = std::thread::Builder::new().name("follower".into()).spawn(move || {
+            host::pin_thread(&cpus)?;
+            follow_blocks(&network, &thread_shared, clock, file)
+        })?;
+        Ok(Self { shared, thread: Some(thread) })
+    }
+
+    pub fn lock_chain(&self) -> MutexGuard<'_, Chain> {
+        lock(&self.shared.chain)
+    }
+
+    /// `sources` must not be empty.
+    pub fn set_sources(&self, shard: ShardId, sources: ValidatorSet) {
+        lock(&self.shared.sources)[shard.index()] = sources;
+    }
+
+    pub fn require_running(&mut self) -> Result<()> {
+        if self.thread.as_ref().is_some_and(JoinHandle::is_finished) { self.stop() } else { Ok(()) }
+    }
+
+    pub fn stop(&mut self) -> Result<()> {
+        self.shared.should_stop.store(true, Ordering::Relaxed);
+        let join = |thread: JoinHandle<Result<()>>| thread.join().map_err(|_| anyhow!("the follower panicked"))?;
+        self.thread.take().map_or(Ok(()), join)
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        // An error that matters was returned by `require_running` or `stop`.
+        let _ = self.stop();
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    source: ValidatorIndex,
+    /// `None` if the next request is due.
+    asked_at: Option<Micros>,
+}
+
+fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file: File) -> Result<()> {
+    let mut endpoint = open_observer_endpoint(network)?;
+    let mut cursors = vec![Cursor::default(); network.shard_count()];
+    let mut log = BlockLog::default();
+    while !shared.should_stop.load(Ordering::Relaxed) {
+        let (now, sources) = (clock.now(), lock(&shared.sources).clone());
+        for ((shard, cursor), sources) in network.shards().zip(&mut cursors).zip(sources) {
+            if !sources.contains(cursor.source) || cursor.asked_at.is_some_and(|time| now - time > RETRY_TIMEOUT) {
+                let later = sources.iter().filter(|index| *index > cursor.source);
+                *cursor = Cursor { source: later.chain(sources.iter()).next().unwrap_or_default(), asked_at: None };
+            }
+            if cursor.asked_at.is_none() {
+                let first_height = lock(&shared.chain).shards[shard.index()].get_height() + 1;
+                let frame = encode(&ClientMessage::GetBlocks { id: first_height, first_height });
+                endpoint.send(Peer::Validator(ValidatorId { shard, index: cursor.source }), Lane::Data, &frame);
+                cursor.asked_at = Some(now);
+            }
+        }
+        log.drain_to(&mut file).context("cannot write the blocks")?;
+        for (from, message) in receive_messages(&mut endpoint, POLL_TIMEOUT)? {
+            let ServerMessage::Blocks { blocks, .. } = message else { continue };
+            if !lock(&shared.sources)[from.shard.index()].contains(from.index) {
+                continue;
+            }
+            let mut chain = lock(&shared.chain);
+            for block in blocks {
+                let prefix = BlockPrefix::deserialize(&mut block.as_slice())
+                    .with_context(|| format!("validator {from} sent a block that does not decode"))?;
+                if prefix.certificate.header.height == chain.shards[from.shard.index()].get_height() + 1 {
+                    chain.append_block(from.shard, prefix, clock.now());
+                    log.push_encoded(block);
+                    cursors[from.shard.index()] = Cursor { source: from.index, asked_at: None };
+                }
+            }
+        }
+    }
+    log.drain_to(&mut file).context("cannot write the blocks")
+}

@@ -1,0 +1,183 @@
+//! The open-loop load generator: several threads, each with a client and connections of its own.
+
+mod generator;
+mod sample;
+mod sampling;
+mod traffic;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use mojave_client::{ClientConfig, ClientEvent, Driver};
+use mojave_network::Clock;
+use mojave_types::{Micros, Network};
+
+use self::generator::Generator;
+pub use self::sample::{INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample};
+pub use self::sampling::Arrival;
+pub use self::traffic::{Actor, TrafficModel};
+use crate::local::host;
+use crate::lock;
+
+/// A client gives up after this time.
+pub const CLIENT_TIMEOUT: Micros = 60_000_000;
+/// The rate per thread for which threads are provisioned. It leaves room for a machine that is busy.
+const RATE_PER_THREAD: f64 = 20_000.0;
+const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Progress since the previous call of [`Load::take_live_counts`].
+#[derive(Clone, Debug, Default)]
+pub struct LiveCounts {
+    pub offered: u64,
+    pub settled: u64,
+    pub rejected: u64,
+    pub unresolved: u64,
+    pub latencies_us: Vec<u32>,
+}
+
+pub struct LoadOptions {
+    /// The default follows from the peak rate.
+    pub thread_count: Option<usize>,
+    /// This process generates part `part_index` of `part_count` equal parts of the traffic.
+    pub part_index: usize,
+    pub part_count: usize,
+    pub cpus: Vec<usize>,
+    pub has_emulation: bool,
+    /// Each thread writes its history to a file in this directory.
+    pub output_directory: PathBuf,
+}
+
+struct SharedLoad {
+    network: Arc<Network>,
+    model: Arc<TrafficModel>,
+    clock: Clock,
+    connected_count: AtomicUsize,
+    started_at: OnceLock<Micros>,
+    is_cancelled: AtomicBool,
+    live: Mutex<LiveCounts>,
+}
+
+impl SharedLoad {
+    fn require_active(&self) -> Result<()> {
+        ensure!(!self.is_cancelled.load(Ordering::Relaxed), "the load was cancelled");
+        Ok(())
+    }
+
+    fn add_live_counts(&self, counts: &mut LiveCounts) {
+        let mut total = lock(&self.live);
+        total.offered += std::mem::take(&mut counts.offered);
+        total.settled += std::mem::take(&mut counts.settled);
+        total.rejected += std::mem::take(&mut counts.rejected);
+        total.unresolved += std::mem::take(&mut counts.unresolved);
+        total.latencies_us.append(&mut counts.latencies_us);
+    }
+
+    /// Makes a round trip to every validator, and returns the start of the load once that is set.
+    fn wait_for_start(&self, driver: &mut Driver) -> Result<Micros> {
+        driver.connect_all();
+        let now = driver.now();
+        let mut waiting_count = 0;
+        for validator in self.network.validators() {
+            driver.core.get_validator_status(validator, now)?;
+            waiting_count += 1;
+        }
+        loop {
+            self.require_active()?;
+            driver.run_once(START_POLL_INTERVAL)?;
+            while let Some(event) = driver.core.next_event() {
+                waiting_count -= usize::from(matches!(event, ClientEvent::ValidatorStatus { .. }));
+                self.connected_count.fetch_add(usize::from(waiting_count == 0), Ordering::Relaxed);
+            }
+            if let Some(started_at) = self.started_at.get() {
+                return Ok(*started_at);
+            }
+        }
+    }
+}
+
+/// Running generator threads. Dropping it cancels them.
+pub struct Load {
+    shared: Arc<SharedLoad>,
+    threads: Vec<JoinHandle<Result<LoadResult>>>,
+    result: LoadResult,
+}
+
+impl Load {
+    /// Starts threads that connect and then wait for [`Load::start_at`].
+    pub fn connect(
+        network: &Arc<Network>,
+        model: &Arc<TrafficModel>,
+        clock: Clock,
+        options: &LoadOptions,
+    ) -> Result<Self> {
+        let needed_count = (model.workload.get_peak_rate() / options.part_count as f64 / RATE_PER_THREAD).ceil();
+        let thread_count = options.thread_count.unwrap_or((needed_count as usize).clamp(1, options.cpus.len()));
+        let shared = Arc::new(SharedLoad {
+            network: network.clone(),
+            model: model.clone(),
+            clock,
+            connected_count: AtomicUsize::new(0),
+            started_at: OnceLock::new(),
+            is_cancelled: AtomicBool::new(false),
+            live: Mutex::default(),
+        });
+        let mut load = Self { shared, threads: Vec::new(), result: LoadResult::default() };
+        // The generator bounds its calls itself.
+        let config = ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
+        let emulation = model.workload.get_emulation().filter(|_| options.has_emulation);
+        let share = 1.0 / (thread_count * options.part_count) as f64;
+        for thread_index in 0..thread_count {
+            let name = format!("{}-{thread_index}", options.part_index);
+            let path = options.output_directory.join(format!("{name}.history"));
+            let file = File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
+            let seed = model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
+            let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
+            let run = move || {
+                host::pin_thread(&cpus)?;
+                let mut driver = Driver::new(shared.network.clone(), config, emulation)?;
+                let started_at = shared.wait_for_start(&mut driver)?;
+                let mut result = Generator::new(&shared, driver, file, seed, started_at).run(share)?;
+                result.cpu_us = host::read_thread_cpu_time().as_micros() as u64;
+                Ok(result)
+            };
+            load.threads.push(std::thread::Builder::new().name(format!("load-{name}")).spawn(run)?);
+        }
+        Ok(load)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.shared.connected_count.load(Ordering::Relaxed) == self.threads.len()
+    }
+
+    pub fn start_at(&self, started_at: Micros) {
+        self.shared.started_at.get_or_init(|| started_at);
+    }
+
+    pub fn take_live_counts(&self) -> LiveCounts {
+        std::mem::take(&mut lock(&self.shared.live))
+    }
+
+    /// Returns whether every thread has ended, or the error of one that failed.
+    pub fn poll_finished(&mut self) -> Result<bool> {
+        for thread in self.threads.extract_if(.., |thread| thread.is_finished()) {
+            self.result.merge(thread.join().map_err(|_| anyhow!("a load generator thread panicked"))??);
+        }
+        Ok(self.threads.is_empty())
+    }
+
+    pub fn take_result(&mut self) -> LoadResult {
+        std::mem::take(&mut self.result)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.shared.is_cancelled.store(true, Ordering::Relaxed);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

@@ -1,0 +1,107 @@
+//! What a generator measures: one compact sample per request, and counters.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{AccountId, BucketId};
+use serde::Serialize;
+
+/// The latency of a request that has no answer.
+pub const INFINITE_LATENCY_US: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestKind {
+    /// Including payments to and refunds from promoters.
+    Transfer,
+    /// Primary sale and resale.
+    Purchase,
+    /// Listing, transferring or redeeming a ticket.
+    TicketOperation,
+    Read,
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Resolution {
+    Unresolved,
+    Settled,
+    /// By a certified rejection or id conflict.
+    Rejected,
+    /// A read that was answered, or an invalid request that was sent.
+    Completed,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    /// The scheduled arrival, from the start of the load.
+    pub scheduled_ms: u32,
+    /// From the scheduled arrival to the first certificate.
+    pub saved_us: u32,
+    /// From the scheduled arrival to the final outcome.
+    pub final_us: u32,
+    /// Of the sender and of the counterparty, or of the sender twice.
+    pub buckets: [BucketId; 2],
+    pub kind: RequestKind,
+    pub resolution: Resolution,
+}
+
+impl Sample {
+    pub fn is_write(&self) -> bool {
+        !matches!(self.kind, RequestKind::Read | RequestKind::Invalid)
+    }
+
+    /// Returns the time of the final outcome, from the start of the load.
+    pub fn get_finished_ms(&self) -> u32 {
+        self.scheduled_ms.saturating_add(self.final_us / 1000)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct LoadCounters {
+    pub sent_late: u64,
+    /// Requests that were still unsent at their timeout. They are unresolved.
+    pub never_sent: u64,
+    pub duplicates: u64,
+    /// Delayed duplicates that got no certified outcome.
+    pub unresolved_duplicates: u64,
+    pub conflicting_pairs: u64,
+    pub id_conflicts: u64,
+    pub substitutions: u64,
+    pub client_resends: u64,
+    pub client_refusals: u64,
+    pub client_invalid_replies: u64,
+}
+
+/// The result of one or more generator threads.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct LoadResult {
+    pub samples: Vec<Sample>,
+    pub counters: LoadCounters,
+    /// How often each reject code and client error occurred.
+    pub reasons: std::collections::BTreeMap<String, u64>,
+    /// Some accounts that hold tickets, for the read of the final state.
+    pub ticket_holders: Vec<AccountId>,
+    pub thread_count: u32,
+    pub cpu_us: u64,
+}
+
+impl LoadResult {
+    pub fn merge(&mut self, other: Self) {
+        self.samples.extend(other.samples);
+        self.ticket_holders.extend(other.ticket_holders);
+        self.thread_count += other.thread_count;
+        self.cpu_us += other.cpu_us;
+        for (reason, count) in other.reasons {
+            *self.reasons.entry(reason).or_default() += count;
+        }
+        let (total, part) = (&mut self.counters, other.counters);
+        total.sent_late += part.sent_late;
+        total.never_sent += part.never_sent;
+        total.duplicates += part.duplicates;
+        total.unresolved_duplicates += part.unresolved_duplicates;
+        total.conflicting_pairs += part.conflicting_pairs;
+        total.id_conflicts += part.id_conflicts;
+        total.substitutions += part.substitutions;
+        total.client_resends += part.client_resends;
+        total.client_refusals += part.client_refusals;
+        total.client_invalid_replies += part.client_invalid_replies;
+    }
+}

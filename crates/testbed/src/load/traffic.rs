@@ -1,0 +1,327 @@
+//! Turns arrivals into operations according to the mixes of a workload.
+
+use mojave_crypto::SecretKey;
+use mojave_types::{
+    AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Network, Operation, Population, Request,
+    SeatChoice, SignedRequest, TicketId,
+};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+
+use super::sampling::{Arrival, Permutation, RankSampler, draw_weighted};
+use crate::workload::{Phase, Promoter, Workload};
+
+const RESALE_PRICE: Amount = 6000;
+/// Keys of at most this many of the busiest wallets are derived before the load.
+const MAX_CACHED_KEYS: u32 = 2_000_000;
+/// The draws from which the load per bucket is estimated.
+const LOAD_SAMPLE_COUNT: usize = 50_000;
+
+/// The sender of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Actor {
+    /// A wallet's rank in the Zipf distribution.
+    Wallet(u32),
+    /// An index of `Population::promoter_accounts`.
+    Promoter(u32),
+}
+
+/// A ticket whose owner the generator knows from a settled request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    promoter_index: u32,
+    issuer_index: u32,
+    seat: u32,
+    holder_rank: u32,
+}
+
+/// How a request changes the known tickets if it settles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TicketEffect {
+    None,
+    Hold(Holding),
+    List(Holding),
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub sender: Actor,
+    pub operation: Operation,
+    pub effect: TicketEffect,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Write(Write),
+    Read(AccountId),
+}
+
+/// The accounts and distributions of a workload. All generator threads share it.
+pub struct TrafficModel {
+    pub workload: Workload,
+    pub population: Population,
+    wallet_ranks: RankSampler,
+    wallet_permutation: Permutation,
+    /// Indexed by promoter.
+    ticket_permutations: Vec<Permutation>,
+    first_account_indexes: Vec<u32>,
+    /// Indexed by phase, then by promoter: the shares at the start and at the end, and the ticket ranks.
+    promoter_phases: Vec<Vec<((f64, f64), RankSampler)>>,
+    /// Indexed by rank.
+    wallet_keys: Vec<SecretKey>,
+    promoter_keys: Vec<SecretKey>,
+}
+
+impl TrafficModel {
+    pub fn new(workload: &Workload) -> Self {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(!workload.seed);
+        let wallets = workload.population;
+        let promoters = &workload.promoters;
+        let describe_phase = |phase: &Phase| {
+            let describe = |promoter: &Promoter| {
+                (phase.get_shares(&promoter.name), RankSampler::new(promoter.tickets, phase.ticket_zipf_exponent))
+            };
+            promoters.iter().map(describe).collect()
+        };
+        Self {
+            population: workload.build_population(),
+            wallet_ranks: RankSampler::new(wallets.wallets, wallets.zipf_exponent),
+            wallet_permutation: Permutation::new(wallets.wallets, &mut rng),
+            ticket_permutations: promoters.iter().map(|item| Permutation::new(item.tickets, &mut rng)).collect(),
+            first_account_indexes: (0..promoters.len())
+                .map(|index| workload.get_account_range(index).start as u32)
+                .collect(),
+            promoter_phases: workload.phases.iter().map(describe_phase).collect(),
+            wallet_keys: Vec::new(),
+            promoter_keys: Vec::new(),
+            workload: workload.clone(),
+        }
+    }
+
+    /// Derives the keys that `request_count` requests will use most, as real wallets hold theirs.
+    pub fn cache_keys(&mut self, request_count: f64) {
+        let derive_keys = |count: u32, to_actor: fn(u32) -> Actor| {
+            let derive_key = |index| self.population.derive_secret_key(self.get_account(to_actor(index)));
+            (0..count).into_par_iter().map(derive_key).collect()
+        };
+        let wallet_count = self.population.wallet_count.min(MAX_CACHED_KEYS).min((request_count / 2.0) as u32);
+        let promoter_count = self.population.promoter_accounts.len() as u32;
+        (self.wallet_keys, self.promoter_keys) =
+            (derive_keys(wallet_count, Actor::Wallet), derive_keys(promoter_count, Actor::Promoter));
+    }
+
+    pub fn get_account(&self, actor: Actor) -> AccountId {
+        match actor {
+            Actor::Wallet(rank) => self.population.get_wallet_id(self.wallet_permutation.apply(rank)),
+            Actor::Promoter(index) => self.population.get_promoter_id(index as usize),
+        }
+    }
+
+    pub fn sign(&self, network: &Network, sender: Actor, request: Request) -> SignedRequest {
+        let cached = match sender {
+            Actor::Wallet(rank) => self.wallet_keys.get(rank as usize),
+            Actor::Promoter(index) => self.promoter_keys.get(index as usize),
+        };
+        match cached {
+            Some(secret_key) => request.sign(network, secret_key),
+            None => {
+                let secret_key = self.population.derive_secret_key(request.key.account);
+                request.sign(network, &secret_key)
+            }
+        }
+    }
+
+    pub fn get_first_bucket(&self, promoter_index: usize) -> BucketId {
+        self.population.promoter_accounts[self.first_account_indexes[promoter_index] as usize].bucket
+    }
+
+    /// Iterates over the shares of the promoters at `arrival`.
+    pub fn list_shares(&self, arrival: Arrival) -> impl Iterator<Item = f64> {
+        let promoters = self.promoter_phases[arrival.phase_index].iter();
+        promoters.map(move |((start, end), _)| start + (end - start) * arrival.progress)
+    }
+
+    /// Returns, per bucket, a number proportional to the requests that touch it at `time_s`.
+    pub fn estimate_bucket_loads(&self, time_s: f64) -> Vec<u32> {
+        let arrival = Arrival::locate(&self.workload.phases, time_s);
+        let mut traffic = Traffic::new(self, self.workload.seed);
+        let mut loads = vec![0; BUCKET_COUNT];
+        for _ in 0..LOAD_SAMPLE_COUNT {
+            let accounts = match traffic.draw_action(arrival) {
+                Action::Write(write) => [Some(self.get_account(write.sender)), write.operation.get_counterparty()],
+                Action::Read(account) => [Some(account), None],
+            };
+            accounts.into_iter().flatten().for_each(|account| loads[account.bucket().index()] += 1);
+        }
+        loads
+    }
+
+    fn get_ticket(&self, holding: Holding) -> TicketId {
+        let issuer = self.get_account(Actor::Promoter(holding.issuer_index));
+        TicketId { event: EventId { issuer, number: 0 }, seat: holding.seat }
+    }
+}
+
+/// The random state and the known tickets of one generator thread.
+pub struct Traffic<'a> {
+    model: &'a TrafficModel,
+    pub rng: SmallRng,
+    /// Indexed by promoter.
+    held: Vec<Vec<Holding>>,
+    listed: Vec<Holding>,
+    /// Transfers drawn in place of an operation that had no ticket.
+    pub substitution_count: u64,
+}
+
+fn take_random(holdings: &mut Vec<Holding>, rng: &mut SmallRng) -> Option<Holding> {
+    (!holdings.is_empty()).then(|| holdings.swap_remove(rng.random_range(0..holdings.len())))
+}
+
+impl<'a> Traffic<'a> {
+    pub fn new(model: &'a TrafficModel, seed: u64) -> Self {
+        let held = vec![Vec::new(); model.workload.promoters.len()];
+        Self { model, rng: SmallRng::seed_from_u64(seed), held, listed: Vec::new(), substitution_count: 0 }
+    }
+
+    pub fn apply_effect(&mut self, effect: TicketEffect) {
+        match effect {
+            TicketEffect::None => {}
+            TicketEffect::Hold(holding) => self.held[holding.promoter_index as usize].push(holding),
+            TicketEffect::List(holding) => self.listed.push(holding),
+        }
+    }
+
+    /// Iterates over the owners of the known tickets.
+    pub fn list_holders(&self) -> impl Iterator<Item = AccountId> {
+        let holdings = self.listed.iter().chain(self.held.iter().flatten());
+        holdings.map(|holding| self.model.get_account(Actor::Wallet(holding.holder_rank)))
+    }
+
+    pub fn draw_action(&mut self, arrival: Arrival) -> Action {
+        let mut point: f64 = self.rng.random();
+        let promoter_index = self.model.list_shares(arrival).position(|share| {
+            point -= share;
+            point < 0.0
+        });
+        let write = match promoter_index {
+            Some(promoter_index) => self.draw_promoter_write(arrival.phase_index, promoter_index),
+            None => {
+                let weights = self.model.workload.phases[arrival.phase_index].background_mix.get_weights();
+                match draw_weighted(&weights, &mut self.rng) {
+                    0 => Some(self.draw_transfer()),
+                    1 => self.draw_resale_step(),
+                    2 => self.take_any_ticket().map(|holding| self.draw_ticket_transfer(holding)),
+                    _ => return Action::Read(self.draw_wallet().1),
+                }
+            }
+        };
+        Action::Write(write.unwrap_or_else(|| {
+            self.substitution_count += 1;
+            self.draw_transfer()
+        }))
+    }
+
+    /// Returns a rank and its account.
+    fn draw_wallet(&mut self) -> (u32, AccountId) {
+        let rank = self.model.wallet_ranks.draw_rank(&mut self.rng);
+        (rank, self.model.get_account(Actor::Wallet(rank)))
+    }
+
+    fn draw_sender(&mut self) -> Actor {
+        Actor::Wallet(self.model.wallet_ranks.draw_rank(&mut self.rng))
+    }
+
+    pub fn draw_transfer(&mut self) -> Write {
+        create_transfer(self.draw_sender(), self.draw_wallet().1, self.rng.random_range(1..=500))
+    }
+
+    fn draw_promoter_write(&mut self, phase_index: usize, promoter_index: usize) -> Option<Write> {
+        let model = self.model;
+        let promoter = &model.workload.promoters[promoter_index];
+        let first_account = model.first_account_indexes[promoter_index];
+        let account = Actor::Promoter(first_account + self.rng.random_range(0..promoter.accounts));
+        match draw_weighted(&model.workload.phases[phase_index].promoter_mix.get_weights(), &mut self.rng) {
+            0 => (promoter.tickets > 0).then(|| {
+                let rank = model.promoter_phases[phase_index][promoter_index].1.draw_rank(&mut self.rng);
+                let ticket_index = model.ticket_permutations[promoter_index].apply(rank);
+                let holding = Holding {
+                    promoter_index: promoter_index as u32,
+                    issuer_index: first_account + ticket_index % promoter.accounts,
+                    seat: ticket_index / promoter.accounts,
+                    holder_rank: 0,
+                };
+                self.draw_purchase(holding, Actor::Promoter(holding.issuer_index), DERIVED_TICKET_TERMS.face_price)
+            }),
+            1 => {
+                let amount = self.rng.random_range(100..=1500);
+                Some(create_transfer(self.draw_sender(), model.get_account(account), amount))
+            }
+            2 => Some(create_transfer(account, self.draw_wallet().1, DERIVED_TICKET_TERMS.face_price)),
+            _ => take_random(&mut self.held[promoter_index], &mut self.rng).map(|holding| Write {
+                sender: Actor::Wallet(holding.holder_rank),
+                operation: Operation::RedeemTicket { ticket: model.get_ticket(holding) },
+                effect: TicketEffect::None,
+            }),
+        }
+    }
+
+    fn draw_purchase(&mut self, holding: Holding, seller: Actor, max_total: Amount) -> Write {
+        let holder_rank = self.model.wallet_ranks.draw_rank(&mut self.rng);
+        let ticket = self.model.get_ticket(holding);
+        Write {
+            sender: Actor::Wallet(holder_rank),
+            operation: Operation::Purchase {
+                seller: self.model.get_account(seller),
+                event: ticket.event,
+                seats: SeatChoice::Named(vec![ticket.seat]),
+                max_total,
+            },
+            effect: TicketEffect::Hold(Holding { holder_rank, ..holding }),
+        }
+    }
+
+    /// Buys a ticket whose listing has settled, or else lists one. Each arrival thus stays one request.
+    fn draw_resale_step(&mut self) -> Option<Write> {
+        if let Some(holding) = take_random(&mut self.listed, &mut self.rng) {
+            return Some(self.draw_purchase(holding, Actor::Wallet(holding.holder_rank), RESALE_PRICE));
+        }
+        self.take_any_ticket().map(|holding| Write {
+            sender: Actor::Wallet(holding.holder_rank),
+            operation: Operation::ListTicket { ticket: self.model.get_ticket(holding), price: RESALE_PRICE },
+            effect: TicketEffect::List(holding),
+        })
+    }
+
+    fn take_any_ticket(&mut self) -> Option<Holding> {
+        let counts: Vec<f64> = self.held.iter().map(|holdings| holdings.len() as f64).collect();
+        take_random(self.held.get_mut(draw_weighted(&counts, &mut self.rng))?, &mut self.rng)
+    }
+
+    fn draw_ticket_transfer(&mut self, holding: Holding) -> Write {
+        let (holder_rank, to) = self.draw_wallet();
+        Write {
+            sender: Actor::Wallet(holding.holder_rank),
+            operation: Operation::TransferTicket { ticket: self.model.get_ticket(holding), to },
+            effect: TicketEffect::Hold(Holding { holder_rank, ..holding }),
+        }
+    }
+
+    /// Returns two writes of one sender that spend one ticket twice, or together exceed the initial balance.
+    pub fn draw_conflicting_pair(&mut self) -> [Write; 2] {
+        if let Some(holding) = self.rng.random_bool(0.5).then(|| self.take_any_ticket()).flatten() {
+            return [(); 2].map(|()| self.draw_ticket_transfer(holding));
+        }
+        // The wallets are uniform, because a busy one would soon be too poor for its ordinary traffic.
+        let population = &self.model.population;
+        let [sender, first, second] =
+            [(); 3].map(|()| Actor::Wallet(self.rng.random_range(0..population.wallet_count)));
+        let amount = population.initial_balance / 5 * 3;
+        [(first, amount + 1), (second, amount + 2)]
+            .map(|(to, amount)| create_transfer(sender, self.model.get_account(to), amount))
+    }
+}
+
+fn create_transfer(sender: Actor, to: AccountId, amount: Amount) -> Write {
+    Write { sender, operation: Operation::Transfer { to, amount }, effect: TicketEffect::None }
+}

@@ -1,0 +1,195 @@
+//! The files of a test network.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanBytes;
+use mojave_client::KeyFile;
+use mojave_types::{Network, ShardId, ValidatorId, WALLET_ROW_BYTES};
+use rayon::prelude::*;
+
+use super::genesis::TestKeys;
+use super::host;
+use crate::Console;
+
+/// Threads of an interrupted genesis may create files while their directory is being deleted.
+const DELETE_ATTEMPT_COUNT: usize = 5;
+
+/// The holders of the keys in `keys/`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Registrar,
+    Treasury,
+    Operator,
+    Planner,
+}
+
+#[derive(Debug)]
+pub struct NetworkDirectory {
+    root: PathBuf,
+    is_deleted_on_drop: bool,
+}
+
+impl NetworkDirectory {
+    /// Returns a directory that is never deleted.
+    pub fn new(root: &Path) -> Result<Self> {
+        let root = std::path::absolute(root).with_context(|| format!("invalid path {}", root.display()))?;
+        Ok(Self { root, is_deleted_on_drop: false })
+    }
+
+    /// Creates a directory in `parent` that is deleted on drop. The default parent is the system's temporary
+    /// directory, or the current directory if that one is in memory, where fsync would cost nothing.
+    pub fn create_temporary(parent: Option<&Path>) -> Result<Self> {
+        let default = Some(std::env::temp_dir()).filter(|path| !host::is_in_memory(path)).unwrap_or(".".into());
+        let parent = parent.unwrap_or(&default);
+        let created = fs::create_dir_all(parent)
+            .and_then(|()| tempfile::Builder::new().prefix("mojave-run-").tempdir_in(parent))
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        let mut directory = Self::new(&created.keep())?;
+        directory.is_deleted_on_drop = true;
+        Ok(directory)
+    }
+
+    /// Cancels the deletion of a temporary directory.
+    pub fn keep(&mut self) {
+        self.is_deleted_on_drop = false;
+    }
+
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.root.join("genesis.json")
+    }
+
+    pub fn get_key_path(&self, role: Role) -> PathBuf {
+        self.root.join(format!("keys/{role:?}.key").to_lowercase())
+    }
+
+    pub fn load_key(&self, role: Role) -> Result<KeyFile> {
+        Ok(KeyFile::load(self.get_key_path(role))?)
+    }
+
+    pub fn get_genesis_store_path(&self, shard: ShardId) -> PathBuf {
+        self.root.join(format!("genesis-stores/{shard}"))
+    }
+
+    pub fn get_validator_key_path(&self, id: ValidatorId) -> PathBuf {
+        self.root.join(format!("validators/{id}/validator.key"))
+    }
+
+    pub fn get_data_path(&self, id: ValidatorId) -> PathBuf {
+        self.root.join(format!("validators/{id}/data"))
+    }
+
+    pub fn get_backup_path(&self, id: ValidatorId) -> PathBuf {
+        self.root.join(format!("validators/{id}/backup"))
+    }
+
+    pub fn get_log_path(&self, process_name: &str) -> PathBuf {
+        self.root.join(format!("logs/{process_name}.log"))
+    }
+
+    pub fn get_recording_path(&self) -> PathBuf {
+        self.root.join("recording")
+    }
+
+    /// Writes the role keys, and the key and the initial state of each of `validators`. Genesis is written last,
+    /// so a directory that has it is complete.
+    pub fn populate(
+        &self,
+        network: &Arc<Network>,
+        keys: &TestKeys,
+        validators: &[ValidatorId],
+        console: Console,
+    ) -> Result<()> {
+        let root = self.root.display();
+        fs::create_dir_all(&self.root).with_context(|| format!("cannot create {root}"))?;
+        ensure!(fs::read_dir(&self.root)?.next().is_none(), "{root} is not empty; delete it or choose another");
+        for name in ["keys", "logs", "genesis-stores"] {
+            fs::create_dir(self.root.join(name))?;
+        }
+        for (role, key_file) in &keys.roles {
+            key_file.save(self.get_key_path(*role))?;
+        }
+        self.build_genesis_stores(network, validators.iter().map(|id| id.shard).collect(), console)?;
+        validators.par_iter().try_for_each(|id| {
+            let ordinal = id.shard.index() * network.committee_size.0 + id.index.index();
+            keys.validators[ordinal].save(self.get_validator_key_path(*id))?;
+            let genesis_store = self.get_genesis_store_path(id.shard);
+            mojave_node::initialize_data_directory(network, *id, &self.get_data_path(*id), &genesis_store)
+        })?;
+        mojave_node::save_genesis(self.get_genesis_path(), &network.genesis)
+    }
+
+    fn build_genesis_stores(
+        &self,
+        network: &Arc<Network>,
+        shards: BTreeSet<ShardId>,
+        console: Console,
+    ) -> Result<()> {
+        let expected_bytes = estimate_genesis_bytes(network) / network.shard_count() as u64 * shards.len() as u64;
+        let free_bytes = host::get_free_bytes(&self.root)?;
+        ensure!(
+            free_bytes > expected_bytes,
+            "the genesis state needs {}, but {} has only {} free",
+            HumanBytes(expected_bytes),
+            self.root.display(),
+            HumanBytes(free_bytes)
+        );
+        console.progress.show_stage("Writing the genesis state");
+        let jobs: Vec<_> = shards.iter().map(|shard| (*shard, self.get_genesis_store_path(*shard))).collect();
+        let network = network.clone();
+        let build_all = move || {
+            jobs.par_iter().try_for_each(|(shard, path)| mojave_node::build_genesis_store(&network, *shard, path))
+        };
+        console.run_interruptibly(build_all, || {
+            let written_bytes = HumanBytes(measure_size(&self.root.join("genesis-stores")));
+            console.progress.show_detail(&format!("{written_bytes} of about {}", HumanBytes(expected_bytes)));
+        })?
+    }
+}
+
+impl Drop for NetworkDirectory {
+    fn drop(&mut self) {
+        if self.is_deleted_on_drop {
+            (0..DELETE_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(&self.root).is_ok());
+        }
+    }
+}
+
+fn estimate_genesis_bytes(network: &Network) -> u64 {
+    network.genesis.population.as_ref().map_or(0, |population| {
+        let extras = population.promoter_accounts.iter().map(|account| u64::from(account.extra_wallet_count));
+        (u64::from(population.wallet_count) + extras.sum::<u64>()) * WALLET_ROW_BYTES
+    })
+}
+
+/// Returns the total length of the files under `directory`, which may be changing.
+fn measure_size(directory: &Path) -> u64 {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).filter(fs::Metadata::is_file).map(|file| file.len()).sum()
+}
+
+/// Copies a data directory that no process is changing. Table files are immutable, so they are linked.
+pub fn copy_data_directory(source: &Path, destination: &Path) -> Result<()> {
+    let copy = || -> Result<()> {
+        for entry in walkdir::WalkDir::new(source) {
+            let entry = entry?;
+            let target = destination.join(entry.path().strip_prefix(source)?);
+            if entry.file_type().is_dir() {
+                fs::create_dir_all(&target)?;
+            } else if entry.path().extension().is_some_and(|extension| extension == "sst") {
+                fs::hard_link(entry.path(), &target)?;
+            } else {
+                fs::copy(entry.path(), &target)?;
+            }
+        }
+        Ok(())
+    };
+    copy().with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))
+}

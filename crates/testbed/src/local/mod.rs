@@ -1,0 +1,297 @@
+//! A test network on this machine: one process per validator, and the planner.
+
+mod directory;
+mod genesis;
+pub(crate) mod host;
+mod process;
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use mojave_client::{Client, ClientConfig};
+use mojave_network::LinkEmulation;
+use mojave_node::FaultCommand;
+use mojave_types::{BUCKET_COUNT, Genesis, MAX_COMMITTEE_SIZE, Network, ValidatorId};
+use rustix::process::Signal;
+
+pub use self::directory::{NetworkDirectory, Role};
+pub use self::genesis::NetworkSpec;
+use self::host::{CpuPlan, CpuTime, PortReservation, ProcessUsage};
+use self::process::Process;
+pub use self::process::bind_lifetime_to_launcher;
+use crate::Console;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct LaunchOptions {
+    /// The `mojave` binary.
+    pub executable: PathBuf,
+    pub emulation: Option<LinkEmulation>,
+    pub cpus_per_shard: Option<usize>,
+    pub archive_retention_s: Option<u64>,
+}
+
+impl LaunchOptions {
+    pub fn for_current_executable() -> Result<Self> {
+        let executable = std::env::current_exe().context("cannot find the running executable")?;
+        Ok(Self { executable, emulation: None, cpus_per_shard: None, archive_retention_s: None })
+    }
+}
+
+#[derive(Default)]
+struct ValidatorSlot {
+    process: Option<Process>,
+    /// The usage of the validator's earlier processes.
+    past_cpu: CpuTime,
+    past_peak_rss_bytes: u64,
+}
+
+/// Dropping it kills every process, and then deletes the directory if that is temporary.
+pub struct LocalNetwork {
+    validators: BTreeMap<ValidatorId, ValidatorSlot>,
+    planner: Option<Process>,
+    services: Vec<Process>,
+    network: Arc<Network>,
+    options: LaunchOptions,
+    cpus: CpuPlan,
+    _ports: Vec<PortReservation>,
+    _lock: File,
+    pub directory: NetworkDirectory,
+}
+
+impl LocalNetwork {
+    /// Writes a new network to `directory`. It starts no process.
+    pub fn create(
+        spec: &NetworkSpec,
+        directory: NetworkDirectory,
+        options: LaunchOptions,
+        console: Console,
+    ) -> Result<Self> {
+        let (shards, size) = (spec.shard_count, spec.validators_per_shard);
+        ensure!((1..=BUCKET_COUNT).contains(&shards), "the shard count must be 1 to {BUCKET_COUNT}, got {shards}");
+        ensure!(
+            size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size),
+            "a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}"
+        );
+        let (genesis, keys) = spec.derive_genesis();
+        let network = Arc::new(Network::new(genesis)?);
+        directory.populate(&network, &keys, &network.validators().collect::<Vec<_>>(), console)?;
+        Self::open(directory, options, console)
+    }
+
+    /// Takes over the network in `directory`, and gives its validators free ports. It starts no process.
+    pub fn open(directory: NetworkDirectory, options: LaunchOptions, console: Console) -> Result<Self> {
+        host::raise_file_limit();
+        let root = directory.get_root();
+        let lock = File::open(root).with_context(|| format!("cannot open {}", root.display()))?;
+        ensure!(lock.try_lock().is_ok(), "the network in {} is already running", root.display());
+        let mut genesis: Genesis = mojave_node::load_network(directory.get_genesis_path())?.genesis.clone();
+        ensure!(genesis.is_test_network, "{} does not hold a test network", root.display());
+        let infos: Vec<_> = genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators).collect();
+        let ports = host::reserve_ports(infos.len())?;
+        for (info, reservation) in infos.into_iter().zip(&ports) {
+            info.address = format!("127.0.0.1:{}", reservation.port);
+        }
+        mojave_node::save_genesis(directory.get_genesis_path(), &genesis)?;
+        let network = Arc::new(Network::new(genesis)?);
+        let cpus = CpuPlan::new(network.shard_count(), options.cpus_per_shard)?;
+        if let Some(requested) = options.cpus_per_shard.filter(|requested| *requested != cpus.cpus_per_shard) {
+            let (shards, available) = (network.shard_count(), cpus.get_all_cpus().len());
+            let outcome = match cpus.cpus_per_shard {
+                0 => "the committees share them".to_owned(),
+                count => format!("each committee gets {count}"),
+            };
+            console.progress.show_warning(&format!(
+                "cpus_per_shard = {requested} needs {} CPUs, but only {available} are available: {outcome}",
+                requested.saturating_mul(shards)
+            ));
+        }
+        Ok(Self {
+            validators: network.validators().map(|id| (id, ValidatorSlot::default())).collect(),
+            planner: None,
+            services: Vec::new(),
+            network,
+            options,
+            cpus,
+            _ports: ports,
+            _lock: lock,
+            directory,
+        })
+    }
+
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub(crate) fn get_cpus(&self) -> &CpuPlan {
+        &self.cpus
+    }
+
+    /// Connects a client that sees the emulated link.
+    pub fn connect_client(&self) -> Result<Client> {
+        Ok(Client::connect(self.network.clone(), ClientConfig::default(), self.options.emulation)?)
+    }
+
+    /// Starts every validator and waits until all are ready.
+    pub fn start_validators(&mut self, console: Console) -> Result<()> {
+        let mut waiting: Vec<ValidatorId> = self.network.validators().collect();
+        let total = waiting.len();
+        console.progress.show_stage(&format!("Starting {total} validators"));
+        waiting.iter().try_for_each(|id| self.start_validator(*id))?;
+        let client = Client::connect(self.network.clone(), ClientConfig::default(), None)?;
+        let started = Instant::now();
+        while let Some(first) = waiting.first() {
+            ensure!(
+                started.elapsed() < READY_TIMEOUT,
+                "{} validators were not ready after {READY_TIMEOUT:?}; see {}",
+                waiting.len(),
+                self.directory.get_log_path(&format!("validator-{first}")).display()
+            );
+            std::thread::sleep(READY_POLL_INTERVAL);
+            console.interrupt.require_unset()?;
+            self.require_running()?;
+            let calls: Vec<_> = waiting.iter().map(|id| (*id, client.get_validator_status(*id))).collect();
+            waiting = calls
+                .into_iter()
+                .filter_map(|(id, call)| (!call.wait().is_ok_and(|status| status.is_ready)).then_some(id))
+                .collect();
+            console.progress.show_detail(&format!("{} of {total} ready", total - waiting.len()));
+        }
+        Ok(())
+    }
+
+    fn start_process(&self, name: String, arguments: &[OsString], cpus: &[usize]) -> Result<Process> {
+        let log_path = self.directory.get_log_path(&name);
+        host::pin_thread(cpus)?;
+        let process = Process::start(name, &self.options.executable, arguments, log_path);
+        host::pin_thread(self.cpus.get_all_cpus())?;
+        process
+    }
+
+    /// Returns the arguments that the validator and the planner have in common.
+    fn list_arguments(&self, command: &str, key_path: PathBuf) -> Vec<OsString> {
+        let mut arguments = vec![command.into(), "--supervised".into(), "--key".into(), key_path.into()];
+        arguments.extend(["--genesis".into(), self.directory.get_genesis_path().into()]);
+        if let Some(emulation) = self.options.emulation {
+            arguments.extend(["--emulate-link".into(), emulation.to_string().into()]);
+        }
+        arguments
+    }
+
+    pub fn start_validator(&mut self, id: ValidatorId) -> Result<()> {
+        let mut arguments = self.list_arguments("validator", self.directory.get_validator_key_path(id));
+        arguments.extend(["--data-directory".into(), self.directory.get_data_path(id).into()]);
+        arguments.extend(["--genesis-store".into(), self.directory.get_genesis_store_path(id.shard).into()]);
+        if let Some(retention_s) = self.options.archive_retention_s {
+            arguments.extend(["--archive-retention-s".into(), retention_s.to_string().into()]);
+        }
+        let cpus = self.cpus.get_shard_cpus(id.shard);
+        let process = self.start_process(format!("validator-{id}"), &arguments, cpus)?;
+        self.validators.entry(id).or_default().process = Some(process);
+        Ok(())
+    }
+
+    pub fn start_planner(&mut self) -> Result<()> {
+        let arguments = self.list_arguments("planner", self.directory.get_key_path(Role::Planner));
+        self.planner = Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
+        Ok(())
+    }
+
+    pub fn stop_planner(&mut self) {
+        self.planner = None;
+    }
+
+    /// Starts another `mojave` command that lives as long as the network, with its output in `logs/NAME.log`.
+    pub fn start_service(&mut self, name: &str, arguments: &[OsString]) -> Result<()> {
+        let process = self.start_process(name.into(), arguments, self.cpus.get_launcher_cpus())?;
+        self.services.push(process);
+        Ok(())
+    }
+
+    fn get_process(&mut self, id: ValidatorId) -> Result<&mut Process> {
+        let process = self.validators.get_mut(&id).and_then(|slot| slot.process.as_mut());
+        process.with_context(|| format!("validator {id} is not running"))
+    }
+
+    /// Sends SIGKILL to all of `validators`, then waits for them.
+    pub fn kill_validators(&mut self, validators: &[ValidatorId]) {
+        let mut dying = Vec::new();
+        for id in validators {
+            let usage = self.read_usage(*id);
+            let slot = self.validators.entry(*id).or_default();
+            (slot.past_cpu, slot.past_peak_rss_bytes) = (usage.cpu, usage.peak_rss_bytes);
+            slot.process.iter_mut().for_each(Process::kill);
+            dying.extend(slot.process.take());
+        }
+    }
+
+    pub fn set_paused(&mut self, id: ValidatorId, is_paused: bool) -> Result<()> {
+        self.get_process(id)?.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    pub fn send_fault_command(&mut self, id: ValidatorId, command: &FaultCommand) -> Result<()> {
+        self.get_process(id)?.write_input(&command.to_line())
+    }
+
+    /// Copies the data directory of a running validator, which is paused meanwhile.
+    pub fn back_up_disk(&mut self, id: ValidatorId) -> Result<()> {
+        self.set_paused(id, true)?;
+        directory::copy_data_directory(&self.directory.get_data_path(id), &self.directory.get_backup_path(id))?;
+        self.set_paused(id, false)
+    }
+
+    /// Empties the data directory of a stopped validator.
+    pub fn wipe_disk(&mut self, id: ValidatorId) -> Result<()> {
+        let path = self.directory.get_data_path(id);
+        let result = fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&path));
+        result.with_context(|| format!("cannot empty {}", path.display()))
+    }
+
+    /// Replaces the data directory of a stopped validator with the copy that `back_up_disk` made.
+    pub fn restore_disk(&mut self, id: ValidatorId) -> Result<()> {
+        self.wipe_disk(id)?;
+        directory::copy_data_directory(&self.directory.get_backup_path(id), &self.directory.get_data_path(id))
+    }
+
+    /// Returns the usage of all processes that have run as validator `id`.
+    pub(crate) fn read_usage(&self, id: ValidatorId) -> ProcessUsage {
+        let Some(slot) = self.validators.get(&id) else { return ProcessUsage::default() };
+        let usage = slot.process.as_ref().map(Process::read_usage).unwrap_or_default();
+        ProcessUsage {
+            cpu: usage.cpu.plus(slot.past_cpu),
+            peak_rss_bytes: usage.peak_rss_bytes.max(slot.past_peak_rss_bytes),
+            ..usage
+        }
+    }
+
+    fn list_processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        let validators = self.validators.values_mut().filter_map(|slot| slot.process.as_mut());
+        validators.chain(&mut self.planner).chain(&mut self.services)
+    }
+
+    /// Fails with the end of its log if a process has exited by itself.
+    pub fn require_running(&mut self) -> Result<()> {
+        self.list_processes().try_for_each(Process::require_running)
+    }
+
+    /// Kills every process and waits for it. The files stay.
+    pub fn stop(&mut self) {
+        self.list_processes().for_each(Process::kill);
+        self.validators.values_mut().for_each(|slot| slot.process = None);
+        self.planner = None;
+        self.services.clear();
+    }
+}
+
+impl Drop for LocalNetwork {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,143 @@
+//! The JSON report. `docs/benchmarks.md` defines each key.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use mojave_checker::CheckReport;
+use mojave_types::{BucketId, ShardId};
+use serde::Serialize;
+
+use super::latency::{Distribution, Latency};
+use crate::load::LoadCounters;
+use crate::workload::FaultKind;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub duration_s: f64,
+    pub requests: RequestCounts,
+    /// Reject codes and the causes of unresolved requests.
+    pub reasons: BTreeMap<String, u64>,
+    pub peak_settled_per_s: f64,
+    pub max_rate_with_p99_under_1s: f64,
+    pub latency_ms: Latencies,
+    pub validator_cpu_s: f64,
+    pub max_validator_rss_bytes: u64,
+    pub max_commit_gap_ms: u32,
+    pub resources: Resources,
+    pub check: CheckReport,
+    /// Where the logs and data were kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub directory: Option<PathBuf>,
+    pub faults: Vec<FaultReport>,
+    /// Verdicts by result: `accepted` or a rejection code.
+    pub plans: BTreeMap<String, u64>,
+    /// Moves that were aborted or did not finish. They are not in `moves`.
+    pub incomplete_move_count: usize,
+    pub moves: Vec<MoveReport>,
+    pub shards: Vec<ShardReport>,
+    pub windows: Vec<Window>,
+    pub timeline: Vec<Second>,
+}
+
+/// `offered` is the sum of the next five.
+#[derive(Debug, Default, Serialize)]
+pub struct RequestCounts {
+    pub offered: u64,
+    pub settled: u64,
+    pub rejected: u64,
+    pub unresolved: u64,
+    pub invalid: u64,
+    pub reads: u64,
+    #[serde(flatten)]
+    pub counters: LoadCounters,
+    pub overloaded_refusals: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Latencies {
+    pub all: Distribution,
+    pub commit: Distribution,
+    pub saved: Distribution,
+    pub transfer: Distribution,
+    pub purchase: Distribution,
+    pub read: Distribution,
+    /// Writes that touch no bucket that moves at any time in the run.
+    pub unmoved: Distribution,
+    /// Writes that touch no shard during a fault or the recovery from it.
+    pub unfaulted: Distribution,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Resources {
+    pub cpu_count: usize,
+    /// 0 if committees were not pinned.
+    pub cpus_per_shard: usize,
+    pub validator_user_cpu_s: f64,
+    pub validator_system_cpu_s: f64,
+    /// All validator CPU time until the last request ended, per answered request.
+    pub validator_cpu_us_per_request: f64,
+    pub generator_thread_count: u32,
+    pub generator_cpu_s: f64,
+    pub genesis_s: f64,
+    pub max_disk_growth_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct MoveReport {
+    pub bucket: BucketId,
+    pub source: ShardId,
+    pub destination: ShardId,
+    pub bytes: u64,
+    pub started_s: f64,
+    pub duration_ms: u64,
+    pub unavailable_ms: u64,
+    /// `planner` or `operator`.
+    pub initiator: &'static str,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultReport {
+    pub kind: FaultKind,
+    pub exercised: bool,
+    /// `None` if the fault never started or its validators never caught up.
+    pub recovery_ms: Option<u64>,
+    pub started_s: Option<f64>,
+    pub ended_s: Option<f64>,
+    pub validators: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub blocks: u64,
+    pub entries: u64,
+    pub cpu_s: f64,
+    pub max_commit_gap_ms: u32,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Window {
+    pub start_s: usize,
+    pub offered_per_s: f64,
+    pub settled_per_s: f64,
+    pub p50_ms: Latency,
+    pub p99_ms: Latency,
+    pub unmoved_p99_ms: Latency,
+    pub unfaulted_p99_ms: Latency,
+}
+
+/// `settled` counts by the time of the outcome, and `offered` and the latencies by scheduled time.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Second {
+    pub second: usize,
+    pub offered: u64,
+    pub settled: u64,
+    pub p50_ms: Latency,
+    pub p99_ms: Latency,
+    pub max_validator_rss_bytes: u64,
+    pub max_dag_bytes: u64,
+    pub max_log_bytes: u64,
+    pub validator_cpu_s: f64,
+    pub entries_by_shard: Vec<u64>,
+}

@@ -1,0 +1,158 @@
+//! The report as text.
+
+use std::fmt::{self, Formatter};
+
+use indicatif::{HumanBytes, HumanCount};
+
+use super::{Percentiles, Report};
+
+impl Report {
+    fn write_requests(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let requests = &self.requests;
+        let counts = [
+            (requests.offered, "offered"),
+            (requests.settled, "settled"),
+            (requests.rejected, "rejected"),
+            (requests.unresolved, "unresolved"),
+            (requests.invalid, "invalid"),
+            (requests.reads, "reads"),
+            (requests.counters.sent_late, "sent late"),
+        ];
+        let counts = counts.map(|(count, name)| format!("{} {name}", HumanCount(count)));
+        writeln!(out, "requests    {}", counts.join(", "))?;
+        for (reason, count) in self.reasons.iter().filter(|(reason, _)| reason.starts_with("unresolved")) {
+            writeln!(out, "            {} {reason}", HumanCount(*count))?;
+        }
+        writeln!(
+            out,
+            "throughput  {} settled/s in the best window; {} offered/s with a p99 under 1 s",
+            HumanCount(self.peak_settled_per_s as u64),
+            HumanCount(self.max_rate_with_p99_under_1s as u64)
+        )
+    }
+
+    fn write_latencies(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out, "latency, ms {:>7}{:>7}{:>7}{:>7}{:>18}", "p50", "p90", "p99", "max", "worst window p99")?;
+        let latencies = &self.latency_ms;
+        let mut rows = vec![
+            ("all", &latencies.all),
+            ("commit", &latencies.commit),
+            ("saved", &latencies.saved),
+            ("transfer", &latencies.transfer),
+            ("purchase", &latencies.purchase),
+            ("read", &latencies.read),
+        ];
+        rows.extend((!self.moves.is_empty()).then_some(("unmoved", &latencies.unmoved)));
+        rows.extend((!self.faults.is_empty()).then_some(("unfaulted", &latencies.unfaulted)));
+        for (name, distribution) in rows {
+            if let Some((Percentiles { p50, p90, p99, max, .. }, worst)) =
+                distribution.overall.zip(distribution.worst_window_p99)
+            {
+                writeln!(out, "  {name:<10}{p50:>7}{p90:>7}{p99:>7}{max:>7}{worst:>18}")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_resources(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let resources = &self.resources;
+        writeln!(
+            out,
+            "validators  {:.1} cores ({:.1} in the kernel), {:.0} us per request, at most {} resident, \
+             longest commit gap {} ms",
+            self.validator_cpu_s / self.duration_s,
+            resources.validator_system_cpu_s / self.duration_s,
+            resources.validator_cpu_us_per_request,
+            HumanBytes(self.max_validator_rss_bytes),
+            self.max_commit_gap_ms
+        )?;
+        writeln!(
+            out,
+            "testbed     {:.1} cores on {} generator threads, genesis in {:.1} s, disk grew by {}",
+            resources.generator_cpu_s / self.duration_s,
+            resources.generator_thread_count,
+            resources.genesis_s,
+            HumanBytes(resources.max_disk_growth_bytes)
+        )
+    }
+
+    fn write_moves_and_faults(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        if !self.plans.is_empty() {
+            let get_max = |read: fn(&super::MoveReport) -> u64| self.moves.iter().map(read).max().unwrap_or(0);
+            writeln!(
+                out,
+                "moves       {} finished ({} by the planner), {} incomplete; at most {}, {} ms long, {} ms unavailable",
+                self.moves.len(),
+                self.moves.iter().filter(|report| report.initiator == "planner").count(),
+                self.incomplete_move_count,
+                HumanBytes(get_max(|report| report.bytes)),
+                get_max(|report| report.duration_ms),
+                get_max(|report| report.unavailable_ms)
+            )?;
+        }
+        for fault in &self.faults {
+            let Some(started_s) = fault.started_s else {
+                writeln!(out, "fault       {} never started", fault.kind)?;
+                continue;
+            };
+            writeln!(
+                out,
+                "fault       {} of {} at {started_s:.1} s: {}, {}",
+                fault.kind,
+                fault.validators.len(),
+                if fault.exercised { "exercised" } else { "NOT exercised" },
+                fault.recovery_ms.map_or("NOT recovered".into(), |time_ms| format!("recovered in {time_ms} ms"))
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns a table with a row per window.
+    pub fn format_windows(&self) -> String {
+        let header = "  from s  offered/s  settled/s   p50 ms   p99 ms  unmoved p99  unfaulted p99\n".to_owned();
+        self.windows.iter().fold(header, |table, row| {
+            table
+                + &format!(
+                    "{:>8}{:>11.0}{:>11.0}{:>9}{:>9}{:>13}{:>15}\n",
+                    row.start_s,
+                    row.offered_per_s,
+                    row.settled_per_s,
+                    row.p50_ms,
+                    row.p99_ms,
+                    row.unmoved_p99_ms,
+                    row.unfaulted_p99_ms
+                )
+        })
+    }
+
+    /// Returns a table with a row per second.
+    pub fn format_seconds(&self) -> String {
+        let header = "  second  offered  settled   p50 ms   p99 ms  cores  RSS MiB  DAG MiB  log MiB\n".to_owned();
+        self.timeline.iter().fold(header, |table, row| {
+            table
+                + &format!(
+                    "{:>8}{:>9}{:>9}{:>9}{:>9}{:>7.1}{:>9}{:>9}{:>9}\n",
+                    row.second,
+                    row.offered,
+                    row.settled,
+                    row.p50_ms,
+                    row.p99_ms,
+                    row.validator_cpu_s,
+                    row.max_validator_rss_bytes >> 20,
+                    row.max_dag_bytes >> 20,
+                    row.max_log_bytes >> 20
+                )
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out, "workload    {}, {} s", self.workload, self.duration_s)?;
+        self.write_requests(out)?;
+        self.write_latencies(out)?;
+        self.write_resources(out)?;
+        self.write_moves_and_faults(out)?;
+        write!(out, "check       {}", self.check)
+    }
+}

@@ -1,0 +1,300 @@
+//! The workload file format. `docs/benchmarks.md` describes each key.
+
+mod placement;
+mod validation;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use mojave_network::LinkEmulation;
+use mojave_types::{Amount, Parameters};
+use serde::{Deserialize, Serialize};
+
+/// How long a test network keeps request records. It exceeds the client timeout plus the latest duplicate.
+const RECORD_RETENTION_MS: u64 = 120_000;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub network: NetworkShape,
+    pub population: Wallets,
+    #[serde(default)]
+    pub promoters: Vec<Promoter>,
+    pub phases: Vec<Phase>,
+    pub wan: Option<Wan>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub moves: Vec<OperatorMove>,
+    #[serde(default)]
+    pub planner: PlannerSettings,
+    #[serde(default)]
+    pub resources: Resources,
+    /// Overrides of the genesis parameters.
+    #[serde(default)]
+    pub parameters: toml::Table,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkShape {
+    pub shards: usize,
+    pub validators_per_shard: usize,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wallets {
+    pub wallets: u32,
+    pub initial_balance: Amount,
+    #[serde(default)]
+    pub zipf_exponent: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Promoter {
+    pub name: String,
+    pub accounts: u32,
+    #[serde(default)]
+    pub tickets: u32,
+    #[serde(default)]
+    pub placement: Placement,
+    #[serde(default)]
+    pub extra_state_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    #[default]
+    Hashed,
+    OneShard,
+    OneBucket,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub duration_s: f64,
+    pub rate_start: f64,
+    pub rate_end: f64,
+    #[serde(default)]
+    pub promoter_share_start: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub promoter_share_end: BTreeMap<String, f64>,
+    pub background_mix: BackgroundMix,
+    #[serde(default)]
+    pub promoter_mix: PromoterMix,
+    #[serde(default)]
+    pub ticket_zipf_exponent: f64,
+    #[serde(default)]
+    pub duplicate_fraction: f64,
+    #[serde(default)]
+    pub double_spend_fraction: f64,
+    #[serde(default)]
+    pub invalid_fraction: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackgroundMix {
+    pub transfer: f64,
+    pub resale: f64,
+    pub ticket_transfer: f64,
+    pub read: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PromoterMix {
+    pub purchase: f64,
+    pub payment: f64,
+    pub refund: f64,
+    pub redeem: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Wan {
+    pub rtt_ms: f64,
+    pub jitter_ms: f64,
+    pub loss_percent: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    pub duration_s: f64,
+    pub shard: ShardSelector,
+    /// The count per shard.
+    pub validators: usize,
+    pub kind: FaultKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub enum ShardSelector {
+    Number(usize),
+    All,
+    Control,
+    Hot,
+    MigrationSource,
+    MigrationDestination,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    WipeDisk,
+    RestoreOldDisk,
+    Withhold,
+    Equivocate,
+    CorruptSnapshot,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorMove {
+    pub at_s: f64,
+    pub promoter: String,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlannerSettings {
+    pub enabled: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Resources {
+    pub cpus_per_shard: Option<usize>,
+}
+
+impl Default for PlannerSettings {
+    fn default() -> Self {
+        Self { enabled: true }
+    }
+}
+
+impl TryFrom<toml::Value> for ShardSelector {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        let selector = match value.as_str() {
+            Some("all") => Some(Self::All),
+            Some("control") => Some(Self::Control),
+            Some("hot") => Some(Self::Hot),
+            Some("migration_source") => Some(Self::MigrationSource),
+            Some("migration_destination") => Some(Self::MigrationDestination),
+            Some(text) => text.parse().ok().map(Self::Number),
+            None => value.as_integer().and_then(|number| number.try_into().ok()).map(Self::Number),
+        };
+        selector.ok_or_else(|| {
+            format!(
+                "shard must be a shard number, \"all\", \"control\", \"hot\", \"migration_source\" or \
+                 \"migration_destination\", got {value}"
+            )
+        })
+    }
+}
+
+impl FaultKind {
+    pub fn is_byzantine(self) -> bool {
+        matches!(self, Self::Withhold | Self::Equivocate | Self::CorruptSnapshot)
+    }
+
+    pub fn replaces_disk(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::RestoreOldDisk)
+    }
+
+    pub fn ends_process(self) -> bool {
+        self == Self::Kill || self.replaces_disk()
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl BackgroundMix {
+    pub fn get_weights(&self) -> [f64; 4] {
+        [self.transfer, self.resale, self.ticket_transfer, self.read]
+    }
+}
+
+impl PromoterMix {
+    pub fn get_weights(&self) -> [f64; 4] {
+        [self.purchase, self.payment, self.refund, self.redeem]
+    }
+}
+
+impl Phase {
+    /// Returns the share of `promoter` at the start and at the end of the phase.
+    pub fn get_shares(&self, promoter: &str) -> (f64, f64) {
+        let get_share = |shares: &BTreeMap<String, f64>| shares.get(promoter).copied().unwrap_or(0.0);
+        (get_share(&self.promoter_share_start), get_share(&self.promoter_share_end))
+    }
+}
+
+impl Workload {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the workload {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("invalid workload {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Multiplies every rate by `factor`.
+    pub fn scale_rates(&mut self, factor: f64) -> Result<()> {
+        anyhow::ensure!(factor.is_finite() && factor > 0.0, "the rate scale must be above 0, got {factor}");
+        for phase in &mut self.phases {
+            phase.rate_start *= factor;
+            phase.rate_end *= factor;
+        }
+        self.validate()
+    }
+
+    pub fn get_duration_s(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.duration_s).sum()
+    }
+
+    pub fn get_peak_rate(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.rate_start.max(phase.rate_end)).fold(0.0, f64::max)
+    }
+
+    /// Returns the expected number of scheduled arrivals.
+    pub fn estimate_request_count(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.duration_s * (phase.rate_start + phase.rate_end) / 2.0).sum()
+    }
+
+    pub fn get_emulation(&self) -> Option<LinkEmulation> {
+        self.wan.map(|Wan { rtt_ms, jitter_ms, loss_percent }| LinkEmulation { rtt_ms, jitter_ms, loss_percent })
+    }
+
+    pub fn find_promoter(&self, name: &str) -> Option<usize> {
+        self.promoters.iter().position(|promoter| promoter.name == name)
+    }
+
+    pub fn build_parameters(&self) -> Result<Parameters> {
+        let mut table = self.parameters.clone();
+        table.entry("record_retention_ms").or_insert((RECORD_RETENTION_MS as i64).into());
+        table.try_into().context("invalid [parameters]")
+    }
+}
