@@ -4,6 +4,7 @@ mod bench;
 mod console;
 mod load;
 mod local;
+mod replay;
 pub mod report;
 pub mod workload;
 
@@ -12,6 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use bench::{Bench, BenchOptions, LiveSecond, ObservedMove, Recording};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
+pub use replay::{Replay, ReplayedTransfer};
 pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, Role, bind_lifetime_to_launcher};
 
 /// A thread that panicked fails the run when it is joined, so its lock may be taken meanwhile.

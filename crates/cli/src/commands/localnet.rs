@@ -1,0 +1,105 @@
+//! `mojave localnet`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use mojave_network::LinkEmulation;
+use mojave_node::{Behavior, FaultCommand};
+use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
+
+use crate::terminal::Terminal;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Run a test network on this machine until Ctrl-C
+///
+/// The state stays in the network directory, and the next start continues from it.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network directory, which is created if it does not exist
+    #[arg(long, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
+    network: PathBuf,
+    #[command(flatten)]
+    shape: ShapeArguments,
+    /// Do not start the planner
+    #[arg(long)]
+    no_planner: bool,
+    /// Delay what validators send: round trip in ms, jitter in ms, loss in percent
+    #[arg(long, value_name = "RTT,JITTER,LOSS")]
+    emulate_link: Option<LinkEmulation>,
+    /// Make the first f validators of each committee Byzantine
+    #[arg(long, value_name = "BEHAVIOR")]
+    byzantine: Option<ByzantineBehavior>,
+}
+
+#[derive(clap::Args)]
+pub struct ShapeArguments {
+    /// The number of shards
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    pub shards: usize,
+    /// The size of each committee: 4, 7, 10, ...
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    pub validators_per_shard: usize,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ByzantineBehavior {
+    /// Send no votes, block signatures or replies, and drop client requests
+    Withhold,
+    /// Send conflicting messages to validators, and false answers to clients
+    #[value(alias = "lie")]
+    Equivocate,
+    /// Serve altered snapshot chunks, and attest to copies that do not exist
+    CorruptSnapshot,
+}
+
+fn open_or_create(arguments: &Arguments, console: Console) -> Result<LocalNetwork> {
+    let directory = NetworkDirectory::new(&arguments.network)?;
+    let options = LaunchOptions { emulation: arguments.emulate_link, ..LaunchOptions::for_current_executable()? };
+    let ShapeArguments { shards, validators_per_shard } = arguments.shape;
+    if !directory.get_genesis_path().exists() {
+        let spec = NetworkSpec::new("localnet", shards, validators_per_shard);
+        return LocalNetwork::create(&spec, directory, options, console);
+    }
+    let local = LocalNetwork::open(directory, options, console)?;
+    let network = local.get_network();
+    if (network.shard_count(), network.committee_size.0) != (shards, validators_per_shard) {
+        console.progress.show_warning(&format!(
+            "{} already holds {} shards of {} validators, so --shards and --validators-per-shard have no effect",
+            arguments.network.display(),
+            network.shard_count(),
+            network.committee_size.0
+        ));
+    }
+    Ok(local)
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let terminal = Terminal::open()?;
+    let mut local = open_or_create(&arguments, terminal.get_console())?;
+    local.start_validators(terminal.get_console())?;
+    let network = local.get_network().clone();
+    if !arguments.no_planner && network.shard_count() > 1 {
+        local.start_planner()?;
+    }
+    if let Some(behavior) = arguments.byzantine {
+        let command = FaultCommand::SetBehavior(Some(match behavior {
+            ByzantineBehavior::Withhold => Behavior::Withhold,
+            ByzantineBehavior::Equivocate => Behavior::Equivocate,
+            ByzantineBehavior::CorruptSnapshot => Behavior::CorruptSnapshot,
+        }));
+        let mut faulty = network.validators().filter(|id| id.index.index() < network.committee_size.max_faulty());
+        faulty.try_for_each(|id| local.send_fault_command(id, &command))?;
+    }
+    terminal.clear();
+    println!("network   {}", local.directory.get_root().display());
+    println!("shards    {} of {} validators", network.shard_count(), network.committee_size.0);
+    println!("treasury  {}", network.genesis.fee_account);
+    println!("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
+    while !terminal.interrupt.is_set() {
+        local.require_running()?;
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+    Ok(())
+}
