@@ -1,6 +1,10 @@
 //! The `mojave` command.
 
+mod amount_text;
 mod commands;
+mod csv_input;
+mod output_file;
+mod terminal;
 
 use std::process::ExitCode;
 
@@ -18,6 +22,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    mojave_testbed::bind_lifetime_to_launcher();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

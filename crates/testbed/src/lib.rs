@@ -14,7 +14,7 @@ pub use bench::{Bench, BenchOptions, LiveSecond, ObservedMove, Recording};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
 pub use replay::{Replay, ReplayedTransfer};
-pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, Role, bind_lifetime_to_launcher};
+pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, bind_lifetime_to_launcher};
 
 /// A thread that panicked fails the run when it is joined, so its lock may be taken meanwhile.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -7,7 +7,7 @@ use indicatif::HumanCount;
 use mojave_client::{Client, Outcome, Pending};
 use mojave_types::{Amount, Operation, Population, Status};
 
-use crate::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, Role};
+use crate::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 
 /// Calls are started and awaited in groups of this size.
 const GROUP_SIZE: usize = 1024;
@@ -48,8 +48,8 @@ impl Replay<'_> {
             Population { seed: 0, wallet_count: self.account_count, initial_balance: 0, promoter_accounts: Vec::new() };
         let spec = NetworkSpec {
             population: Some(population.clone()),
-            treasury_balance: total as Amount,
-            ..NetworkSpec::new("replay", self.shard_count, self.validators_per_shard)
+            treasury_balance: Some(total as Amount),
+            ..NetworkSpec::for_loopback("replay", self.shard_count, self.validators_per_shard)?
         };
         let mut local = LocalNetwork::create(&spec, NetworkDirectory::create_temporary(None)?, options, console)?;
         local.start_validators(console)?;
@@ -80,7 +80,7 @@ impl Replay<'_> {
         console: Console,
     ) -> Result<()> {
         let create_transfer = |receiver, amount| Operation::Transfer { to: population.get_wallet_id(receiver), amount };
-        let treasury = local.directory.load_key(Role::Treasury)?;
+        let treasury = local.directory.load_role_key("treasury")?;
         let treasury_id = treasury.account.context("the treasury's key file has no account")?;
         let outflows = (0..).zip(self.sum_by_account(|transfer| transfer.sender));
         let fundings: Vec<(u32, Amount)> = outflows.filter(|(_, outflow)| *outflow > 0).collect();

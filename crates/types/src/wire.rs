@@ -112,6 +112,8 @@ pub struct ValidatorStatus {
     pub unacknowledged_segment_count: u64,
     pub executed_entry_count: u64,
     pub overloaded_refusal_count: u64,
+    /// The messages that an injected Byzantine behavior has dropped or altered. Test networks only.
+    pub injected_fault_count: u64,
     /// The longest time for which it had admitted requests and saw no new certified block.
     pub max_commit_gap_ms: u64,
     /// Pairs of (milliseconds from the arrival of a request here to its commit here, request count).

@@ -58,8 +58,8 @@ fn open_or_create(arguments: &Arguments, console: Console) -> Result<LocalNetwor
     let directory = NetworkDirectory::new(&arguments.network)?;
     let options = LaunchOptions { emulation: arguments.emulate_link, ..LaunchOptions::for_current_executable()? };
     let ShapeArguments { shards, validators_per_shard } = arguments.shape;
-    if !directory.get_genesis_path().exists() {
-        let spec = NetworkSpec::new("localnet", shards, validators_per_shard);
+    if !directory.paths.get_genesis_path().exists() {
+        let spec = NetworkSpec::for_loopback("localnet", shards, validators_per_shard)?;
         return LocalNetwork::create(&spec, directory, options, console);
     }
     let local = LocalNetwork::open(directory, options, console)?;

@@ -19,6 +19,10 @@ macro_rules! define_commands {
 }
 
 // Local networks.
+mod bench;
+mod demo;
+mod localnet;
+mod replay;
 
 // Clients.
 
@@ -31,6 +35,10 @@ mod keygen;
 
 define_commands! {
     // Local networks.
+    Demo => demo,
+    Localnet => localnet,
+    Bench => bench,
+    Replay => replay,
 
     // Clients.
 

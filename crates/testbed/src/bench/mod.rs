@@ -86,12 +86,11 @@ pub struct Bench {
 }
 
 impl Workload {
-    pub(crate) fn build_network_spec(&self) -> Result<NetworkSpec> {
-        Ok(NetworkSpec {
-            parameters: self.build_parameters()?,
-            population: Some(self.build_population()),
-            ..NetworkSpec::new(&self.name, self.network.shards, self.network.validators_per_shard)
-        })
+    /// Adds the parameters and the population to `spec`.
+    pub(crate) fn complete_spec(&self, mut spec: NetworkSpec) -> Result<NetworkSpec> {
+        spec.hosts.parameters = self.build_parameters()?;
+        spec.population = Some(self.build_population());
+        Ok(spec)
     }
 
     /// Returns a rough figure for what a run writes after genesis, if all requests are executed.
@@ -127,8 +126,9 @@ impl Bench {
             cpus_per_shard: workload.resources.cpus_per_shard,
             archive_retention_s: Some(ARCHIVE_RETENTION_S),
         };
+        let spec = NetworkSpec::for_loopback(&workload.name, workload.network.shards, workload.network.validators_per_shard)?;
         let started = Instant::now();
-        let mut local = LocalNetwork::create(&workload.build_network_spec()?, directory, launch_options, console)?;
+        let mut local = LocalNetwork::create(&workload.complete_spec(spec)?, directory, launch_options, console)?;
         let genesis_s = started.elapsed().as_secs_f64();
         let result = local.start_validators(console);
         let mut bench = Self { local, workload, generator_thread_count: options.generator_thread_count, genesis_s };

@@ -18,7 +18,7 @@ use crate::load::{LiveCounts, Load, TrafficModel};
 use crate::local::host::{self, CpuTime};
 use crate::report::Percentiles;
 use crate::workload::{FaultKind, OperatorMove};
-use crate::{Console, LocalNetwork, Role};
+use crate::{Console, LocalNetwork};
 
 const TICK: Duration = Duration::from_millis(10);
 const SECOND: Micros = 1_000_000;
@@ -90,7 +90,7 @@ impl<'a> Supervisor<'a> {
         let mut pending_moves = model.workload.moves.clone();
         pending_moves.sort_by(|left, right| right.at_s.total_cmp(&left.at_s));
         Ok(Self {
-            operator: Operator::new(local.connect_client()?, local.directory.load_key(Role::Operator)?.secret_key),
+            operator: Operator::new(local.connect_client()?, local.directory.load_role_key("operator")?.secret_key),
             monitor: Monitor::new(local.get_network(), clock, started_at)?,
             injector: FaultInjector::new(&model.workload.faults, started_at),
             initial_free_bytes: host::get_free_bytes(local.directory.get_root())?,

@@ -8,28 +8,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use mojave_client::KeyFile;
+use mojave_node::deployment::{HostDirectory, TestNetwork};
 use mojave_types::{Network, ShardId, ValidatorId, WALLET_ROW_BYTES};
 use rayon::prelude::*;
 
-use super::genesis::TestKeys;
 use super::host;
 use crate::Console;
 
 /// Threads of an interrupted genesis may create files while their directory is being deleted.
 const DELETE_ATTEMPT_COUNT: usize = 5;
 
-/// The holders of the keys in `keys/`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Registrar,
-    Treasury,
-    Operator,
-    Planner,
-}
-
-#[derive(Debug)]
 pub struct NetworkDirectory {
-    root: PathBuf,
+    pub paths: HostDirectory,
     is_deleted_on_drop: bool,
 }
 
@@ -37,7 +27,7 @@ impl NetworkDirectory {
     /// Returns a directory that is never deleted.
     pub fn new(root: &Path) -> Result<Self> {
         let root = std::path::absolute(root).with_context(|| format!("invalid path {}", root.display()))?;
-        Ok(Self { root, is_deleted_on_drop: false })
+        Ok(Self { paths: HostDirectory(root), is_deleted_on_drop: false })
     }
 
     /// Creates a directory in `parent` that is deleted on drop. The default parent is the system's temporary
@@ -59,71 +49,50 @@ impl NetworkDirectory {
     }
 
     pub fn get_root(&self) -> &Path {
-        &self.root
+        &self.paths.0
     }
 
-    pub fn get_genesis_path(&self) -> PathBuf {
-        self.root.join("genesis.json")
+    /// `role` is `registrar`, `treasury`, `operator` or `planner`.
+    pub fn get_role_key_path(&self, role: &str) -> PathBuf {
+        self.get_root().join(format!("keys/{role}.key"))
     }
 
-    pub fn get_key_path(&self, role: Role) -> PathBuf {
-        self.root.join(format!("keys/{role:?}.key").to_lowercase())
-    }
-
-    pub fn load_key(&self, role: Role) -> Result<KeyFile> {
-        Ok(KeyFile::load(self.get_key_path(role))?)
-    }
-
-    pub fn get_genesis_store_path(&self, shard: ShardId) -> PathBuf {
-        self.root.join(format!("genesis-stores/{shard}"))
-    }
-
-    pub fn get_validator_key_path(&self, id: ValidatorId) -> PathBuf {
-        self.root.join(format!("validators/{id}/validator.key"))
-    }
-
-    pub fn get_data_path(&self, id: ValidatorId) -> PathBuf {
-        self.root.join(format!("validators/{id}/data"))
+    pub fn load_role_key(&self, role: &str) -> Result<KeyFile> {
+        Ok(KeyFile::load(self.get_role_key_path(role))?)
     }
 
     pub fn get_backup_path(&self, id: ValidatorId) -> PathBuf {
-        self.root.join(format!("validators/{id}/backup"))
+        self.paths.get_data_directory(id).with_file_name("backup")
     }
 
     pub fn get_log_path(&self, process_name: &str) -> PathBuf {
-        self.root.join(format!("logs/{process_name}.log"))
+        self.get_root().join(format!("logs/{process_name}.log"))
     }
 
     pub fn get_recording_path(&self) -> PathBuf {
-        self.root.join("recording")
+        self.get_root().join("recording")
     }
 
     /// Writes the role keys, and the key and the initial state of each of `validators`. Genesis is written last,
     /// so a directory that has it is complete.
-    pub fn populate(
-        &self,
-        network: &Arc<Network>,
-        keys: &TestKeys,
-        validators: &[ValidatorId],
-        console: Console,
-    ) -> Result<()> {
-        let root = self.root.display();
-        fs::create_dir_all(&self.root).with_context(|| format!("cannot create {root}"))?;
-        ensure!(fs::read_dir(&self.root)?.next().is_none(), "{root} is not empty; delete it or choose another");
+    pub fn populate(&self, derived: TestNetwork, validators: &[ValidatorId], console: Console) -> Result<()> {
+        let network = &Arc::new(derived.network);
+        let root = self.get_root().display();
+        fs::create_dir_all(self.get_root()).with_context(|| format!("cannot create {root}"))?;
+        ensure!(fs::read_dir(self.get_root())?.next().is_none(), "{root} is not empty; delete it or choose another");
         for name in ["keys", "logs", "genesis-stores"] {
-            fs::create_dir(self.root.join(name))?;
+            fs::create_dir(self.get_root().join(name))?;
         }
-        for (role, key_file) in &keys.roles {
-            key_file.save(self.get_key_path(*role))?;
+        for (role, account, secret_key) in derived.role_keys {
+            KeyFile { account, secret_key }.save(self.get_role_key_path(role))?;
         }
         self.build_genesis_stores(network, validators.iter().map(|id| id.shard).collect(), console)?;
         validators.par_iter().try_for_each(|id| {
-            let ordinal = id.shard.index() * network.committee_size.0 + id.index.index();
-            keys.validators[ordinal].save(self.get_validator_key_path(*id))?;
-            let genesis_store = self.get_genesis_store_path(id.shard);
-            mojave_node::initialize_data_directory(network, *id, &self.get_data_path(*id), &genesis_store)
+            derived.validator_keys[id.shard.index()][id.index.index()].save(self.paths.get_key_path(*id))?;
+            let genesis_store = self.paths.get_genesis_store(id.shard);
+            mojave_node::initialize_data_directory(network, *id, &self.paths.get_data_directory(*id), &genesis_store)
         })?;
-        mojave_node::save_genesis(self.get_genesis_path(), &network.genesis)
+        mojave_node::save_genesis(self.paths.get_genesis_path(), &network.genesis)
     }
 
     fn build_genesis_stores(
@@ -133,22 +102,22 @@ impl NetworkDirectory {
         console: Console,
     ) -> Result<()> {
         let expected_bytes = estimate_genesis_bytes(network) / network.shard_count() as u64 * shards.len() as u64;
-        let free_bytes = host::get_free_bytes(&self.root)?;
+        let free_bytes = host::get_free_bytes(self.get_root())?;
         ensure!(
             free_bytes > expected_bytes,
             "the genesis state needs {}, but {} has only {} free",
             HumanBytes(expected_bytes),
-            self.root.display(),
+            self.get_root().display(),
             HumanBytes(free_bytes)
         );
         console.progress.show_stage("Writing the genesis state");
-        let jobs: Vec<_> = shards.iter().map(|shard| (*shard, self.get_genesis_store_path(*shard))).collect();
+        let jobs: Vec<_> = shards.iter().map(|shard| (*shard, self.paths.get_genesis_store(*shard))).collect();
         let network = network.clone();
         let build_all = move || {
             jobs.par_iter().try_for_each(|(shard, path)| mojave_node::build_genesis_store(&network, *shard, path))
         };
         console.run_interruptibly(build_all, || {
-            let written_bytes = HumanBytes(measure_size(&self.root.join("genesis-stores")));
+            let written_bytes = HumanBytes(measure_size(&self.get_root().join("genesis-stores")));
             console.progress.show_detail(&format!("{written_bytes} of about {}", HumanBytes(expected_bytes)));
         })?
     }
@@ -157,7 +126,7 @@ impl NetworkDirectory {
 impl Drop for NetworkDirectory {
     fn drop(&mut self) {
         if self.is_deleted_on_drop {
-            (0..DELETE_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(&self.root).is_ok());
+            (0..DELETE_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(self.get_root()).is_ok());
         }
     }
 }

@@ -16,10 +16,10 @@ use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
 use mojave_network::LinkEmulation;
 use mojave_node::FaultCommand;
-use mojave_types::{BUCKET_COUNT, Genesis, MAX_COMMITTEE_SIZE, Network, ValidatorId};
+use mojave_types::{Genesis, Network, ValidatorId};
 use rustix::process::Signal;
 
-pub use self::directory::{NetworkDirectory, Role};
+pub use self::directory::NetworkDirectory;
 pub use self::genesis::NetworkSpec;
 use self::host::{CpuPlan, CpuTime, PortReservation, ProcessUsage};
 use self::process::Process;
@@ -74,15 +74,9 @@ impl LocalNetwork {
         options: LaunchOptions,
         console: Console,
     ) -> Result<Self> {
-        let (shards, size) = (spec.shard_count, spec.validators_per_shard);
-        ensure!((1..=BUCKET_COUNT).contains(&shards), "the shard count must be 1 to {BUCKET_COUNT}, got {shards}");
-        ensure!(
-            size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size),
-            "a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}"
-        );
-        let (genesis, keys) = spec.derive_genesis();
-        let network = Arc::new(Network::new(genesis)?);
-        directory.populate(&network, &keys, &network.validators().collect::<Vec<_>>(), console)?;
+        let (derived, _) = spec.derive_network()?;
+        let validators: Vec<ValidatorId> = derived.network.validators().collect();
+        directory.populate(derived, &validators, console)?;
         Self::open(directory, options, console)
     }
 
@@ -92,14 +86,14 @@ impl LocalNetwork {
         let root = directory.get_root();
         let lock = File::open(root).with_context(|| format!("cannot open {}", root.display()))?;
         ensure!(lock.try_lock().is_ok(), "the network in {} is already running", root.display());
-        let mut genesis: Genesis = mojave_node::load_network(directory.get_genesis_path())?.genesis.clone();
+        let mut genesis: Genesis = mojave_node::load_network(directory.paths.get_genesis_path())?.genesis.clone();
         ensure!(genesis.is_test_network, "{} does not hold a test network", root.display());
         let infos: Vec<_> = genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators).collect();
         let ports = host::reserve_ports(infos.len())?;
         for (info, reservation) in infos.into_iter().zip(&ports) {
             info.address = format!("127.0.0.1:{}", reservation.port);
         }
-        mojave_node::save_genesis(directory.get_genesis_path(), &genesis)?;
+        mojave_node::save_genesis(directory.paths.get_genesis_path(), &genesis)?;
         let network = Arc::new(Network::new(genesis)?);
         let cpus = CpuPlan::new(network.shard_count(), options.cpus_per_shard)?;
         if let Some(requested) = options.cpus_per_shard.filter(|requested| *requested != cpus.cpus_per_shard) {
@@ -178,7 +172,7 @@ impl LocalNetwork {
     /// Returns the arguments that the validator and the planner have in common.
     fn list_arguments(&self, command: &str, key_path: PathBuf) -> Vec<OsString> {
         let mut arguments = vec![command.into(), "--supervised".into(), "--key".into(), key_path.into()];
-        arguments.extend(["--genesis".into(), self.directory.get_genesis_path().into()]);
+        arguments.extend(["--genesis".into(), self.directory.paths.get_genesis_path().into()]);
         if let Some(emulation) = self.options.emulation {
             arguments.extend(["--emulate-link".into(), emulation.to_string().into()]);
         }
@@ -186,9 +180,9 @@ impl LocalNetwork {
     }
 
     pub fn start_validator(&mut self, id: ValidatorId) -> Result<()> {
-        let mut arguments = self.list_arguments("validator", self.directory.get_validator_key_path(id));
-        arguments.extend(["--data-directory".into(), self.directory.get_data_path(id).into()]);
-        arguments.extend(["--genesis-store".into(), self.directory.get_genesis_store_path(id.shard).into()]);
+        let mut arguments = self.list_arguments("validator", self.directory.paths.get_key_path(id));
+        arguments.extend(["--data-directory".into(), self.directory.paths.get_data_directory(id).into()]);
+        arguments.extend(["--genesis-store".into(), self.directory.paths.get_genesis_store(id.shard).into()]);
         if let Some(retention_s) = self.options.archive_retention_s {
             arguments.extend(["--archive-retention-s".into(), retention_s.to_string().into()]);
         }
@@ -199,7 +193,7 @@ impl LocalNetwork {
     }
 
     pub fn start_planner(&mut self) -> Result<()> {
-        let arguments = self.list_arguments("planner", self.directory.get_key_path(Role::Planner));
+        let arguments = self.list_arguments("planner", self.directory.get_role_key_path("planner"));
         self.planner = Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
         Ok(())
     }
@@ -243,13 +237,13 @@ impl LocalNetwork {
     /// Copies the data directory of a running validator, which is paused meanwhile.
     pub fn back_up_disk(&mut self, id: ValidatorId) -> Result<()> {
         self.set_paused(id, true)?;
-        directory::copy_data_directory(&self.directory.get_data_path(id), &self.directory.get_backup_path(id))?;
+        directory::copy_data_directory(&self.directory.paths.get_data_directory(id), &self.directory.get_backup_path(id))?;
         self.set_paused(id, false)
     }
 
     /// Empties the data directory of a stopped validator.
     pub fn wipe_disk(&mut self, id: ValidatorId) -> Result<()> {
-        let path = self.directory.get_data_path(id);
+        let path = self.directory.paths.get_data_directory(id);
         let result = fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&path));
         result.with_context(|| format!("cannot empty {}", path.display()))
     }
@@ -257,7 +251,7 @@ impl LocalNetwork {
     /// Replaces the data directory of a stopped validator with the copy that `back_up_disk` made.
     pub fn restore_disk(&mut self, id: ValidatorId) -> Result<()> {
         self.wipe_disk(id)?;
-        directory::copy_data_directory(&self.directory.get_backup_path(id), &self.directory.get_data_path(id))
+        directory::copy_data_directory(&self.directory.get_backup_path(id), &self.directory.paths.get_data_directory(id))
     }
 
     /// Returns the usage of all processes that have run as validator `id`.
