@@ -20,20 +20,28 @@ fn is_digits(text: &str) -> bool {
 pub fn parse_amount(text: &str, decimals: u8) -> Result<Amount> {
     ensure!(!text.starts_with(['-', '−', '(']) && !text.ends_with('-'), "the amount {text:?} is negative");
     if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() {
-        bail!("the amount {text:?} is in scientific notation and may be rounded; format the column as a number");
+        bail!(
+            "the amount {text:?} is in scientific notation and may be rounded; format the column as a number"
+        );
     }
     let (whole, fraction) = split_fraction(text.strip_prefix('+').unwrap_or(text));
-    let groups: Vec<&str> = whole.split(|character| GROUP_SEPARATORS.contains(&character) || ".,".contains(character)).collect();
+    let groups: Vec<&str> =
+        whole.split(|character| GROUP_SEPARATORS.contains(&character) || ".,".contains(character)).collect();
     // Groups of two digits occur in the Indian system, but never last.
     let is_grouped_correctly = match groups[..] {
         [first, ref middle @ .., last] => {
-            (1..=3).contains(&first.len()) && middle.iter().all(|group| matches!(group.len(), 2 | 3)) && last.len() == 3
+            (1..=3).contains(&first.len())
+                && middle.iter().all(|group| matches!(group.len(), 2 | 3))
+                && last.len() == 3
         }
         _ => true,
     };
     let digits = groups.concat();
     ensure!(
-        is_grouped_correctly && is_digits(&digits) && is_digits(fraction) && digits.len() + fraction.len() > 0,
+        is_grouped_correctly
+            && is_digits(&digits)
+            && is_digits(fraction)
+            && digits.len() + fraction.len() > 0,
         "the amount {text:?} is not a number; remove any currency symbol or unit"
     );
     let could_be_grouped = fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0');

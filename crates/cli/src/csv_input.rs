@@ -42,7 +42,12 @@ fn decode_text(bytes: &[u8]) -> Result<String> {
 
 fn open_reader(text: &str, delimiter: u8) -> Reader<&[u8]> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All).from_reader(text.as_bytes())
+    builder
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All)
+        .from_reader(text.as_bytes())
 }
 
 fn list_matches(header: &StringRecord, column: &str) -> Vec<usize> {
@@ -67,7 +72,9 @@ fn parse_columns(bytes: &[u8], columns: &[&str]) -> Result<Vec<Row>> {
     let (delimiter, header_index, header) = find_header(&text, columns).context("it is empty")?;
     let find_column = |column: &&str| match list_matches(&header, column)[..] {
         [index] => Ok(index),
-        [] => bail!("no header row has a column {column:?}; the closest row is {:?}", Vec::from_iter(&header)),
+        [] => {
+            bail!("no header row has a column {column:?}; the closest row is {:?}", Vec::from_iter(&header))
+        }
         _ => bail!("the header has several columns named {column:?}"),
     };
     let indexes = columns.iter().map(find_column).collect::<Result<Vec<usize>>>()?;
@@ -92,7 +99,9 @@ fn parse_columns(bytes: &[u8], columns: &[&str]) -> Result<Vec<Row>> {
         let get_field = |(index, column): (&usize, &&str)| {
             let field = record.get(*index).filter(|field| !field.is_empty()).map(str::to_owned);
             field.with_context(|| {
-                format!("line {line} has no value in column {column:?}; if it is a total or a note, delete it")
+                format!(
+                    "line {line} has no value in column {column:?}; if it is a total or a note, delete it"
+                )
             })
         };
         rows.push(Row { line, fields: indexes.iter().zip(columns).map(get_field).collect::<Result<_>>()? });
@@ -108,7 +117,8 @@ mod tests {
 
     #[test]
     fn spreadsheet_variants_give_the_same_fields() {
-        let utf16: Vec<u8> = "\u{feff}to\tamount\r\nZoë\t5\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let utf16: Vec<u8> =
+            "\u{feff}to\tamount\r\nZoë\t5\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
         let variants = [
             "to,amount\nZoë,5".as_bytes(),
             "\u{feff}Amount;note;To\r\n5;\"a;b\";Zoë\r\n;;\r\n".as_bytes(),

@@ -13,8 +13,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use bench::{Bench, BenchOptions, LiveSecond, ObservedMove, Recording};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
-pub use replay::{Replay, ReplayedTransfer};
 pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, bind_lifetime_to_launcher};
+pub use replay::{Replay, ReplayedTransfer};
 
 /// A thread that panicked fails the run when it is joined, so its lock may be taken meanwhile.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

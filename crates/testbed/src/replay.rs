@@ -44,14 +44,19 @@ impl Replay<'_> {
             "the amounts add up to {total} minor units, above the maximum supply of {}; use a larger unit",
             i64::MAX
         );
-        let population =
-            Population { seed: 0, wallet_count: self.account_count, initial_balance: 0, promoter_accounts: Vec::new() };
+        let population = Population {
+            seed: 0,
+            wallet_count: self.account_count,
+            initial_balance: 0,
+            promoter_accounts: Vec::new(),
+        };
         let spec = NetworkSpec {
             population: Some(population.clone()),
             treasury_balance: Some(total as Amount),
             ..NetworkSpec::for_loopback("replay", self.shard_count, self.validators_per_shard)?
         };
-        let mut local = LocalNetwork::create(&spec, NetworkDirectory::create_temporary(None)?, options, console)?;
+        let mut local =
+            LocalNetwork::create(&spec, NetworkDirectory::create_temporary(None)?, options, console)?;
         local.start_validators(console)?;
         if self.shard_count > 1 {
             local.start_planner()?;
@@ -66,7 +71,9 @@ impl Replay<'_> {
             Ok(())
         })?;
         let inflows = self.sum_by_account(|transfer| transfer.receiver);
-        if let Some((balance, inflow)) = balances.iter().zip(&inflows).find(|(balance, inflow)| balance != inflow) {
+        if let Some((balance, inflow)) =
+            balances.iter().zip(&inflows).find(|(balance, inflow)| balance != inflow)
+        {
             bail!("an account has a balance of {balance} in the ledger, but an inflow of {inflow}");
         }
         Ok(balances)
@@ -79,7 +86,8 @@ impl Replay<'_> {
         population: &Population,
         console: Console,
     ) -> Result<()> {
-        let create_transfer = |receiver, amount| Operation::Transfer { to: population.get_wallet_id(receiver), amount };
+        let create_transfer =
+            |receiver, amount| Operation::Transfer { to: population.get_wallet_id(receiver), amount };
         let treasury = local.directory.load_role_key("treasury")?;
         let treasury_id = treasury.account.context("the treasury's key file has no account")?;
         let outflows = (0..).zip(self.sum_by_account(|transfer| transfer.sender));

@@ -108,7 +108,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         bench.local.directory.keep();
         bench.local.directory.get_root().to_owned()
     });
-    let recording = bench.run(terminal.get_console(), &mut |second| terminal.show_detail(&second.to_string()))?;
+    let recording =
+        bench.run(terminal.get_console(), &mut |second| terminal.show_detail(&second.to_string()))?;
     let mut report = bench.finish(&recording, terminal.get_console())?;
     report.directory = report.directory.or(kept_directory);
     terminal.clear();

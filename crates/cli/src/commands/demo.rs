@@ -34,7 +34,9 @@ struct LiveView {
 impl LiveView {
     fn show(&mut self, second: &LiveSecond) -> Result<()> {
         if !self.output.is_term() {
-            return Ok(self.output.write_line(&format!("{second}; entries per shard {:?}", second.entry_counts))?);
+            return Ok(self
+                .output
+                .write_line(&format!("{second}; entries per shard {:?}", second.entry_counts))?);
         }
         let (text, width) = (self.render(second)?, usize::from(self.output.size().1));
         self.output.clear_last_lines(self.drawn_line_count)?;
@@ -48,7 +50,12 @@ impl LiveView {
     fn render(&mut self, second: &LiveSecond) -> Result<String> {
         let mut text = String::new();
         let elapsed_s = (second.second as f64 + 1.0).min(self.duration_s);
-        write!(text, "{elapsed_s:>2} of {} s   {} settled/s", self.duration_s, HumanCount(second.counts.settled))?;
+        write!(
+            text,
+            "{elapsed_s:>2} of {} s   {} settled/s",
+            self.duration_s,
+            HumanCount(second.counts.settled)
+        )?;
         if let Some(latencies) = second.latencies {
             write!(text, "   p50 {} ms   p99 {} ms", latencies.p50, latencies.p99)?;
         }
@@ -56,7 +63,11 @@ impl LiveView {
         self.full_scale = second.entry_counts.iter().copied().fold(self.full_scale, u64::max);
         let mean = second.entry_counts.iter().sum::<u64>() / second.entry_counts.len() as u64;
         for (shard, count) in second.entry_counts.iter().enumerate() {
-            let bar = style(format!("{:<1$}", "█".repeat((count * BAR_WIDTH / self.full_scale) as usize), BAR_WIDTH as usize));
+            let bar = style(format!(
+                "{:<1$}",
+                "█".repeat((count * BAR_WIDTH / self.full_scale) as usize),
+                BAR_WIDTH as usize
+            ));
             let bar = if *count > mean * 5 / 4 { bar.red() } else { bar.green() };
             writeln!(text, "  shard {shard}  {bar} {:>7}", HumanCount(*count).to_string())?;
         }
@@ -65,11 +76,17 @@ impl LiveView {
             let route = observed.route;
             let state = match (observed.cut_at, observed.activated_at) {
                 _ if observed.aborted_at.is_some() => "aborted".to_owned(),
-                (Some(cut), Some(active)) => format!("moved, unavailable for {} ms", active.saturating_sub(cut) / 1000),
+                (Some(cut), Some(active)) => {
+                    format!("moved, unavailable for {} ms", active.saturating_sub(cut) / 1000)
+                }
                 (None, None) => "copying".to_owned(),
                 _ => "switching".to_owned(),
             };
-            writeln!(text, "  bucket {:>4}  shard {} -> {}  {state}", route.bucket, route.source, route.destination)?;
+            writeln!(
+                text,
+                "  bucket {:>4}  shard {} -> {}  {state}",
+                route.bucket, route.source, route.destination
+            )?;
         }
         Ok(text)
     }
@@ -86,12 +103,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
         workload.wan.unwrap_or_default().rtt_ms
     );
     println!("After 5 s a sale opens on one shard, and the planner moves its buckets to the others.\n");
-    let mut view =
-        LiveView { output: Term::stdout(), duration_s: workload.get_duration_s(), drawn_line_count: 0, full_scale: 1 };
+    let mut view = LiveView {
+        output: Term::stdout(),
+        duration_s: workload.get_duration_s(),
+        drawn_line_count: 0,
+        full_scale: 1,
+    };
     let terminal = Terminal::open()?;
     let console = terminal.get_console();
-    let options =
-        BenchOptions { executable: std::env::current_exe()?, parent_directory: None, generator_thread_count: None };
+    let options = BenchOptions {
+        executable: std::env::current_exe()?,
+        parent_directory: None,
+        generator_thread_count: None,
+    };
     let mut bench = Bench::start(workload, options, console)?;
     let recording = bench.run(console, &mut |second| {
         terminal.clear();
@@ -100,7 +124,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })?;
     console.progress.show_stage("Auditing");
     let client = bench.local.connect_client()?;
-    let audit = console.run_interruptibly(move || mojave_client::audit(&client, &Default::default()), || ())??;
+    let audit =
+        console.run_interruptibly(move || mojave_client::audit(&client, &Default::default()), || ())??;
     let report = bench.finish(&recording, console)?;
     terminal.clear();
     println!("\n{audit}\n\n{report}");

@@ -56,7 +56,8 @@ enum ByzantineBehavior {
 
 fn open_or_create(arguments: &Arguments, console: Console) -> Result<LocalNetwork> {
     let directory = NetworkDirectory::new(&arguments.network)?;
-    let options = LaunchOptions { emulation: arguments.emulate_link, ..LaunchOptions::for_current_executable()? };
+    let options =
+        LaunchOptions { emulation: arguments.emulate_link, ..LaunchOptions::for_current_executable()? };
     let ShapeArguments { shards, validators_per_shard } = arguments.shape;
     if !directory.paths.get_genesis_path().exists() {
         let spec = NetworkSpec::for_loopback("localnet", shards, validators_per_shard)?;
@@ -89,7 +90,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ByzantineBehavior::Equivocate => Behavior::Equivocate,
             ByzantineBehavior::CorruptSnapshot => Behavior::CorruptSnapshot,
         }));
-        let mut faulty = network.validators().filter(|id| id.index.index() < network.committee_size.max_faulty());
+        let mut faulty =
+            network.validators().filter(|id| id.index.index() < network.committee_size.max_faulty());
         faulty.try_for_each(|id| local.send_fault_command(id, &command))?;
     }
     terminal.clear();

@@ -20,7 +20,6 @@ macro_rules! define_commands {
 
 // Local networks.
 mod bench;
-mod demo;
 mod localnet;
 mod replay;
 
@@ -35,7 +34,6 @@ mod keygen;
 
 define_commands! {
     // Local networks.
-    Demo => demo,
     Localnet => localnet,
     Bench => bench,
     Replay => replay,

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    BucketMove, Certificate, Height, Micros, MoveId, Ownership, PlanRejection, ShardEvent, ShardId, Totals, Value,
+    BucketMove, Certificate, Height, Micros, MoveId, Ownership, PlanRejection, ShardEvent, ShardId, Totals,
+    Value,
 };
 
 /// The start of an encoded `CertifiedBlock`. The checker decodes and verifies the rest.
@@ -101,7 +102,9 @@ impl Chain {
 
     fn apply_event(&mut self, shard: ShardId, event: ShardEvent, now: Micros) {
         match event {
-            ShardEvent::PlanDecided(verdict) => self.verdicts.push((verdict.is_from_operator, verdict.rejection)),
+            ShardEvent::PlanDecided(verdict) => {
+                self.verdicts.push((verdict.is_from_operator, verdict.rejection))
+            }
             ShardEvent::MoveStarted { id, route } => {
                 let observed = ObservedMove {
                     route,
@@ -126,7 +129,9 @@ impl Chain {
                     }
                 }
             }
-            ShardEvent::BucketActivated { id, size_bytes, .. } => drop(self.activations.insert(id, (now, size_bytes))),
+            ShardEvent::BucketActivated { id, size_bytes, .. } => {
+                drop(self.activations.insert(id, (now, size_bytes)))
+            }
         }
     }
 

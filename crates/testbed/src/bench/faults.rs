@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use mojave_node::{Behavior, FaultCommand};
-use mojave_types::{BucketId, CONTROL_SHARD, Micros, Network, ShardId, ValidatorId, ValidatorIndex, ValidatorSet};
+use mojave_types::{
+    BucketId, CONTROL_SHARD, Micros, Network, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+};
 
 use super::follower::Follower;
 use super::monitor::Monitor;
@@ -95,7 +97,11 @@ impl FaultInjector {
             recovering: Vec::new(),
             initial_injection_counts: Vec::new(),
         };
-        Self { records: faults.iter().map(create_record).collect(), applied: BTreeMap::new(), load_started_at }
+        Self {
+            records: faults.iter().map(create_record).collect(),
+            applied: BTreeMap::new(),
+            load_started_at,
+        }
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -117,7 +123,8 @@ impl FaultInjector {
         for index in 0..self.records.len() {
             let FaultRecord { fault, started_at, .. } = self.records[index];
             let is_due = now >= load_started_at + to_micros(fault.at_s);
-            let binds_late = matches!(fault.shard, ShardSelector::MigrationSource | ShardSelector::MigrationDestination);
+            let binds_late =
+                matches!(fault.shard, ShardSelector::MigrationSource | ShardSelector::MigrationDestination);
             if started_at.is_none() && is_due && !is_drained && (!binds_late || now < get_end(&fault)) {
                 let shards = self.bind_shards(index, context, now);
                 if !shards.is_empty() {
@@ -152,12 +159,20 @@ impl FaultInjector {
                 if active.is_none() && has_waited && !self.records[index].has_requested_move {
                     context.operator.start_move(find_busiest_bucket(context.model, at_s));
                     // One move serves all faults that are waiting.
-                    let is_waiting = |record: &&mut FaultRecord| self.load_started_at + to_micros(record.fault.at_s) <= now;
-                    self.records.iter_mut().filter(is_waiting).for_each(|record| record.has_requested_move = true);
+                    let is_waiting = |record: &&mut FaultRecord| {
+                        self.load_started_at + to_micros(record.fault.at_s) <= now
+                    };
+                    self.records
+                        .iter_mut()
+                        .filter(is_waiting)
+                        .for_each(|record| record.has_requested_move = true);
                 }
                 let is_source = selector == ShardSelector::MigrationSource;
                 let route = active.map(|observed| observed.route);
-                route.map(|route| if is_source { route.source } else { route.destination }).into_iter().collect()
+                route
+                    .map(|route| if is_source { route.source } else { route.destination })
+                    .into_iter()
+                    .collect()
             }
         }
     }
@@ -172,14 +187,23 @@ impl FaultInjector {
             candidates.retain(|id| context.local.directory.get_backup_path(*id).exists());
         }
         // Faults share validators only if the committee has too few.
-        candidates.sort_by_key(|id| self.records.iter().any(|other| other.is_active() && other.validators.contains(id)));
+        candidates.sort_by_key(|id| {
+            self.records.iter().any(|other| other.is_active() && other.validators.contains(id))
+        });
         candidates.truncate(fault.validators);
         candidates
     }
 
-    fn start_fault(&mut self, index: usize, shards: &[ShardId], context: &mut FaultContext, now: Micros) -> Result<()> {
+    fn start_fault(
+        &mut self,
+        index: usize,
+        shards: &[ShardId],
+        context: &mut FaultContext,
+        now: Micros,
+    ) -> Result<()> {
         let fault = self.records[index].fault;
-        let validators: Vec<_> = shards.iter().flat_map(|shard| self.choose_validators(fault, *shard, context)).collect();
+        let validators: Vec<_> =
+            shards.iter().flat_map(|shard| self.choose_validators(fault, *shard, context)).collect();
         let get_count = |id| context.monitor.views[id].status.injected_fault_count;
         let record = &mut self.records[index];
         record.initial_injection_counts = validators.iter().map(get_count).collect();
@@ -199,15 +223,20 @@ impl FaultInjector {
     }
 
     fn compute_conditions(&self, network: &Network) -> BTreeMap<ValidatorId, Condition> {
-        let mut conditions: BTreeMap<_, _> = self.applied.keys().map(|id| (*id, Condition::default())).collect();
+        let mut conditions: BTreeMap<_, _> =
+            self.applied.keys().map(|id| (*id, Condition::default())).collect();
         for record in self.records.iter().filter(|record| record.is_active()) {
             for id in &record.validators {
                 let condition = conditions.entry(*id).or_default();
                 match record.fault.kind {
-                    FaultKind::Kill | FaultKind::WipeDisk | FaultKind::RestoreOldDisk => condition.is_down = true,
+                    FaultKind::Kill | FaultKind::WipeDisk | FaultKind::RestoreOldDisk => {
+                        condition.is_down = true
+                    }
                     FaultKind::Pause => condition.is_paused = true,
                     FaultKind::Partition => {
-                        condition.unreachable.extend(network.validators().filter(|id| !record.validators.contains(id)));
+                        condition
+                            .unreachable
+                            .extend(network.validators().filter(|id| !record.validators.contains(id)));
                     }
                     FaultKind::Withhold => condition.behavior = Some(Behavior::Withhold),
                     FaultKind::Equivocate => condition.behavior = Some(Behavior::Equivocate),
@@ -283,7 +312,8 @@ impl FaultInjector {
         let network = context.local.get_network();
         let members = network.committee_size.members();
         for shard in network.shards() {
-            let get_height = |index| context.monitor.views[&ValidatorId { shard, index }].status.certified_height;
+            let get_height =
+                |index| context.monitor.views[&ValidatorId { shard, index }].status.certified_height;
             let max_height = members.iter().map(get_height).max().unwrap_or(0);
             let is_affected = |index: ValidatorIndex, is_relevant: fn(FaultKind) -> bool| {
                 self.records.iter().filter(|record| is_relevant(record.fault.kind)).any(|record| {
@@ -291,12 +321,16 @@ impl FaultInjector {
                     affected.contains(&ValidatorId { shard, index })
                 })
             };
-            let honest: ValidatorSet = members.iter().filter(|index| !is_affected(*index, FaultKind::is_byzantine)).collect();
+            let honest: ValidatorSet =
+                members.iter().filter(|index| !is_affected(*index, FaultKind::is_byzantine)).collect();
             let is_healthy = |index: &ValidatorIndex| {
-                !is_affected(*index, |_| true) && get_height(*index).saturating_add(MAX_SOURCE_LAG_BLOCKS) >= max_height
+                !is_affected(*index, |_| true)
+                    && get_height(*index).saturating_add(MAX_SOURCE_LAG_BLOCKS) >= max_height
             };
             let preferences = [members.iter().filter(is_healthy).collect(), honest];
-            context.follower.set_sources(shard, preferences.into_iter().find(|set| !set.is_empty()).unwrap_or(members));
+            context
+                .follower
+                .set_sources(shard, preferences.into_iter().find(|set| !set.is_empty()).unwrap_or(members));
         }
     }
 }

@@ -25,11 +25,18 @@ fn list_queries(model: &TrafficModel, ticket_holders: &[AccountId]) -> Vec<Query
     let busiest = (0..population.wallet_count).take(SAMPLE_SIZE);
     queries.extend(busiest.map(|rank| Query::Account(model.get_account(Actor::Wallet(rank)))));
     let holders = ticket_holders.iter().take(SAMPLE_SIZE);
-    queries.extend(holders.map(|holder| Query::Tickets { holder: *holder, after: None, limit: MAX_PAGE_SIZE }));
+    queries.extend(holders.map(|holder| Query::Tickets {
+        holder: *holder,
+        after: None,
+        limit: MAX_PAGE_SIZE,
+    }));
     for index in (0..population.promoter_accounts.len()).take(SAMPLE_SIZE) {
         queries.push(Query::Account(population.get_promoter_id(index)));
         if let Some((event, _)) = population.get_promoter_event(index) {
-            queries.extend([Query::Event(event), Query::UnsoldSeats { event, first_seat: 0, limit: MAX_PAGE_SIZE }]);
+            queries.extend([
+                Query::Event(event),
+                Query::UnsoldSeats { event, first_seat: 0, limit: MAX_PAGE_SIZE },
+            ]);
         }
     }
     queries

@@ -31,12 +31,16 @@ const MIN_TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// Returns an endpoint for observing a network. What it sends is not delayed by link emulation.
 pub fn open_observer_endpoint(network: &Arc<Network>) -> Result<Endpoint> {
     let limits = Limits { min_turn_interval: MIN_TURN_INTERVAL, ..Limits::default() };
-    let config = EndpointConfig { network: network.clone(), identity: None, listener: None, emulation: None, limits };
+    let config =
+        EndpointConfig { network: network.clone(), identity: None, listener: None, emulation: None, limits };
     Ok(Endpoint::new(config)?)
 }
 
 /// Waits for frames, and returns those that decode.
-pub fn receive_messages(endpoint: &mut Endpoint, timeout: Duration) -> Result<Vec<(ValidatorId, ServerMessage)>> {
+pub fn receive_messages(
+    endpoint: &mut Endpoint,
+    timeout: Duration,
+) -> Result<Vec<(ValidatorId, ServerMessage)>> {
     let mut messages = Vec::new();
     endpoint.flush();
     endpoint.poll(Some(timeout), &mut |event| {
@@ -90,7 +94,8 @@ impl Follower {
 
     pub fn stop(&mut self) -> Result<()> {
         self.shared.should_stop.store(true, Ordering::Relaxed);
-        let join = |thread: JoinHandle<Result<()>>| thread.join().map_err(|_| anyhow!("the follower panicked"))?;
+        let join =
+            |thread: JoinHandle<Result<()>>| thread.join().map_err(|_| anyhow!("the follower panicked"))?;
         self.thread.take().map_or(Ok(()), join)
     }
 }
@@ -116,14 +121,21 @@ fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file
     while !shared.should_stop.load(Ordering::Relaxed) {
         let (now, sources) = (clock.now(), lock(&shared.sources).clone());
         for ((shard, cursor), sources) in network.shards().zip(&mut cursors).zip(sources) {
-            if !sources.contains(cursor.source) || cursor.asked_at.is_some_and(|time| now - time > RETRY_TIMEOUT) {
+            if !sources.contains(cursor.source)
+                || cursor.asked_at.is_some_and(|time| now - time > RETRY_TIMEOUT)
+            {
                 let later = sources.iter().filter(|index| *index > cursor.source);
-                *cursor = Cursor { source: later.chain(sources.iter()).next().unwrap_or_default(), asked_at: None };
+                *cursor =
+                    Cursor { source: later.chain(sources.iter()).next().unwrap_or_default(), asked_at: None };
             }
             if cursor.asked_at.is_none() {
                 let first_height = lock(&shared.chain).shards[shard.index()].get_height() + 1;
                 let frame = encode(&ClientMessage::GetBlocks { id: first_height, first_height });
-                endpoint.send(Peer::Validator(ValidatorId { shard, index: cursor.source }), Lane::Data, &frame);
+                endpoint.send(
+                    Peer::Validator(ValidatorId { shard, index: cursor.source }),
+                    Lane::Data,
+                    &frame,
+                );
                 cursor.asked_at = Some(now);
             }
         }

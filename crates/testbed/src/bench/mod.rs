@@ -5,6 +5,7 @@ pub(crate) mod faults;
 mod final_state;
 mod follower;
 pub(crate) mod monitor;
+mod operator;
 mod supervisor;
 
 use std::fs::{self, File};
@@ -95,7 +96,8 @@ impl Workload {
 
     /// Returns a rough figure for what a run writes after genesis, if all requests are executed.
     fn estimate_disk_bytes(&self) -> u64 {
-        let (request_count, replica_count) = (self.estimate_request_count(), self.network.validators_per_shard as f64);
+        let (request_count, replica_count) =
+            (self.estimate_request_count(), self.network.validators_per_shard as f64);
         let stored_count = request_count * (STORED_TIME_S / self.get_duration_s()).min(1.0);
         let extra_bytes: f64 = self.promoters.iter().map(|promoter| promoter.extra_state_bytes as f64).sum();
         let replica_bytes = stored_count * STORED_BYTES_PER_REQUEST + extra_bytes;
@@ -109,7 +111,9 @@ impl Bench {
         let directory = NetworkDirectory::create_temporary(options.parent_directory.as_deref())?;
         let root = directory.get_root();
         if host::is_in_memory(root) {
-            console.progress.show_warning(&format!("{} is in memory, so fsync costs nothing", root.display()));
+            console
+                .progress
+                .show_warning(&format!("{} is in memory, so fsync costs nothing", root.display()));
         }
         let (needed_bytes, free_bytes) = (workload.estimate_disk_bytes(), host::get_free_bytes(root)?);
         if needed_bytes > free_bytes {
@@ -126,12 +130,18 @@ impl Bench {
             cpus_per_shard: workload.resources.cpus_per_shard,
             archive_retention_s: Some(ARCHIVE_RETENTION_S),
         };
-        let spec = NetworkSpec::for_loopback(&workload.name, workload.network.shards, workload.network.validators_per_shard)?;
+        let spec = NetworkSpec::for_loopback(
+            &workload.name,
+            workload.network.shards,
+            workload.network.validators_per_shard,
+        )?;
         let started = Instant::now();
-        let mut local = LocalNetwork::create(&workload.complete_spec(spec)?, directory, launch_options, console)?;
+        let mut local =
+            LocalNetwork::create(&workload.complete_spec(spec)?, directory, launch_options, console)?;
         let genesis_s = started.elapsed().as_secs_f64();
         let result = local.start_validators(console);
-        let mut bench = Self { local, workload, generator_thread_count: options.generator_thread_count, genesis_s };
+        let mut bench =
+            Self { local, workload, generator_thread_count: options.generator_thread_count, genesis_s };
         bench.keep_logs_on_error(result, console)?;
         Ok(bench)
     }
@@ -165,7 +175,8 @@ impl Bench {
         if workload.planner.enabled && network.shard_count() > 1 {
             local.start_planner()?;
         }
-        let follower = Follower::start(&network, clock, &output_directory.join("0.blocks"), cpus.get_launcher_cpus())?;
+        let follower =
+            Follower::start(&network, clock, &output_directory.join("0.blocks"), cpus.get_launcher_cpus())?;
         let load_options = LoadOptions {
             thread_count: self.generator_thread_count,
             part_index: 0,
@@ -183,12 +194,17 @@ impl Bench {
         let client = local.connect_client()?;
         let started_at = clock.now() + START_DELAY;
         load.start_at(started_at);
-        console.progress.show_stage(&format!("Running {} for {} s", workload.name, workload.get_duration_s()));
+        console.progress.show_stage(&format!(
+            "Running {} for {} s",
+            workload.name,
+            workload.get_duration_s()
+        ));
         let mut supervisor = Supervisor::new(local, &model, follower, clock, started_at, console)?;
         supervisor.run_load(&mut load, on_second)?;
         supervisor.drain()?;
         let load = load.take_result();
-        let (mut history, heights) = final_state::read_final_state(&client, &model, &load.ticket_holders, clock, console)?;
+        let (mut history, heights) =
+            final_state::read_final_state(&client, &model, &load.ticket_holders, clock, console)?;
         history.drain_to(&mut File::create(output_directory.join("final.history"))?)?;
         supervisor.finish_following(&heights)?;
         let usage = ResourceUsage {
@@ -221,7 +237,9 @@ impl Bench {
 pub(crate) fn list_files(directories: &[PathBuf], extension: &str) -> Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for directory in directories {
-        for entry in fs::read_dir(directory).with_context(|| format!("cannot read {}", directory.display()))? {
+        for entry in
+            fs::read_dir(directory).with_context(|| format!("cannot read {}", directory.display()))?
+        {
             paths.push(entry?.path());
         }
     }
@@ -231,13 +249,21 @@ pub(crate) fn list_files(directories: &[PathBuf], extension: &str) -> Result<Vec
 }
 
 fn read_file(path: &Path, load: impl FnOnce(BufReader<File>) -> std::io::Result<()>) -> Result<()> {
-    File::open(path).map(BufReader::new).and_then(load).with_context(|| format!("cannot read {}", path.display()))
+    File::open(path)
+        .map(BufReader::new)
+        .and_then(load)
+        .with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Checks the histories and blocks in `directories`.
-pub(crate) fn check_files(network: &Arc<Network>, directories: &[PathBuf], console: Console) -> Result<CheckReport> {
+pub(crate) fn check_files(
+    network: &Arc<Network>,
+    directories: &[PathBuf],
+    console: Console,
+) -> Result<CheckReport> {
     console.progress.show_stage("Checking the history");
-    let (history_paths, block_paths) = (list_files(directories, "history")?, list_files(directories, "blocks")?);
+    let (history_paths, block_paths) =
+        (list_files(directories, "history")?, list_files(directories, "blocks")?);
     let network = network.clone();
     let check = move || {
         let (mut history, mut blocks) = (History::default(), BlockLog::default());

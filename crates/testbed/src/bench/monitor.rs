@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_network::{Clock, Endpoint, Peer};
-use mojave_types::{ClientMessage, Lane, Micros, Network, ServerMessage, ValidatorId, ValidatorStatus, encode};
+use mojave_types::{
+    ClientMessage, Lane, Micros, Network, ServerMessage, ValidatorId, ValidatorStatus, encode,
+};
 
 use super::follower::{open_observer_endpoint, receive_messages};
 use crate::report::WINDOW_S;
@@ -70,7 +72,11 @@ impl Monitor {
         let (now, view) = (self.clock.now(), self.views.entry(id).or_default());
         if now - view.requested_at >= MIN_REQUEST_INTERVAL {
             view.requested_at = now;
-            self.endpoint.send(Peer::Validator(id), Lane::Data, &encode(&ClientMessage::GetStatus { id: now }));
+            self.endpoint.send(
+                Peer::Validator(id),
+                Lane::Data,
+                &encode(&ClientMessage::GetStatus { id: now }),
+            );
         }
     }
 
@@ -80,7 +86,8 @@ impl Monitor {
 
     /// Records the next second from the newest statuses and the given figures of the operating system.
     pub fn add_second(&mut self, max_rss_bytes: u64, cpu_s: f64) {
-        let get_max = |read: fn(&ValidatorStatus) -> u64| self.views.values().map(|view| read(&view.status)).max();
+        let get_max =
+            |read: fn(&ValidatorStatus) -> u64| self.views.values().map(|view| read(&view.status)).max();
         self.measurements.seconds.push(SecondSample {
             max_rss_bytes,
             max_dag_bytes: get_max(|status| status.dag_bytes).unwrap_or(0),

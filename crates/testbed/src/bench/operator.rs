@@ -27,7 +27,8 @@ impl Operator {
 
     /// Moves `bucket` to the least loaded other shard, as soon as it is not moving.
     pub fn start_move(&mut self, bucket: BucketId) {
-        let (client, key, should_stop) = (self.client.clone(), self.secret_key.clone(), self.should_stop.clone());
+        let (client, key, should_stop) =
+            (self.client.clone(), self.secret_key.clone(), self.should_stop.clone());
         self.threads.push(std::thread::spawn(move || {
             submit_move(&client, &key, bucket, &should_stop)
                 .with_context(|| format!("the operator's move of bucket {bucket} did not start"))
@@ -59,11 +60,17 @@ fn choose_route(view: &ControlView, shard_count: usize, bucket: BucketId) -> Opt
         *loads.get_mut(owner.index())? += u64::from(load.cost_per_s);
     }
     let source = view.ownership.get_owner(bucket);
-    let destination = (0..shard_count).filter(|shard| *shard != source.index()).min_by_key(|shard| loads[*shard])?;
+    let destination =
+        (0..shard_count).filter(|shard| *shard != source.index()).min_by_key(|shard| loads[*shard])?;
     Some(BucketMove { bucket, source, destination: mojave_types::ShardId(destination as u16) })
 }
 
-fn submit_move(client: &Client, secret_key: &SecretKey, bucket: BucketId, should_stop: &AtomicBool) -> Result<()> {
+fn submit_move(
+    client: &Client,
+    secret_key: &SecretKey,
+    bucket: BucketId,
+    should_stop: &AtomicBool,
+) -> Result<()> {
     let network = client.network();
     loop {
         let view = client.get_control_view().wait()?;

@@ -90,7 +90,10 @@ impl<'a> Supervisor<'a> {
         let mut pending_moves = model.workload.moves.clone();
         pending_moves.sort_by(|left, right| right.at_s.total_cmp(&left.at_s));
         Ok(Self {
-            operator: Operator::new(local.connect_client()?, local.directory.load_role_key("operator")?.secret_key),
+            operator: Operator::new(
+                local.connect_client()?,
+                local.directory.load_role_key("operator")?.secret_key,
+            ),
             monitor: Monitor::new(local.get_network(), clock, started_at)?,
             injector: FaultInjector::new(&model.workload.faults, started_at),
             initial_free_bytes: host::get_free_bytes(local.directory.get_root())?,
@@ -120,7 +123,10 @@ impl<'a> Supervisor<'a> {
         if self.initial_cpu.is_empty() {
             self.initial_cpu.clone_from(&shard_cpu);
         }
-        (shard_cpu.iter().zip(&self.initial_cpu).map(|(cpu, initial)| cpu.minus(*initial)).collect(), max_rss_bytes)
+        (
+            shard_cpu.iter().zip(&self.initial_cpu).map(|(cpu, initial)| cpu.minus(*initial)).collect(),
+            max_rss_bytes,
+        )
     }
 
     /// Returns when the schedule has ended and every request has been resolved or given up.
@@ -153,7 +159,8 @@ impl<'a> Supervisor<'a> {
     }
 
     fn start_due_moves(&mut self, now: Micros) {
-        while let Some(due) = self.pending_moves.pop_if(|next| now >= self.started_at + to_micros(next.at_s)) {
+        while let Some(due) = self.pending_moves.pop_if(|next| now >= self.started_at + to_micros(next.at_s))
+        {
             if let Some(promoter_index) = self.model.workload.find_promoter(&due.promoter) {
                 self.operator.start_move(self.model.get_first_bucket(promoter_index));
             }
@@ -196,7 +203,11 @@ impl<'a> Supervisor<'a> {
             second,
             latencies: Percentiles::from_values(&mut counts.latencies_us),
             counts,
-            entry_counts: chain.shards.iter().map(|shard| shard.count_entries(start, start + SECOND)).collect(),
+            entry_counts: chain
+                .shards
+                .iter()
+                .map(|shard| shard.count_entries(start, start + SECOND))
+                .collect(),
             moves: chain.list_moves().collect(),
             active_faults: active.map(|record| record.fault.kind).collect(),
             validator_cpu_s,

@@ -59,7 +59,13 @@ pub(super) struct Generator<'a> {
 }
 
 impl<'a> Generator<'a> {
-    pub fn new(shared: &'a SharedLoad, driver: Driver, history_file: File, seed: u64, started_at: Micros) -> Self {
+    pub fn new(
+        shared: &'a SharedLoad,
+        driver: Driver,
+        history_file: File,
+        seed: u64,
+        started_at: Micros,
+    ) -> Self {
         Self {
             shared,
             driver,
@@ -179,7 +185,8 @@ impl<'a> Generator<'a> {
                 let sample_index = self.add_sample(scheduled_at, RequestKind::Read, account, None);
                 let call = self.driver.core.read(Query::Account(account), self.core_now)?;
                 // The history needs the real start: a read that was sent late must reflect more.
-                self.calls.insert(call, Call::Read { sample_index, scheduled_at, started_at: self.now, account });
+                self.calls
+                    .insert(call, Call::Read { sample_index, scheduled_at, started_at: self.now, account });
                 Ok(())
             }
         }
@@ -204,7 +211,11 @@ impl<'a> Generator<'a> {
             final_us: INFINITE_LATENCY_US,
             buckets: [sender.bucket(), counterparty.unwrap_or(sender).bucket()],
             kind,
-            resolution: if kind == RequestKind::Invalid { Resolution::Completed } else { Resolution::Unresolved },
+            resolution: if kind == RequestKind::Invalid {
+                Resolution::Completed
+            } else {
+                Resolution::Unresolved
+            },
         });
         self.result.samples.len() - 1
     }
@@ -249,7 +260,9 @@ impl<'a> Generator<'a> {
     }
 
     fn send_delayed_duplicates(&mut self) -> Result<()> {
-        while let Some(entry) = self.delayed_duplicates.first_entry().filter(|entry| entry.key().0 <= self.now) {
+        while let Some(entry) =
+            self.delayed_duplicates.first_entry().filter(|entry| entry.key().0 <= self.now)
+        {
             let (request, tag) = entry.remove();
             let call = self.driver.core.submit(request, self.core_now)?;
             self.calls.insert(call, Call::Duplicate { tag });
@@ -305,12 +318,15 @@ impl<'a> Generator<'a> {
                     self.finish_write(sample_index, scheduled_at, effect, result);
                 }
                 Some(Call::Duplicate { tag }) => {
-                    self.result.counters.unresolved_duplicates += u64::from(!self.record_result(tag, &result));
+                    self.result.counters.unresolved_duplicates +=
+                        u64::from(!self.record_result(tag, &result));
                 }
                 Some(Call::Read { .. }) | None => {}
             },
             ClientEvent::Read { call, result } => {
-                if let Some(Call::Read { sample_index, scheduled_at, started_at, account }) = self.calls.remove(&call) {
+                if let Some(Call::Read { sample_index, scheduled_at, started_at, account }) =
+                    self.calls.remove(&call)
+                {
                     match result {
                         Ok(ReadResult { shard, height, answer }) => {
                             let query = Query::Account(account);

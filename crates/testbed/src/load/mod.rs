@@ -115,8 +115,10 @@ impl Load {
         clock: Clock,
         options: &LoadOptions,
     ) -> Result<Self> {
-        let needed_count = (model.workload.get_peak_rate() / options.part_count as f64 / RATE_PER_THREAD).ceil();
-        let thread_count = options.thread_count.unwrap_or((needed_count as usize).clamp(1, options.cpus.len()));
+        let needed_count =
+            (model.workload.get_peak_rate() / options.part_count as f64 / RATE_PER_THREAD).ceil();
+        let thread_count =
+            options.thread_count.unwrap_or((needed_count as usize).clamp(1, options.cpus.len()));
         let shared = Arc::new(SharedLoad {
             network: network.clone(),
             model: model.clone(),
@@ -128,14 +130,17 @@ impl Load {
         });
         let mut load = Self { shared, threads: Vec::new(), result: LoadResult::default() };
         // The generator bounds its calls itself.
-        let config = ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
+        let config =
+            ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
         let emulation = model.workload.get_emulation().filter(|_| options.has_emulation);
         let share = 1.0 / (thread_count * options.part_count) as f64;
         for thread_index in 0..thread_count {
             let name = format!("{}-{thread_index}", options.part_index);
             let path = options.output_directory.join(format!("{name}.history"));
-            let file = File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
-            let seed = model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
+            let file =
+                File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
+            let seed =
+                model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
             let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
             let run = move || {
                 host::pin_thread(&cpus)?;

@@ -2,8 +2,8 @@
 
 use mojave_crypto::SecretKey;
 use mojave_types::{
-    AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Network, Operation, Population, Request,
-    SeatChoice, SignedRequest, TicketId,
+    AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Network, Operation, Population,
+    Request, SeatChoice, SignedRequest, TicketId,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -80,7 +80,10 @@ impl TrafficModel {
         let promoters = &workload.promoters;
         let describe_phase = |phase: &Phase| {
             let describe = |promoter: &Promoter| {
-                (phase.get_shares(&promoter.name), RankSampler::new(promoter.tickets, phase.ticket_zipf_exponent))
+                (
+                    phase.get_shares(&promoter.name),
+                    RankSampler::new(promoter.tickets, phase.ticket_zipf_exponent),
+                )
             };
             promoters.iter().map(describe).collect()
         };
@@ -88,7 +91,10 @@ impl TrafficModel {
             population: workload.build_population(),
             wallet_ranks: RankSampler::new(wallets.wallets, wallets.zipf_exponent),
             wallet_permutation: Permutation::new(wallets.wallets, &mut rng),
-            ticket_permutations: promoters.iter().map(|item| Permutation::new(item.tickets, &mut rng)).collect(),
+            ticket_permutations: promoters
+                .iter()
+                .map(|item| Permutation::new(item.tickets, &mut rng))
+                .collect(),
             first_account_indexes: (0..promoters.len())
                 .map(|index| workload.get_account_range(index).start as u32)
                 .collect(),
@@ -105,7 +111,8 @@ impl TrafficModel {
             let derive_key = |index| self.population.derive_secret_key(self.get_account(to_actor(index)));
             (0..count).into_par_iter().map(derive_key).collect()
         };
-        let wallet_count = self.population.wallet_count.min(MAX_CACHED_KEYS).min((request_count / 2.0) as u32);
+        let wallet_count =
+            self.population.wallet_count.min(MAX_CACHED_KEYS).min((request_count / 2.0) as u32);
         let promoter_count = self.population.promoter_accounts.len() as u32;
         (self.wallet_keys, self.promoter_keys) =
             (derive_keys(wallet_count, Actor::Wallet), derive_keys(promoter_count, Actor::Promoter));
@@ -149,7 +156,9 @@ impl TrafficModel {
         let mut loads = vec![0; BUCKET_COUNT];
         for _ in 0..LOAD_SAMPLE_COUNT {
             let accounts = match traffic.draw_action(arrival) {
-                Action::Write(write) => [Some(self.get_account(write.sender)), write.operation.get_counterparty()],
+                Action::Write(write) => {
+                    [Some(self.get_account(write.sender)), write.operation.get_counterparty()]
+                }
                 Action::Read(account) => [Some(account), None],
             };
             accounts.into_iter().flatten().for_each(|account| loads[account.bucket().index()] += 1);
@@ -251,7 +260,11 @@ impl<'a> Traffic<'a> {
                     seat: ticket_index / promoter.accounts,
                     holder_rank: 0,
                 };
-                self.draw_purchase(holding, Actor::Promoter(holding.issuer_index), DERIVED_TICKET_TERMS.face_price)
+                self.draw_purchase(
+                    holding,
+                    Actor::Promoter(holding.issuer_index),
+                    DERIVED_TICKET_TERMS.face_price,
+                )
             }),
             1 => {
                 let amount = self.rng.random_range(100..=1500);

@@ -33,7 +33,8 @@ impl NetworkDirectory {
     /// Creates a directory in `parent` that is deleted on drop. The default parent is the system's temporary
     /// directory, or the current directory if that one is in memory, where fsync would cost nothing.
     pub fn create_temporary(parent: Option<&Path>) -> Result<Self> {
-        let default = Some(std::env::temp_dir()).filter(|path| !host::is_in_memory(path)).unwrap_or(".".into());
+        let default =
+            Some(std::env::temp_dir()).filter(|path| !host::is_in_memory(path)).unwrap_or(".".into());
         let parent = parent.unwrap_or(&default);
         let created = fs::create_dir_all(parent)
             .and_then(|()| tempfile::Builder::new().prefix("mojave-run-").tempdir_in(parent))
@@ -79,7 +80,10 @@ impl NetworkDirectory {
         let network = &Arc::new(derived.network);
         let root = self.get_root().display();
         fs::create_dir_all(self.get_root()).with_context(|| format!("cannot create {root}"))?;
-        ensure!(fs::read_dir(self.get_root())?.next().is_none(), "{root} is not empty; delete it or choose another");
+        ensure!(
+            fs::read_dir(self.get_root())?.next().is_none(),
+            "{root} is not empty; delete it or choose another"
+        );
         for name in ["keys", "logs", "genesis-stores"] {
             fs::create_dir(self.get_root().join(name))?;
         }
@@ -90,7 +94,12 @@ impl NetworkDirectory {
         validators.par_iter().try_for_each(|id| {
             derived.validator_keys[id.shard.index()][id.index.index()].save(self.paths.get_key_path(*id))?;
             let genesis_store = self.paths.get_genesis_store(id.shard);
-            mojave_node::initialize_data_directory(network, *id, &self.paths.get_data_directory(*id), &genesis_store)
+            mojave_node::initialize_data_directory(
+                network,
+                *id,
+                &self.paths.get_data_directory(*id),
+                &genesis_store,
+            )
         })?;
         mojave_node::save_genesis(self.paths.get_genesis_path(), &network.genesis)
     }
@@ -101,7 +110,8 @@ impl NetworkDirectory {
         shards: BTreeSet<ShardId>,
         console: Console,
     ) -> Result<()> {
-        let expected_bytes = estimate_genesis_bytes(network) / network.shard_count() as u64 * shards.len() as u64;
+        let expected_bytes =
+            estimate_genesis_bytes(network) / network.shard_count() as u64 * shards.len() as u64;
         let free_bytes = host::get_free_bytes(self.get_root())?;
         ensure!(
             free_bytes > expected_bytes,
@@ -111,10 +121,12 @@ impl NetworkDirectory {
             HumanBytes(free_bytes)
         );
         console.progress.show_stage("Writing the genesis state");
-        let jobs: Vec<_> = shards.iter().map(|shard| (*shard, self.paths.get_genesis_store(*shard))).collect();
+        let jobs: Vec<_> =
+            shards.iter().map(|shard| (*shard, self.paths.get_genesis_store(*shard))).collect();
         let network = network.clone();
         let build_all = move || {
-            jobs.par_iter().try_for_each(|(shard, path)| mojave_node::build_genesis_store(&network, *shard, path))
+            jobs.par_iter()
+                .try_for_each(|(shard, path)| mojave_node::build_genesis_store(&network, *shard, path))
         };
         console.run_interruptibly(build_all, || {
             let written_bytes = HumanBytes(measure_size(&self.get_root().join("genesis-stores")));
@@ -141,7 +153,11 @@ fn estimate_genesis_bytes(network: &Network) -> u64 {
 /// Returns the total length of the files under `directory`, which may be changing.
 fn measure_size(directory: &Path) -> u64 {
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
-    entries.filter_map(|entry| entry.metadata().ok()).filter(fs::Metadata::is_file).map(|file| file.len()).sum()
+    entries
+        .filter_map(|entry| entry.metadata().ok())
+        .filter(fs::Metadata::is_file)
+        .map(|file| file.len())
+        .sum()
 }
 
 /// Copies a data directory that no process is changing. Table files are immutable, so they are linked.

@@ -17,7 +17,8 @@ pub struct NetworkSpec {
 impl NetworkSpec {
     /// Returns a network for this machine with a unique id, and no accounts but the registrar and the treasury.
     pub fn for_loopback(name: &str, shard_count: usize, validators_per_shard: usize) -> Result<Self> {
-        let mut text = format!("name = ''\nshards = {shard_count}\nvalidators_per_shard = {validators_per_shard}\n");
+        let mut text =
+            format!("name = ''\nshards = {shard_count}\nvalidators_per_shard = {validators_per_shard}\n");
         // Placement needs a host per committee member. The launcher replaces the addresses.
         for index in 0..validators_per_shard.clamp(1, MAX_COMMITTEE_SIZE) {
             text += &format!("[[hosts]]\naddress = 'localhost'\nname = '{index}'\nsite = '{index}'\n");

@@ -108,7 +108,8 @@ impl CpuPlan {
 pub fn pin_thread(cpus: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cpus.iter().for_each(|cpu| set.set(*cpu));
-    rustix::thread::sched_setaffinity(None, &set).with_context(|| format!("cannot pin a thread to CPUs {cpus:?}"))
+    rustix::thread::sched_setaffinity(None, &set)
+        .with_context(|| format!("cannot pin a thread to CPUs {cpus:?}"))
 }
 
 pub fn read_thread_cpu_time() -> Duration {

@@ -86,9 +86,11 @@ impl LocalNetwork {
         let root = directory.get_root();
         let lock = File::open(root).with_context(|| format!("cannot open {}", root.display()))?;
         ensure!(lock.try_lock().is_ok(), "the network in {} is already running", root.display());
-        let mut genesis: Genesis = mojave_node::load_network(directory.paths.get_genesis_path())?.genesis.clone();
+        let mut genesis: Genesis =
+            mojave_node::load_network(directory.paths.get_genesis_path())?.genesis.clone();
         ensure!(genesis.is_test_network, "{} does not hold a test network", root.display());
-        let infos: Vec<_> = genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators).collect();
+        let infos: Vec<_> =
+            genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators).collect();
         let ports = host::reserve_ports(infos.len())?;
         for (info, reservation) in infos.into_iter().zip(&ports) {
             info.address = format!("127.0.0.1:{}", reservation.port);
@@ -96,7 +98,8 @@ impl LocalNetwork {
         mojave_node::save_genesis(directory.paths.get_genesis_path(), &genesis)?;
         let network = Arc::new(Network::new(genesis)?);
         let cpus = CpuPlan::new(network.shard_count(), options.cpus_per_shard)?;
-        if let Some(requested) = options.cpus_per_shard.filter(|requested| *requested != cpus.cpus_per_shard) {
+        if let Some(requested) = options.cpus_per_shard.filter(|requested| *requested != cpus.cpus_per_shard)
+        {
             let (shards, available) = (network.shard_count(), cpus.get_all_cpus().len());
             let outcome = match cpus.cpus_per_shard {
                 0 => "the committees share them".to_owned(),
@@ -194,7 +197,8 @@ impl LocalNetwork {
 
     pub fn start_planner(&mut self) -> Result<()> {
         let arguments = self.list_arguments("planner", self.directory.get_role_key_path("planner"));
-        self.planner = Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
+        self.planner =
+            Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
         Ok(())
     }
 
@@ -237,7 +241,10 @@ impl LocalNetwork {
     /// Copies the data directory of a running validator, which is paused meanwhile.
     pub fn back_up_disk(&mut self, id: ValidatorId) -> Result<()> {
         self.set_paused(id, true)?;
-        directory::copy_data_directory(&self.directory.paths.get_data_directory(id), &self.directory.get_backup_path(id))?;
+        directory::copy_data_directory(
+            &self.directory.paths.get_data_directory(id),
+            &self.directory.get_backup_path(id),
+        )?;
         self.set_paused(id, false)
     }
 
@@ -251,7 +258,10 @@ impl LocalNetwork {
     /// Replaces the data directory of a stopped validator with the copy that `back_up_disk` made.
     pub fn restore_disk(&mut self, id: ValidatorId) -> Result<()> {
         self.wipe_disk(id)?;
-        directory::copy_data_directory(&self.directory.get_backup_path(id), &self.directory.paths.get_data_directory(id))
+        directory::copy_data_directory(
+            &self.directory.get_backup_path(id),
+            &self.directory.paths.get_data_directory(id),
+        )
     }
 
     /// Returns the usage of all processes that have run as validator `id`.

@@ -78,7 +78,11 @@ impl Process {
     pub fn require_running(&mut self) -> Result<()> {
         if let Some(status) = self.child.try_wait()? {
             let tail = read_tail(&self.log_path).unwrap_or_else(|error| error.to_string());
-            bail!("{} exited unexpectedly ({status}). The end of {}:\n{tail}", self.name, self.log_path.display());
+            bail!(
+                "{} exited unexpectedly ({status}). The end of {}:\n{tail}",
+                self.name,
+                self.log_path.display()
+            );
         }
         Ok(())
     }

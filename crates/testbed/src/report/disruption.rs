@@ -30,15 +30,18 @@ impl Recording {
 impl<'a> Disruptions<'a> {
     pub fn new(network: &'a Network, recording: &'a Recording) -> Self {
         let (mut cuts, mut moved_buckets) = (vec![Vec::new(); BUCKET_COUNT], vec![false; BUCKET_COUNT]);
-        for observed in recording.chain.list_moves().filter(|observed| observed.route.bucket.index() < BUCKET_COUNT) {
-            let cut = observed.cut_at.map(|time| (recording.get_elapsed_ms(time), observed.route.destination));
+        for observed in
+            recording.chain.list_moves().filter(|observed| observed.route.bucket.index() < BUCKET_COUNT)
+        {
+            let cut =
+                observed.cut_at.map(|time| (recording.get_elapsed_ms(time), observed.route.destination));
             cuts[observed.route.bucket.index()].extend(cut);
             moved_buckets[observed.route.bucket.index()] = true;
         }
         let mut faulted = vec![Vec::new(); network.shard_count()];
         for record in &recording.faults {
-            let [start, end] =
-                [record.started_at, record.recovered_at].map(|time| recording.get_elapsed_ms(time.unwrap_or(u64::MAX)));
+            let [start, end] = [record.started_at, record.recovered_at]
+                .map(|time| recording.get_elapsed_ms(time.unwrap_or(u64::MAX)));
             for shard in record.validators.iter().map(|id| id.shard).collect::<BTreeSet<_>>() {
                 faulted[shard.index()].push(start..end);
             }
@@ -68,7 +71,8 @@ impl<'a> Disruptions<'a> {
     /// Returns whether 2f+1 validators of `shard` run, vote and reach each other at `time`.
     fn has_quorum(&self, shard: ShardId, time: Micros) -> bool {
         let is_active = |record: &&FaultRecord| {
-            record.started_at.is_some_and(|start| start <= time) && record.ended_at.is_none_or(|end| time < end)
+            record.started_at.is_some_and(|start| start <= time)
+                && record.ended_at.is_none_or(|end| time < end)
         };
         let active: Vec<&FaultRecord> = self.recording.faults.iter().filter(is_active).collect();
         // Validators reach each other if the same partitions list them.
@@ -76,7 +80,8 @@ impl<'a> Disruptions<'a> {
         for index in self.network.committee_size.members().iter() {
             let applies = |record: &&FaultRecord| record.validators.contains(&ValidatorId { shard, index });
             let is_silent = |record: &FaultRecord| {
-                record.fault.kind.ends_process() || matches!(record.fault.kind, FaultKind::Pause | FaultKind::Withhold)
+                record.fault.kind.ends_process()
+                    || matches!(record.fault.kind, FaultKind::Pause | FaultKind::Withhold)
             };
             if !active.iter().any(|record| applies(record) && is_silent(record)) {
                 let partitions = active.iter().filter(|record| record.fault.kind == FaultKind::Partition);
@@ -99,11 +104,16 @@ impl<'a> Disruptions<'a> {
             let until = &mut waiting_until[shard.index()][sample.scheduled_ms.min(end_ms) as usize];
             *until = (*until).max(sample.scheduled_ms + (waited_us / 1000) as u32);
         }
-        let changes: BTreeSet<Micros> =
-            recording.faults.iter().flat_map(|record| [record.started_at, record.ended_at]).flatten().collect();
+        let changes: BTreeSet<Micros> = recording
+            .faults
+            .iter()
+            .flat_map(|record| [record.started_at, record.ended_at])
+            .flatten()
+            .collect();
         let measure_gap = |(shard, waiting_until): (ShardId, &Vec<u32>)| {
             let blocks = &recording.chain.shards[shard.index()].blocks;
-            let mut block_times = blocks.iter().map(|block| recording.get_elapsed_ms(block.received_at)).peekable();
+            let mut block_times =
+                blocks.iter().map(|block| recording.get_elapsed_ms(block.received_at)).peekable();
             let mut changes = changes.iter().peekable();
             let (mut has_quorum, mut busy_until, mut gap_ms, mut max_gap_ms) = (true, 0, 0, 0);
             for (time_ms, until) in (0..).zip(waiting_until) {

@@ -96,7 +96,11 @@ impl Distribution {
         Self { overall, worst_window_p99: windows.iter().flatten().map(|window| window.p99).max(), windows }
     }
 
-    pub fn from_samples(samples: &[Sample], window_count: usize, select: impl Fn(&Sample) -> Option<u32>) -> Self {
+    pub fn from_samples(
+        samples: &[Sample],
+        window_count: usize,
+        select: impl Fn(&Sample) -> Option<u32>,
+    ) -> Self {
         let mut groups = group_latencies(samples, WINDOW_S * 1000, window_count, select);
         let windows = groups.iter_mut().map(|group| Percentiles::from_values(group)).collect();
         Self::new(Percentiles::from_values(&mut groups.concat()), windows)
@@ -111,6 +115,9 @@ impl Distribution {
                 *windows[index.min(window_count - 1)].entry(*latency_ms).or_default() += count;
             }
         }
-        Self::new(Percentiles::from_histogram(&overall), windows.iter().map(Percentiles::from_histogram).collect())
+        Self::new(
+            Percentiles::from_histogram(&overall),
+            windows.iter().map(Percentiles::from_histogram).collect(),
+        )
     }
 }

@@ -33,12 +33,18 @@ fn round_to_thousandths(value: f64) -> f64 {
 }
 
 impl Report {
-    pub(crate) fn new(workload: &Workload, network: &Network, recording: &Recording, check: CheckReport) -> Self {
+    pub(crate) fn new(
+        workload: &Workload,
+        network: &Network,
+        recording: &Recording,
+        check: CheckReport,
+    ) -> Self {
         let duration_s = workload.get_duration_s();
         let disruptions = Disruptions::new(network, recording);
         let requests = count_requests(recording);
         let timeline = build_timeline(recording, duration_s);
-        let latency_ms = measure_latencies(recording, &disruptions, (duration_s / WINDOW_S as f64).ceil() as usize);
+        let latency_ms =
+            measure_latencies(recording, &disruptions, (duration_s / WINDOW_S as f64).ceil() as usize);
         let windows = build_windows(&timeline, &latency_ms, duration_s);
         let gaps_ms = disruptions.measure_commit_gaps_ms(timeline.len() as u32 * 1000);
         let moves = list_moves(recording);
@@ -47,7 +53,8 @@ impl Report {
             *plans.entry(rejection.map_or("accepted".into(), get_variant_name)).or_default() += 1;
         }
         // A last window that is cut short still counts as 10 s, unless the whole run is shorter.
-        let peak_settled = timeline.chunks(WINDOW_S).map(|rows| rows.iter().map(|row| row.settled).sum::<u64>()).max();
+        let peak_settled =
+            timeline.chunks(WINDOW_S).map(|rows| rows.iter().map(|row| row.settled).sum::<u64>()).max();
         let full_windows = windows.iter().take((duration_s as usize / WINDOW_S).max(1));
         Self {
             workload: workload.name.clone(),
@@ -58,7 +65,9 @@ impl Report {
                 .filter(|window| window.p99_ms < TARGET_P99)
                 .fold(0.0, |best, window| window.offered_per_s.max(best)),
             latency_ms,
-            validator_cpu_s: round_to_thousandths(recording.usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum()),
+            validator_cpu_s: round_to_thousandths(
+                recording.usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum(),
+            ),
             max_validator_rss_bytes: recording.usage.max_rss_bytes,
             max_commit_gap_ms: gaps_ms.iter().copied().max().unwrap_or(0),
             resources: describe_resources(recording, &requests),
@@ -111,8 +120,12 @@ fn measure_latencies(recording: &Recording, disruptions: &Disruptions, window_co
         transfer: measure_kind(RequestKind::Transfer),
         purchase: measure_kind(RequestKind::Purchase),
         read: measure_kind(RequestKind::Read),
-        unmoved: measure(&|sample| select_write(sample).filter(|_| !disruptions.touches_moved_bucket(sample))),
-        unfaulted: measure(&|sample| select_write(sample).filter(|_| !disruptions.touches_faulted_shard(sample))),
+        unmoved: measure(&|sample| {
+            select_write(sample).filter(|_| !disruptions.touches_moved_bucket(sample))
+        }),
+        unfaulted: measure(&|sample| {
+            select_write(sample).filter(|_| !disruptions.touches_faulted_shard(sample))
+        }),
     }
 }
 
@@ -123,7 +136,9 @@ fn build_timeline(recording: &Recording, duration_s: f64) -> Vec<Second> {
     let last_second = settled().map(|sample| sample.get_finished_ms() as usize / 1000).max().unwrap_or(0);
     let row_count = (last_second + 1).max(duration_s.ceil() as usize);
     let mut rows = vec![Second::default(); row_count];
-    samples.iter().for_each(|sample| rows[(sample.scheduled_ms as usize / 1000).min(row_count - 1)].offered += 1);
+    samples
+        .iter()
+        .for_each(|sample| rows[(sample.scheduled_ms as usize / 1000).min(row_count - 1)].offered += 1);
     settled().for_each(|sample| rows[sample.get_finished_ms() as usize / 1000].settled += 1);
     let latencies = latency::group_latencies(samples, 1000, row_count, select_write);
     rows.par_iter_mut().zip(latencies).enumerate().for_each(|(second, (row, mut latencies_us))| {
@@ -153,8 +168,12 @@ fn build_windows(timeline: &[Second], latencies: &Latencies, duration_s: f64) ->
         let offered: u64 = rows.iter().map(|row| row.offered).sum();
         Window {
             start_s,
-            offered_per_s: round_to_thousandths(offered as f64 / (duration_s - start_s as f64).min(WINDOW_S as f64)),
-            settled_per_s: round_to_thousandths(rows.iter().map(|row| row.settled).sum::<u64>() as f64 / rows.len() as f64),
+            offered_per_s: round_to_thousandths(
+                offered as f64 / (duration_s - start_s as f64).min(WINDOW_S as f64),
+            ),
+            settled_per_s: round_to_thousandths(
+                rows.iter().map(|row| row.settled).sum::<u64>() as f64 / rows.len() as f64,
+            ),
             p50_ms: get_window(&latencies.all).p50,
             p99_ms: get_window(&latencies.all).p99,
             unmoved_p99_ms: get_window(&latencies.unmoved).p99,
@@ -172,7 +191,9 @@ fn describe_resources(recording: &Recording, requests: &RequestCounts) -> Resour
         cpus_per_shard: usage.cpus_per_shard,
         validator_user_cpu_s: round_to_thousandths(usage.shard_cpu.iter().map(|cpu| cpu.user_s).sum()),
         validator_system_cpu_s: round_to_thousandths(usage.shard_cpu.iter().map(|cpu| cpu.system_s).sum()),
-        validator_cpu_us_per_request: round_to_thousandths(usage.cpu_with_drain_s * 1e6 / answered_count as f64),
+        validator_cpu_us_per_request: round_to_thousandths(
+            usage.cpu_with_drain_s * 1e6 / answered_count as f64,
+        ),
         generator_thread_count: recording.load.thread_count,
         generator_cpu_s: round_to_thousandths(recording.load.cpu_us as f64 / 1e6),
         genesis_s: round_to_thousandths(usage.genesis_s),
@@ -202,7 +223,10 @@ fn list_faults(recording: &Recording) -> Vec<FaultReport> {
     let describe_fault = |record: &FaultRecord| FaultReport {
         kind: record.fault.kind,
         exercised: record.is_exercised,
-        recovery_ms: record.ended_at.zip(record.recovered_at).map(|(end, recovery)| (recovery - end).div_ceil(1000)),
+        recovery_ms: record
+            .ended_at
+            .zip(record.recovered_at)
+            .map(|(end, recovery)| (recovery - end).div_ceil(1000)),
         started_s: record.started_at.map(to_seconds),
         ended_s: record.ended_at.map(to_seconds),
         validators: record.validators.iter().map(ToString::to_string).collect(),
@@ -215,7 +239,11 @@ fn list_shards(network: &Network, recording: &Recording, gaps_ms: &[u32]) -> Vec
         shard,
         blocks: chain.get_height(),
         entries: chain.count_entries(0, Micros::MAX),
-        cpu_s: recording.usage.shard_cpu.get(shard.index()).map_or(0.0, |cpu| round_to_thousandths(cpu.get_total_s())),
+        cpu_s: recording
+            .usage
+            .shard_cpu
+            .get(shard.index())
+            .map_or(0.0, |cpu| round_to_thousandths(cpu.get_total_s())),
         max_commit_gap_ms: gaps_ms[shard.index()],
     };
     network.shards().zip(&recording.chain.shards).map(describe_shard).collect()

@@ -32,7 +32,11 @@ impl Report {
     }
 
     fn write_latencies(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(out, "latency, ms {:>7}{:>7}{:>7}{:>7}{:>18}", "p50", "p90", "p99", "max", "worst window p99")?;
+        writeln!(
+            out,
+            "latency, ms {:>7}{:>7}{:>7}{:>7}{:>18}",
+            "p50", "p90", "p99", "max", "worst window p99"
+        )?;
         let latencies = &self.latency_ms;
         let mut rows = vec![
             ("all", &latencies.all),
@@ -78,7 +82,8 @@ impl Report {
 
     fn write_moves_and_faults(&self, out: &mut Formatter<'_>) -> fmt::Result {
         if !self.plans.is_empty() {
-            let get_max = |read: fn(&super::MoveReport) -> u64| self.moves.iter().map(read).max().unwrap_or(0);
+            let get_max =
+                |read: fn(&super::MoveReport) -> u64| self.moves.iter().map(read).max().unwrap_or(0);
             writeln!(
                 out,
                 "moves       {} finished ({} by the planner), {} incomplete; at most {}, {} ms long, {} ms unavailable",
@@ -101,7 +106,9 @@ impl Report {
                 fault.kind,
                 fault.validators.len(),
                 if fault.exercised { "exercised" } else { "NOT exercised" },
-                fault.recovery_ms.map_or("NOT recovered".into(), |time_ms| format!("recovered in {time_ms} ms"))
+                fault
+                    .recovery_ms
+                    .map_or("NOT recovered".into(), |time_ms| format!("recovered in {time_ms} ms"))
             )?;
         }
         Ok(())
@@ -109,7 +116,8 @@ impl Report {
 
     /// Returns a table with a row per window.
     pub fn format_windows(&self) -> String {
-        let header = "  from s  offered/s  settled/s   p50 ms   p99 ms  unmoved p99  unfaulted p99\n".to_owned();
+        let header =
+            "  from s  offered/s  settled/s   p50 ms   p99 ms  unmoved p99  unfaulted p99\n".to_owned();
         self.windows.iter().fold(header, |table, row| {
             table
                 + &format!(
@@ -127,7 +135,8 @@ impl Report {
 
     /// Returns a table with a row per second.
     pub fn format_seconds(&self) -> String {
-        let header = "  second  offered  settled   p50 ms   p99 ms  cores  RSS MiB  DAG MiB  log MiB\n".to_owned();
+        let header =
+            "  second  offered  settled   p50 ms   p99 ms  cores  RSS MiB  DAG MiB  log MiB\n".to_owned();
         self.timeline.iter().fold(header, |table, row| {
             table
                 + &format!(

@@ -285,7 +285,11 @@ impl Workload {
     }
 
     pub fn get_emulation(&self) -> Option<LinkEmulation> {
-        self.wan.map(|Wan { rtt_ms, jitter_ms, loss_percent }| LinkEmulation { rtt_ms, jitter_ms, loss_percent })
+        self.wan.map(|Wan { rtt_ms, jitter_ms, loss_percent }| LinkEmulation {
+            rtt_ms,
+            jitter_ms,
+            loss_percent,
+        })
     }
 
     pub fn find_promoter(&self, name: &str) -> Option<usize> {

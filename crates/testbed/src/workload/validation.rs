@@ -25,14 +25,20 @@ fn require_weights(name: &str, weights: [f64; 4], is_used: bool) -> Result<()> {
         total.is_finite() && weights.iter().all(|weight| *weight >= 0.0),
         "the weights of {name} must be finite and at least 0, got {weights:?}"
     );
-    ensure!(!is_used || total > 0.0, "{name} needs a weight above 0, because its share of the traffic is above 0");
+    ensure!(
+        !is_used || total > 0.0,
+        "{name} needs a weight above 0, because its share of the traffic is above 0"
+    );
     Ok(())
 }
 
 impl Workload {
     pub(super) fn validate(&self) -> Result<()> {
         let (shards, size) = (self.network.shards, self.network.validators_per_shard);
-        ensure!((1..=BUCKET_COUNT).contains(&shards), "network.shards must be 1 to {BUCKET_COUNT}, got {shards}");
+        ensure!(
+            (1..=BUCKET_COUNT).contains(&shards),
+            "network.shards must be 1 to {BUCKET_COUNT}, got {shards}"
+        );
         ensure!(
             size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size),
             "network.validators_per_shard must be 3f+1 (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}"
@@ -57,7 +63,10 @@ impl Workload {
             self.require_promoter(&operator_move.promoter).with_context(|| format!("moves[{index}]"))?;
             ensure!(shards > 1, "moves[{index}] needs network.shards of at least 2, got {shards}");
         }
-        ensure!(self.resources.cpus_per_shard != Some(0), "resources.cpus_per_shard must be at least 1, got 0");
+        ensure!(
+            self.resources.cpus_per_shard != Some(0),
+            "resources.cpus_per_shard must be at least 1, got 0"
+        );
         self.build_parameters().map(drop)
     }
 
