@@ -1,7 +1,27 @@
 //! Snapshots, bucket copies and state sync, without I/O.
+//!
+//! [`SyncService`] flushes state, keeps checkpoints of it, serves them as chunks, and downloads chunks: a moving
+//! bucket into the live store, or a whole snapshot into a replacement of the store. All disk work leaves as jobs.
 
 #![deny(clippy::disallowed_methods)]
 
+mod catalog;
+mod checkpoint;
+mod chunk;
+mod config;
+mod discovery;
+mod download;
+mod message;
+mod output;
+mod server;
+mod service;
+mod staging;
+mod state_sync;
 mod store;
+mod writes;
 
+pub use config::{Config, Tuning};
+pub use message::{ChunkInfo, Manifest, Message, Offer, Part, SnapshotScope, Subject};
+pub use output::{Completion, JobQueue, Output};
+pub use service::SyncService;
 pub use store::{CheckpointId, RowStore, StateStore, find_first_key};

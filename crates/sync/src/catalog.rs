@@ -1,0 +1,205 @@
+//! The retained snapshots and staged copies, and the rules for deleting them and the log.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use mojave_types::storage::{LogPosition, Partition};
+use mojave_types::{Height, Micros, MoveId};
+
+use crate::checkpoint::{Checkpoint, FlushRecord, Label, Snapshot, StagedBucket, decode_metadata};
+use crate::output::{JobResult, Outbox};
+use crate::{CheckpointId, JobQueue, Manifest, Output, StateStore, Tuning, writes};
+
+/// The newest snapshots, which are kept for state sync.
+const RECENT_SNAPSHOT_COUNT: usize = 2;
+
+/// A bucket as it was downloaded, for validators of this committee that stage it late.
+pub struct StagedCopy {
+    pub manifest: Arc<Manifest>,
+    pub checkpoint: Arc<Checkpoint>,
+    listed_height: Height,
+    /// The executed height and the time at which its task was first missing.
+    unlisted_since: Option<(Height, Micros)>,
+    pub requested_at: Micros,
+}
+
+pub struct Catalog {
+    store: Arc<dyn StateStore>,
+    pub snapshots: BTreeMap<Height, Snapshot>,
+    pub copies: BTreeMap<MoveId, StagedCopy>,
+    /// Every checkpoint on disk. One that no snapshot or copy uses is deleted.
+    checkpoints: BTreeMap<CheckpointId, Arc<Checkpoint>>,
+    next_checkpoint_id: CheckpointId,
+    /// Partitions that were staged, and are not yet known to be live.
+    pub staged_partitions: BTreeSet<Partition>,
+    /// When each recent flush completed, and the log position that it needs.
+    flush_history: VecDeque<(Micros, u64)>,
+    released_before: u64,
+}
+
+impl Catalog {
+    /// Blocks while it completes a flush that a crash interrupted.
+    pub fn open(store: Arc<dyn StateStore>, now: Micros) -> Self {
+        let mut catalog = Self {
+            snapshots: BTreeMap::new(),
+            copies: BTreeMap::new(),
+            checkpoints: BTreeMap::new(),
+            next_checkpoint_id: CheckpointId(0),
+            staged_partitions: writes::list_move_partitions(&*store).into_iter().collect(),
+            flush_history: VecDeque::new(),
+            released_before: 0,
+            store: store.clone(),
+        };
+        let record = writes::read_flush_record(&*store);
+        let flushed_height = record.as_ref().map_or(0, |record| record.scope.height);
+        for (id, label) in store.list_checkpoints() {
+            catalog.next_checkpoint_id = CheckpointId(id.0 + 1);
+            let checkpoint = Checkpoint::new(&store, id);
+            catalog.checkpoints.insert(id, checkpoint.clone());
+            match decode_metadata(&label) {
+                // A copy of the directory, made while it was in use, can have a checkpoint ahead of its store.
+                Label::Snapshot(record) if record.scope.height > flushed_height => {}
+                Label::Snapshot(record) => catalog.add_snapshot(Snapshot { record, checkpoint }, now),
+                Label::Staged(buckets) => catalog.add_copies(buckets, checkpoint, now),
+            }
+        }
+        if let Some(record) = record {
+            let existing = catalog.snapshots.get(&flushed_height).map(|snapshot| snapshot.checkpoint.clone());
+            let snapshot = writes::finish_flush(&store, record, existing, catalog.allocate_checkpoint_id());
+            catalog.add_snapshot(snapshot, now);
+        }
+        catalog
+    }
+
+    pub fn allocate_checkpoint_id(&mut self) -> CheckpointId {
+        self.next_checkpoint_id.0 += 1;
+        CheckpointId(self.next_checkpoint_id.0 - 1)
+    }
+
+    /// Returns the record of the state in the store, or `None` at genesis.
+    pub fn get_flushed(&self) -> Option<&FlushRecord> {
+        self.snapshots.last_key_value().map(|(_, snapshot)| &*snapshot.record)
+    }
+
+    /// Returns the heights that state sync may lease, newest first.
+    pub fn list_recent_heights(&self) -> impl Iterator<Item = Height> + '_ {
+        self.snapshots.keys().rev().take(RECENT_SNAPSHOT_COUNT).copied()
+    }
+
+    pub fn add_snapshot(&mut self, snapshot: Snapshot, now: Micros) {
+        self.checkpoints.insert(snapshot.checkpoint.id, snapshot.checkpoint.clone());
+        self.flush_history.push_back((now, snapshot.record.replay_from));
+        self.snapshots.insert(snapshot.record.scope.height, snapshot);
+    }
+
+    pub fn add_copies(&mut self, buckets: Vec<StagedBucket>, checkpoint: Arc<Checkpoint>, now: Micros) {
+        self.checkpoints.insert(checkpoint.id, checkpoint.clone());
+        for StagedBucket { id, listed_height, manifest } in buckets {
+            let copy = StagedCopy {
+                manifest,
+                checkpoint: checkpoint.clone(),
+                listed_height,
+                unlisted_since: None,
+                requested_at: now,
+            };
+            self.copies.insert(id, copy);
+        }
+    }
+
+    /// Notes which Stage tasks are listed at `executed_height`.
+    pub fn observe_stage_tasks(
+        &mut self,
+        is_listed: impl Fn(MoveId) -> bool,
+        executed_height: Height,
+        now: Micros,
+    ) {
+        for (id, copy) in &mut self.copies {
+            copy.unlisted_since =
+                (!is_listed(*id)).then(|| copy.unlisted_since.unwrap_or((executed_height, now)));
+        }
+    }
+
+    /// Forgets a copy once every recent snapshot is past its task, so that a laggard can sync past it instead.
+    /// A task may also be missing because a replay has not reached it yet, which `listed_height` covers.
+    pub fn release_copies(&mut self, tuning: &Tuning, now: Micros) {
+        let oldest_height = self.list_recent_heights().last().unwrap_or(0);
+        self.copies.retain(|_, copy| {
+            copy.unlisted_since.is_none_or(|(height, time)| {
+                let age = now.saturating_sub(time);
+                let is_in_use = now.saturating_sub(copy.requested_at) < tuning.lease_timeout
+                    && age < tuning.max_lease_duration;
+                oldest_height < height.max(copy.listed_height) || age < tuning.min_retention || is_in_use
+            })
+        });
+    }
+
+    /// Forgets the snapshots that are neither recent, pinned by the last flush, nor in `used_heights`.
+    pub fn release_snapshots(&mut self, mut used_heights: BTreeSet<Height>) {
+        used_heights.extend(self.list_recent_heights());
+        used_heights.extend(self.get_flushed().iter().flat_map(|record| &record.pinned_heights));
+        self.snapshots.retain(|height, _| used_heights.contains(height));
+    }
+
+    /// The jobs follow every read of these checkpoints on the same queue.
+    pub fn delete_unused_checkpoints(&mut self, outbox: &mut Outbox) {
+        let snapshot_ids = self.snapshots.values().map(|snapshot| snapshot.checkpoint.id);
+        let used_ids: BTreeSet<_> =
+            snapshot_ids.chain(self.copies.values().map(|copy| copy.checkpoint.id)).collect();
+        for (_, checkpoint) in self.checkpoints.extract_if(.., |id, _| !used_ids.contains(id)) {
+            outbox.run(JobQueue::Bulk, || {
+                checkpoint.delete();
+                JobResult::Deleted
+            });
+        }
+    }
+
+    /// Deletes what aborted moves left behind. Execution uses a partition only after its copy exists, and the
+    /// copy outlives the flush that makes it live, so one without a task, a copy or that flush is unused.
+    pub fn delete_orphaned_partitions(
+        &mut self,
+        listed_ids: impl Iterator<Item = MoveId>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(record) = self.snapshots.last_key_value().map(|(_, snapshot)| snapshot.record.clone())
+        else {
+            return;
+        };
+        self.staged_partitions
+            .retain(|partition| record.scope.live_partitions.binary_search(partition).is_err());
+        let used: BTreeSet<_> =
+            listed_ids.chain(self.copies.keys().copied()).map(Partition::for_move).collect();
+        let orphans: Vec<_> =
+            self.staged_partitions.extract_if(.., |partition| !used.contains(partition)).collect();
+        if !orphans.is_empty() {
+            let store = self.store.clone();
+            outbox.run(JobQueue::Bulk, move || {
+                store.delete_partitions(&orphans);
+                JobResult::Deleted
+            });
+        }
+    }
+
+    /// Releases the log that neither a recent snapshot nor one in `leased_heights` needs.
+    pub fn release_log(
+        &mut self,
+        leased_heights: impl Iterator<Item = Height>,
+        tuning: &Tuning,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let is_old = |(time, _): &(Micros, u64)| now.saturating_sub(*time) >= tuning.min_retention;
+        while self.flush_history.get(1).is_some_and(is_old) {
+            self.flush_history.pop_front();
+        }
+        let Some(&(_, old_position)) = self.flush_history.front().filter(|flush| is_old(flush)) else {
+            return;
+        };
+        let snapshots =
+            self.list_recent_heights().chain(leased_heights).filter_map(|height| self.snapshots.get(&height));
+        let before = snapshots.map(|snapshot| snapshot.record.replay_from).fold(old_position, u64::min);
+        if before > self.released_before {
+            self.released_before = before;
+            outbox.push(Output::ReleaseLog { before: LogPosition(before) });
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Stage tasks: downloads a moving bucket into its partition of the live store, keeps a copy, and attests.
+
+use mojave_types::storage::Partition;
+use mojave_types::{Attestation, Micros, MoveId, MoveTask};
+
+use crate::checkpoint::{Checkpoint, Label, StagedBucket};
+use crate::download::{IngestionResult, Work, WorkKind};
+use crate::output::JobResult;
+use crate::{JobQueue, Output, Subject, SyncService};
+
+#[derive(Clone, Copy, Default)]
+pub struct Stage {
+    pub is_required: bool,
+    /// Whether this process has seen every chunk in the store, and the copy exists.
+    pub is_complete: bool,
+    needs_attestation: bool,
+    has_attested: bool,
+}
+
+impl SyncService {
+    /// Brings the stages and their downloads in line with the tasks.
+    pub(crate) fn update_stages(&mut self, now: Micros) {
+        let previous_stages = std::mem::take(&mut self.stages);
+        for task in self.tasks.clone() {
+            let MoveTask::Stage { id, source, manifest, needs_attestation, is_required } = task else {
+                continue;
+            };
+            let stage = Stage {
+                is_required,
+                needs_attestation,
+                ..previous_stages.get(&id).copied().unwrap_or_default()
+            };
+            self.stages.insert(id, stage);
+            if stage.is_complete || self.phase.blocks_execution() {
+                continue;
+            }
+            let subject = Subject::Move(id);
+            self.catalog.staged_partitions.insert(Partition::for_move(id));
+            self.downloader.start(
+                subject,
+                manifest,
+                self.catalog.copies.get(&id).map(|copy| copy.manifest.clone()),
+                now,
+            );
+            self.downloader.add_sources(subject, self.list_other_members(source), is_required);
+            if is_required {
+                // The source may have deleted the bucket, and f+1 honest members of this committee have a copy.
+                self.downloader.add_sources(subject, self.list_other_members(self.config.id.shard), true);
+            }
+        }
+        self.downloader
+            .cancel(|subject| matches!(subject, Subject::Move(id) if !self.stages.contains_key(&id)));
+        self.catalog.observe_stage_tasks(|id| self.stages.contains_key(&id), self.executed_height, now);
+    }
+
+    /// One checkpoint covers all the buckets that the job completes.
+    pub(crate) fn ingest_bucket_chunks(&mut self, works: Vec<Work>) {
+        let describe_copy = |work: &Work| match work.subject {
+            Subject::Move(id)
+                if work.kind == WorkKind::IngestLast && !self.catalog.copies.contains_key(&id) =>
+            {
+                Some(StagedBucket {
+                    id,
+                    listed_height: self.executed_height,
+                    manifest: work.manifest.clone(),
+                })
+            }
+            _ => None,
+        };
+        let buckets: Vec<StagedBucket> = works.iter().filter_map(describe_copy).collect();
+        let checkpoint_id = (!buckets.is_empty()).then(|| self.catalog.allocate_checkpoint_id());
+        let store = self.store.clone();
+        self.outbox.run(JobQueue::Bulk, move || {
+            let mut result = IngestionResult::ingest(&*store, works);
+            result.copies = checkpoint_id.map(|id| {
+                let checkpoint = Checkpoint::create(&store, id, &Label::Staged(buckets.clone()));
+                (buckets, checkpoint)
+            });
+            JobResult::Ingested(result)
+        });
+    }
+
+    pub(crate) fn complete_stage(&mut self, id: MoveId) {
+        self.stages.entry(id).and_modify(|stage| stage.is_complete = true);
+    }
+
+    pub(crate) fn attest_stages(&mut self) {
+        for (id, stage) in &mut self.stages {
+            if stage.is_complete && stage.needs_attestation && !stage.has_attested {
+                stage.has_attested = true;
+                self.outbox.push(Output::Attest(Attestation::Staged { id: *id }));
+            }
+        }
+    }
+}
