@@ -1,1 +1,30 @@
-//! Asynchronous DAG consensus for one committee, without I/O.
+//! Asynchronous DAG consensus for one committee, without I/O. `docs/consensus.md` describes the protocol.
+//!
+//! [`Consensus`] takes messages, the time and a write-ahead log. It returns messages to send and committed
+//! blocks of opaque batches.
+
+#![deny(clippy::disallowed_methods)]
+
+mod api;
+mod batch;
+mod batch_store;
+mod coins;
+mod commit_queue;
+mod committer;
+mod dag;
+mod engine;
+mod fence;
+mod log_index;
+mod message;
+pub mod planted;
+mod position;
+mod record;
+mod retry;
+mod vertex;
+
+pub use api::{Commit, Config, Output, PayloadSource, Status, Timing};
+pub use batch::{Batch, MAX_BATCH_BYTES};
+pub use engine::Consensus;
+pub use message::{Evidence, Message, Progress};
+pub use position::GC_DEPTH;
+pub use vertex::{MAX_BATCHES_PER_VERTEX, Proposal, Signer, Vertex, VertexId, VertexRef, Votes};

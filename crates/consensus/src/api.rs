@@ -1,0 +1,114 @@
+//! The values that pass between consensus and the validator.
+
+use std::sync::Arc;
+
+use mojave_crypto::SecretKey;
+use mojave_crypto::coin::CoinSecret;
+use mojave_types::storage::LogPosition;
+use mojave_types::{Micros, Network, Round, ValidatorId, ValidatorIndex, ValidatorSet};
+
+use crate::{Batch, Message};
+
+/// Local tuning. Validators may differ, and neither safety nor liveness depends on a value.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// The shortest time between two proposals. It paces a committee without network delay.
+    pub min_round_interval: Micros,
+    /// How long a validator with a quorum of certificates waits for the other eligible authors, as a
+    /// percentage of the measured round trip, within `min_grace` and `max_grace`.
+    pub grace_percent: u64,
+    pub min_grace: Micros,
+    pub max_grace: Micros,
+    /// The longest time for which a proposal waits for the others of its round, so that one batch
+    /// verification, one signature and one log sync serve them all.
+    pub max_vote_delay: Micros,
+    /// How long a vote for a vertex with payload is postponed while execution is behind.
+    pub vote_postponement: Micros,
+    /// How long a missing vertex, certificate or batch may be in transit before it is requested.
+    pub fetch_delay: Micros,
+    /// The first timeout of a request or retransmission, unless three round trips take longer.
+    /// It doubles with each attempt, up to `max_retry_timeout`.
+    pub retry_timeout: Micros,
+    pub max_retry_timeout: Micros,
+    /// After this much idle time, an empty round refreshes ledger time before payload is proposed.
+    pub max_timestamp_age: Micros,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            min_round_interval: 10_000,
+            grace_percent: 175,
+            min_grace: 30_000,
+            max_grace: 500_000,
+            max_vote_delay: 4_000,
+            vote_postponement: 100_000,
+            fetch_delay: 5_000,
+            retry_timeout: 100_000,
+            max_retry_timeout: 1_000_000,
+            max_timestamp_age: 50_000,
+        }
+    }
+}
+
+pub struct Config {
+    pub network: Arc<Network>,
+    pub id: ValidatorId,
+    pub secret_key: SecretKey,
+    pub coin_secret: CoinSecret,
+    pub timing: Timing,
+    /// Secret, and fresh at each start. It seeds batch verification, nonces and the choice of peers.
+    pub seed: [u8; 32],
+}
+
+pub trait PayloadSource {
+    /// Returns whether an idle committee should wake up.
+    fn has_payload(&self) -> bool;
+    /// Returns at most `max_count` batches. It is called at the moment of proposing.
+    fn take_batches(&mut self, max_count: usize) -> Vec<Batch>;
+}
+
+/// One closed block with payload.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// The round of the block's last leader. It never decreases, but two commits may share it.
+    pub round: Round,
+    /// The (f+1)-th smallest timestamp among the last leader's parents. It may decrease.
+    pub timestamp_ms: u64,
+    pub eligible: ValidatorSet,
+    /// Each batch with its author, in commit order.
+    pub batches: Vec<(ValidatorIndex, Batch)>,
+    /// The committer's state after this block, identical on all validators.
+    pub position: Vec<u8>,
+    /// The block may be signed once the log is durable up to here.
+    pub durable_after: LogPosition,
+    /// A restart from `position` needs no log record before this.
+    pub replay_from: LogPosition,
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send `message` once the log is durable up to `after`. `to` never contains this validator.
+    Send { to: ValidatorSet, message: Message, after: LogPosition },
+    /// A peer's batch arrived. It may never be committed.
+    BatchReceived { author: ValidatorIndex, batch: Batch },
+    /// f+1 peers have deleted log records that this validator needs. It repeats while that holds.
+    SnapshotNeeded,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// The highest round in which this validator has proposed or knows a quorum of certificates.
+    pub round: Round,
+    pub eligible: ValidatorSet,
+    /// Peers that sent an invalid or conflicting message.
+    pub misbehaving: ValidatorSet,
+    /// An estimate of the memory that vertices, votes and cached batches occupy.
+    pub dag_bytes: u64,
+    /// Decided blocks that `next_commit` has not returned yet.
+    pub pending_commit_count: usize,
+    /// The validator may sign, and its DAG has caught up with the committee.
+    pub is_ready: bool,
+    /// `next_commit` has returned every decision that was in the log at the start.
+    pub has_replayed: bool,
+}

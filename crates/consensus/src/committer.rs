@@ -1,0 +1,159 @@
+//! The commit rule: leader slots, fallback leaders and the order within a block.
+
+use mojave_crypto::{Digest, hash_parts};
+use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
+
+use crate::dag::Dag;
+use crate::planted::PlantedBug;
+use crate::position::Position;
+use crate::{Vertex, VertexId};
+
+/// Returns the coin of a round, or `None` while too few of its shares are known.
+pub(crate) type CoinSource<'a> = dyn FnMut(Round) -> Option<Digest> + 'a;
+
+/// The vertices that were committed while the decision stayed in one round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Block {
+    pub last_leader: VertexId,
+    pub timestamp_ms: u64,
+    pub vertices: Vec<VertexId>,
+}
+
+pub(crate) struct Committer {
+    size: CommitteeSize,
+    gc_depth: Round,
+    /// It includes the vertices of `open_block`.
+    position: Position,
+    eligible: ValidatorSet,
+    /// The undecided slots of `position.round`, last first. Empty until the coin is known.
+    slots: Vec<ValidatorIndex>,
+    /// All authors, in the order that their vertices of one round have in the open block.
+    author_order: Vec<ValidatorIndex>,
+    open_block: Vec<VertexId>,
+}
+
+/// Returns `authors` in an order that is unpredictable without `coin`.
+pub(crate) fn shuffle_authors(coin: Digest, purpose: &str, authors: ValidatorSet) -> Vec<ValidatorIndex> {
+    let mut order: Vec<_> = authors.iter().collect();
+    order.sort_by_cached_key(|author| hash_parts(&[&coin.0, purpose.as_bytes(), &[author.0]]));
+    order
+}
+
+fn get_complete_vertex(dag: &Dag, id: VertexId) -> &Vertex {
+    dag.get_node(id).expect("the history of a complete vertex is held down to the floor").vertex()
+}
+
+fn has_strong_path(dag: &Dag, source: VertexId, target: VertexId) -> bool {
+    let get_parents = |authors: ValidatorSet, round: Round| {
+        let nodes = authors.iter().filter_map(|author| dag.get_node(VertexId { round, author }));
+        ValidatorSet(nodes.fold(0, |bits, node| bits | node.parent_set.0))
+    };
+    let start = ValidatorSet::from_iter([source.author]);
+    (target.round + 1..=source.round).rev().fold(start, get_parents).contains(target.author)
+}
+
+impl Committer {
+    pub fn new(size: CommitteeSize, gc_depth: Round, position: Position) -> Self {
+        let eligible = position.compute_eligible(size);
+        Self {
+            size,
+            gc_depth,
+            position,
+            eligible,
+            slots: Vec::new(),
+            author_order: Vec::new(),
+            open_block: Vec::new(),
+        }
+    }
+
+    /// The position is identical on all validators directly after `decide_block` returned a block.
+    pub fn position(&self) -> &Position {
+        &self.position
+    }
+
+    pub fn eligible(&self) -> ValidatorSet {
+        self.eligible
+    }
+
+    /// Decides slots until one is undecided or the block closes. `dag` must have the floor of the position.
+    pub fn decide_block(&mut self, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<Block> {
+        let round = self.position.round;
+        if self.slots.is_empty() {
+            let coin = get_coin(round + 1)?;
+            self.slots = shuffle_authors(coin, "slots", self.eligible);
+            self.slots.reverse();
+            self.author_order = shuffle_authors(coin, "order", self.size.members());
+        }
+        loop {
+            let author = *self.slots.last()?;
+            let leader = self.decide_slot(VertexId { round, author }, dag, get_coin)?;
+            self.commit_history(leader, dag);
+            self.slots.pop();
+            if leader.round > round {
+                self.position.score_skipped_slot(author);
+                self.slots.clear();
+            }
+            if self.slots.is_empty() {
+                return Some(self.close_block(leader, dag));
+            }
+        }
+    }
+
+    fn is_supported(&self, id: VertexId, dag: &Dag) -> bool {
+        let threshold = self.size.weak_quorum() - usize::from(PlantedBug::LowSupportThreshold.is_selected());
+        dag.get_entry(id).is_some_and(|entry| {
+            entry.is_complete
+                && (entry.complete_children.len() >= threshold
+                    || entry.get_linkers().len() >= self.size.quorum())
+        })
+    }
+
+    /// Returns the earliest committed anchor among `slot` and its fallback leaders.
+    fn decide_slot(&self, slot: VertexId, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<VertexId> {
+        let coin_offset = 2 - Round::from(PlantedBug::EarlyFallbackCoin.is_selected());
+        let mut unsupported = Vec::new();
+        let mut anchor = slot;
+        while !self.is_supported(anchor, dag) {
+            let round = anchor.round + 2;
+            let candidates = if unsupported.is_empty() { self.eligible } else { self.size.members() };
+            let author = *shuffle_authors(get_coin(round + coin_offset)?, "fallback", candidates).first()?;
+            unsupported.push(anchor);
+            anchor = VertexId { round, author };
+        }
+        let walk_back = |later, earlier| if has_strong_path(dag, later, earlier) { earlier } else { later };
+        Some(unsupported.into_iter().rfold(anchor, walk_back))
+    }
+
+    fn commit_history(&mut self, leader: VertexId, dag: &Dag) {
+        let first_index = self.open_block.len();
+        let mut stack = vec![leader];
+        while let Some(id) = stack.pop() {
+            if id.round >= self.position.floor && self.position.mark_committed(id) {
+                self.open_block.push(id);
+                stack.extend(get_complete_vertex(dag, id).iter_links().map(|link| link.id));
+            }
+        }
+        let get_rank = |id: &VertexId| self.author_order.iter().position(|author| *author == id.author);
+        self.open_block[first_index..].sort_by_key(|id| (id.round, get_rank(id)));
+    }
+
+    fn close_block(&mut self, last_leader: VertexId, dag: &Dag) -> Block {
+        let parents = get_complete_vertex(dag, last_leader).iter_strong_links();
+        let mut timestamps: Vec<_> =
+            parents.map(|link| get_complete_vertex(dag, link.id).timestamp_ms).collect();
+        timestamps.sort_unstable();
+        let timestamp_ms = timestamps.get(self.size.max_faulty()).copied().unwrap_or(0);
+
+        // A round is scored two rounds late, when nearly all of its vertices are committed.
+        let next_round = last_leader.round.max(self.position.round + 1);
+        for round in (self.position.round - 1).max(2)..next_round - 1 {
+            let children = self.position.get_committed_authors(round).iter();
+            let nodes = children.filter_map(|author| dag.get_node(VertexId { round, author }));
+            self.position.score_links(self.size, &nodes.map(|node| node.parent_set).collect::<Vec<_>>());
+        }
+        self.position.round = next_round;
+        self.position.raise_floor(next_round.saturating_sub(self.gc_depth));
+        self.eligible = self.position.compute_eligible(self.size);
+        Block { last_leader, timestamp_ms, vertices: std::mem::take(&mut self.open_block) }
+    }
+}

@@ -1,0 +1,308 @@
+//! Proposing: when, in which round, and with which links and batches.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use mojave_crypto::Digest;
+use mojave_types::storage::Log;
+use mojave_types::{Micros, Round, ValidatorSet};
+
+use super::{Consensus, IMMEDIATELY};
+use crate::position::Position;
+use crate::record::Record;
+use crate::retry::Backoff;
+use crate::vertex::{MAX_WEAK_LINK_AGE, MAX_WEAK_LINKS, Node};
+use crate::{Batch, MAX_BATCH_BYTES, MAX_BATCHES_PER_VERTEX, Message, PayloadSource, Vertex, VertexId};
+
+/// Streamed and re-proposed batches leave room for this many from `PayloadSource::take_batches`.
+const RESERVED_BATCH_COUNT: usize = 2;
+const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
+/// Further batches are not re-proposed. Clients and relayers send their contents again.
+const MAX_REQUEUED_BATCHES: usize = 1024;
+/// An ineligible author whose vertex is about to be certified gets this fraction of the grace period.
+const INELIGIBLE_GRACE_DIVISOR: u64 = 16;
+
+/// A time since which no round has run, and the first round whose parents are all newer.
+#[derive(Clone, Copy)]
+struct IdlePeriod {
+    start: Option<Micros>,
+    fresh_round: Round,
+}
+
+#[derive(Default)]
+pub(super) struct Proposer {
+    pub proposed_round: Round,
+    /// The time of the newest proposal, unless it was made before the start.
+    proposal_time: Option<Micros>,
+    /// Peers need this validator to propose up to this round.
+    pub required_round: Round,
+    /// Whether there was a reason to propose at the last poll.
+    pub is_active: bool,
+    idle_period: Option<IdlePeriod>,
+    /// Vertices of lower rounds carry no payload.
+    first_payload_round: Round,
+    /// The newest round with a quorum of certificates, and when the proposer first saw it.
+    quorum_time: (Round, Micros),
+    /// Batches that were sent ahead of the next vertex.
+    staged: Vec<Batch>,
+    /// Own batches that fell below the floor uncommitted.
+    requeued: VecDeque<Digest>,
+    /// The batches of the own vertices that are outside a closed block.
+    uncommitted_batches: BTreeMap<Round, Vec<Digest>>,
+    /// Complete vertices with payload that are outside a closed block.
+    pub uncommitted_vertices: BTreeSet<VertexId>,
+    /// The retransmission timers of own uncertified vertices.
+    uncertified: BTreeMap<Round, Backoff>,
+}
+
+impl Proposer {
+    pub fn new() -> Self {
+        Self { idle_period: Some(IdlePeriod { start: None, fresh_round: 0 }), ..Self::default() }
+    }
+
+    /// Joins the round of a valid `vertex`, and the next one if payload is on its way.
+    pub fn follow_vertex(&mut self, vertex: &Vertex) {
+        let has_payload = vertex.has_pending_payload || !vertex.batches.is_empty();
+        self.required_round = self.required_round.max(vertex.id.round + Round::from(has_payload));
+    }
+
+    pub fn track_own_vertex(&mut self, vertex: &Vertex) {
+        let round = vertex.id.round;
+        self.proposed_round = self.proposed_round.max(round);
+        // An empty vertex matters only while it is the newest.
+        self.uncertified.retain(|round, _| self.uncommitted_batches.contains_key(round));
+        self.uncertified.insert(round, Backoff::default());
+        if !vertex.batches.is_empty() {
+            self.uncommitted_batches.insert(round, vertex.batches.clone());
+        }
+    }
+
+    /// Forgets what `position` has committed, and requeues the own batches that it never will commit.
+    pub fn apply_position(&mut self, position: &Position, own_index: mojave_types::ValidatorIndex) {
+        self.uncommitted_vertices.retain(|id| id.round >= position.floor && !position.is_committed(*id));
+        self.uncertified.retain(|round, _| *round >= position.floor);
+        self.uncommitted_batches.retain(|&round, digests| {
+            if round < position.floor && self.requeued.len() < MAX_REQUEUED_BATCHES {
+                self.requeued.extend(digests.iter());
+            }
+            round >= position.floor && !position.is_committed(VertexId { round, author: own_index })
+        });
+    }
+
+    pub fn forget_batches(&mut self, round: Round) {
+        self.uncommitted_batches.remove(&round);
+    }
+
+    fn has_own_backlog(&self) -> bool {
+        !self.staged.is_empty() || !self.requeued.is_empty()
+    }
+}
+
+impl Consensus {
+    pub fn can_stream_batch(&self) -> bool {
+        self.proposer.staged.len() < MAX_STAGED_BATCHES && self.proposer.requeued.is_empty()
+    }
+
+    /// Sends a batch ahead of the next vertex. Call it only if `can_stream_batch` returns true.
+    pub fn stream_batch(&mut self, batch: Batch, log: &mut dyn Log) {
+        assert!(self.can_stream_batch(), "at most {MAX_STAGED_BATCHES} batches may be streamed per vertex");
+        assert_batch_size(&batch);
+        self.batches.log_batch(&batch, log);
+        self.send_to_all(self.peers, Message::Batch(batch.clone()), IMMEDIATELY);
+        self.proposer.staged.push(batch);
+        self.request_poll();
+    }
+
+    pub(super) fn observe_certificate(&mut self, id: VertexId) {
+        if id.author == self.own_index
+            && self.proposer.uncertified.remove(&id.round).is_some()
+            && id.round == self.proposer.proposed_round
+            && let Some(time) = self.proposer.proposal_time
+        {
+            self.timeouts.record_round_trip(self.now.saturating_sub(time));
+        }
+    }
+
+    /// Proposes if there is a reason and nothing to wait for. Returns whether it did.
+    pub(super) fn poll_proposer(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log) -> bool {
+        self.retransmit_proposals();
+        let (proposer, quorum_round) = (&mut self.proposer, self.dag.quorum_round());
+        if proposer.quorum_time.0 != quorum_round {
+            proposer.quorum_time = (quorum_round, self.now);
+        }
+        proposer.is_active = proposer.required_round.max(self.fence.state.min_round)
+            > proposer.proposed_round
+            || !proposer.uncommitted_vertices.is_empty()
+            || !proposer.uncommitted_batches.is_empty()
+            || proposer.has_own_backlog()
+            || source.has_payload();
+        if !proposer.is_active {
+            let period = IdlePeriod { start: Some(self.now), fresh_round: proposer.proposed_round + 2 };
+            proposer.idle_period.get_or_insert(period);
+            return false;
+        }
+        let Some(round) = self.choose_round() else { return false };
+        let is_ready = round <= quorum_round || self.poll_round_timers(round);
+        if is_ready {
+            self.propose_vertex(round, source, log);
+        }
+        is_ready
+    }
+
+    /// Returns the round after the newest quorum. While the committee has not moved on from that quorum's own
+    /// round, a late validator proposes there first: peers may be waiting for its leader slot.
+    fn choose_round(&self) -> Option<Round> {
+        let quorum_round = self.dag.quorum_round();
+        let is_open = |round: Round| {
+            round > self.proposer.proposed_round
+                && self.fence.can_sign(round)
+                && if round == 1 {
+                    self.dag.floor() == 1
+                } else {
+                    self.dag.get_certified_authors(round - 1).len() >= self.size.quorum()
+                }
+        };
+        if self.tracker.get_committee_round() > quorum_round + 2 {
+            return None;
+        }
+        let late_round = Some(quorum_round).filter(|round| !self.has_round_started(round + 1));
+        late_round.into_iter().chain([quorum_round + 1]).find(|round| is_open(*round))
+    }
+
+    /// Returns whether an honest validator has proposed in `round`.
+    fn has_round_started(&self, round: Round) -> bool {
+        self.dag.get_proposed_authors(round).len() >= self.size.weak_quorum()
+    }
+
+    /// Returns whether the minimum interval and the grace period before `round` are over.
+    fn poll_round_timers(&mut self, round: Round) -> bool {
+        if self.has_round_started(round) {
+            return true;
+        }
+        let interval = self.timeouts.timing.min_round_interval;
+        if self.proposer.proposal_time.is_some_and(|time| !self.poll_elapsed(time, interval)) {
+            return false;
+        }
+        round == 1 || self.poll_elapsed(self.proposer.quorum_time.1, self.compute_grace(round - 1))
+    }
+
+    /// Returns how long to wait for the uncertified vertices of `round`.
+    fn compute_grace(&self, round: Round) -> Micros {
+        let uncertified = ValidatorSet(self.size.members().0 & !self.dag.get_certified_authors(round).0);
+        let proposed = self.dag.get_proposed_authors(round);
+        // An author that has missed two rounds is down, although it stays eligible until its slot is decided.
+        let present =
+            proposed.0 | self.dag.get_certified_authors(round - 1).0 | if round == 1 { u32::MAX } else { 0 };
+        if uncertified.0 & self.committer.eligible().0 & present != 0 {
+            return self.timeouts.get_grace();
+        }
+        let is_nearly_certified = |author| {
+            self.dag
+                .get_entry(VertexId { round, author })
+                .is_some_and(|entry| entry.votes.len() > self.size.weak_quorum() / 2)
+        };
+        if uncertified.iter().any(is_nearly_certified) {
+            self.timeouts.get_grace() / INELIGIBLE_GRACE_DIVISOR
+        } else {
+            0
+        }
+    }
+
+    fn can_carry_payload(&mut self, round: Round) -> bool {
+        if let Some(IdlePeriod { start, fresh_round }) = self.proposer.idle_period.take() {
+            match start {
+                None => self.proposer.first_payload_round = round + 1,
+                Some(start) if self.now.saturating_sub(start) >= self.timeouts.timing.max_timestamp_age => {
+                    self.proposer.first_payload_round = fresh_round;
+                }
+                Some(_) => {}
+            }
+        }
+        // Nobody waits for an ineligible author's late vertex, so its payload is better off in the next one.
+        let is_awaited =
+            round > self.dag.quorum_round() || self.committer.eligible().contains(self.own_index);
+        round >= self.proposer.first_payload_round && is_awaited
+    }
+
+    /// Returns the batches of the next vertex, and how many of them, at the front, were already sent.
+    fn collect_batches(&mut self, source: &mut dyn PayloadSource, log: &dyn Log) -> (Vec<Batch>, usize) {
+        let mut batches = std::mem::take(&mut self.proposer.staged);
+        let sent_count = batches.len();
+        while batches.len() < MAX_STAGED_BATCHES
+            && let Some(digest) = self.proposer.requeued.pop_front()
+        {
+            batches.extend(self.batches.read_batch(&digest, log));
+        }
+        batches.extend(source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len()));
+        assert!(batches.len() <= MAX_BATCHES_PER_VERTEX, "take_batches returned more than max_count batches");
+        batches.iter().for_each(assert_batch_size);
+        (batches, sent_count)
+    }
+
+    fn propose_vertex(&mut self, round: Round, source: &mut dyn PayloadSource, log: &mut dyn Log) {
+        let id = VertexId { round, author: self.own_index };
+        let (batches, sent_count) = if self.can_carry_payload(round) {
+            self.collect_batches(source, log)
+        } else {
+            Default::default()
+        };
+        for batch in &batches {
+            self.batches.log_batch(batch, log);
+        }
+        let parents = self
+            .dag
+            .iter_entries(round - 1)
+            .filter_map(|(author, entry)| Some((author, entry.certified_digest?)));
+        let unlinked = self.dag.iter_unlinked(round.saturating_sub(MAX_WEAK_LINK_AGE)..round - 1);
+        let vertex = Vertex {
+            id,
+            parents: parents.collect(),
+            weak_links: unlinked.take(MAX_WEAK_LINKS).collect(),
+            batches: batches.iter().map(Batch::digest).collect(),
+            timestamp_ms: self.now / 1000,
+            has_pending_payload: self.proposer.has_own_backlog() || source.has_payload(),
+            coin_share: self.coins.create_share(id),
+        };
+        let node = Node::new(Arc::new(self.signer.sign_vertex(vertex, self.fence.allocate_sequence(round))));
+        self.append_record(Record::OwnProposal(node.proposal.clone()), log);
+        self.proposer.track_own_vertex(node.vertex());
+        self.proposer.proposal_time = Some(self.now);
+        if self.dag.insert_vertex(&node) {
+            self.adopt_vertex(&node, log);
+        }
+        // The batches wait for the proposal's log sync, so that each peer gets one write and one wake-up.
+        for batch in &batches[sent_count..] {
+            self.send_to_all(self.peers, Message::Batch(batch.clone()), self.signed_end);
+        }
+        self.send_to_all(self.peers, Message::Proposal(node.proposal.clone()), self.signed_end);
+    }
+
+    /// Repeats each own uncertified proposal to the peers whose vote is missing.
+    fn retransmit_proposals(&mut self) {
+        let mut timers = std::mem::take(&mut self.proposer.uncertified);
+        timers.retain(|&round, timer| {
+            let entry = self.dag.get_entry(VertexId { round, author: self.own_index });
+            let Some((entry, node)) = entry
+                .filter(|entry| entry.certified_digest.is_none())
+                .and_then(|entry| Some((entry, entry.node.as_ref()?)))
+            else {
+                return false;
+            };
+            if timer.poll_expiry(&self.timeouts, self.now) {
+                let missing = ValidatorSet(!entry.get_voters(node.reference.digest).0);
+                self.send_to_all(missing, Message::Proposal(node.proposal.clone()), self.signed_end);
+            }
+            self.schedule_poll(timer.deadline);
+            true
+        });
+        self.proposer.uncertified = timers;
+    }
+}
+
+fn assert_batch_size(batch: &Batch) {
+    let length = batch.bytes().len();
+    assert!(
+        length <= MAX_BATCH_BYTES,
+        "an own batch must have at most {MAX_BATCH_BYTES} bytes, got {length}"
+    );
+}

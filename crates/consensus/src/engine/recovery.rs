@@ -1,0 +1,250 @@
+//! Starting from the log, passing the recovery fence, and continuing from a snapshot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mojave_crypto::hash_parts;
+use mojave_types::storage::{DiskCondition, Log, LogPosition};
+use mojave_types::{Micros, ValidatorIndex, ValidatorSet, decode};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use super::fetching::Fetcher;
+use super::progress::Tracker;
+use super::proposing::Proposer;
+use super::{Consensus, IMMEDIATELY};
+use crate::batch_store::BatchStore;
+use crate::coins::Coins;
+use crate::commit_queue::CommitQueue;
+use crate::committer::Committer;
+use crate::dag::Dag;
+use crate::fence::Fence;
+use crate::log_index::LogIndex;
+use crate::planted::PlantedBug;
+use crate::position::Position;
+use crate::record::Record;
+use crate::retry::{Backoff, Timeouts};
+use crate::vertex::{MAX_ROUND, Node};
+use crate::{Config, GC_DEPTH, Message, Signer, Votes};
+
+impl Consensus {
+    /// Replays `log`, which belongs to consensus alone. Commits continue after `position`, a `Commit::position`
+    /// from the state snapshot, or from genesis if there is none.
+    pub fn open(
+        config: Config,
+        position: Option<&[u8]>,
+        condition: DiskCondition,
+        log: &mut dyn Log,
+        now: Micros,
+    ) -> Self {
+        let mut consensus = Self::create_empty(config, log.get_end(), now);
+        let decided = consensus.scan_log(log);
+        if condition == DiskCondition::Lost {
+            // This must be the first new record: any durable record makes the next start look intact.
+            consensus.fence.state.is_recovering = true;
+            consensus.log_signing_state(log);
+        }
+        let consumed = position.map_or_else(|| Position::create_genesis(consensus.size), decode_position);
+        // The log may have lost the start of genesis without holding any later decision with payload.
+        if consensus.commits.seek_round(consumed.round) && consensus.commits.get_payload_round() == decided.1
+        {
+            consensus.load_dag(decided.0, log);
+        } else {
+            consensus.jump_to(consumed, decided.0.floor, log);
+        }
+        consensus.replayed_round = consensus.commits.get_payload_round();
+        if !PlantedBug::NoRecoveryFence.is_selected() {
+            let nonce = consensus.rng.random();
+            consensus.fence.start_query(nonce);
+        }
+        consensus
+    }
+
+    fn create_empty(config: Config, log_end: LogPosition, now: Micros) -> Self {
+        let Config { network, id, secret_key, coin_secret, timing, seed } = config;
+        let size = network.committee_size;
+        let committee = network.get_committee(id.shard).expect("the validator's shard is in genesis");
+        let mut peers = size.members();
+        peers.remove(id.index);
+        Self {
+            size,
+            own_index: id.index,
+            peers,
+            public_keys: committee.validators.iter().map(|validator| validator.public_key).collect(),
+            vote_domain: Votes::create_domain(&network),
+            signer: Signer::new(&network, id.index, secret_key),
+            rng: ChaCha20Rng::from_seed(hash_parts(&[b"mojave/consensus", &seed, &now.to_le_bytes()]).0),
+            timeouts: Timeouts::new(timing),
+            dag: Dag::new(size, 1),
+            coins: Coins::new((network.id, id.shard), committee, coin_secret),
+            committer: Committer::new(size, GC_DEPTH, Position::create_genesis(size)),
+            batches: BatchStore::new(size),
+            commits: CommitQueue::new(),
+            log_index: LogIndex::default(),
+            fence: Fence::new(size, id.index),
+            fence_timer: Backoff::fire_at(0),
+            inbox: Default::default(),
+            candidates: BTreeMap::new(),
+            proposer: Proposer::new(),
+            fetcher: Fetcher::new(size, peers),
+            tracker: Tracker::new(size),
+            reply_budgets: vec![Default::default(); size.0],
+            signed_end: log_end,
+            replayed_round: 0,
+            is_execution_behind: false,
+            misbehaving: ValidatorSet::default(),
+            outputs: Vec::new(),
+            deadline: Some(0),
+            now,
+        }
+    }
+
+    /// Rebuilds the indexes and the signing state. Returns the newest position and its payload round.
+    fn scan_log(&mut self, log: &dyn Log) -> (Position, u64) {
+        let mut decided = (Position::create_genesis(self.size), 1);
+        let (mut start, end) = (None, log.get_end());
+        log.replay(&mut |position, bytes| {
+            start.get_or_insert(position);
+            let record = Record::decode(bytes);
+            self.log_index.insert_record(&record, position, MAX_ROUND);
+            let is_own = matches!(record, Record::OwnProposal(_) | Record::OwnVotes(_));
+            let bundles = match record {
+                Record::Proposal(proposal) | Record::OwnProposal(proposal) => {
+                    vec![Node::new(proposal).author_vote.clone()]
+                }
+                Record::Votes(votes) | Record::OwnVotes(votes) => vec![votes],
+                Record::Certificate(_, certificate) => certificate,
+                Record::Batch(digest) => return self.batches.restore_position(digest, position),
+                Record::Certified(_) => return,
+                Record::Signing(state) => return self.fence.state = state,
+                Record::Decision(decision) => {
+                    self.commits.push_decision(&decision, position, end);
+                    self.log_index.set_floor(decision.position.floor);
+                    self.batches.raise_horizon(LogPosition(decision.replay_from));
+                    self.fence.state = decision.signing;
+                    let payload_round = decision.previous_round.filter(|_| decision.batches.is_empty());
+                    return decided =
+                        (decision.position.clone(), payload_round.unwrap_or(decision.position.round));
+                }
+            };
+            for bundle in bundles {
+                self.fence.observe_logged_votes(&bundle);
+                if is_own {
+                    self.fence.state.sequence = bundle.sequence;
+                }
+            }
+        });
+        self.log_index.set_oldest_round(self.commits.find_oldest_round(start.unwrap_or(end)));
+        decided
+    }
+
+    /// Restarts the committer at `position`, with the logged vertices and votes from its floor on.
+    fn load_dag(&mut self, position: Position, log: &mut dyn Log) {
+        self.dag = Dag::new(self.size, position.floor);
+        self.log_index.set_floor(position.floor);
+        self.committer = Committer::new(self.size, GC_DEPTH, position);
+        self.inbox = Default::default();
+        self.candidates.clear();
+        for position in self.log_index.list_positions() {
+            match Record::read(log, position) {
+                Some(Record::Proposal(proposal)) => self.load_vertex(&Node::new(proposal), log),
+                Some(Record::OwnProposal(proposal)) => {
+                    self.proposer.track_own_vertex(&proposal.vertex);
+                    self.load_vertex(&Node::new(proposal), log);
+                }
+                Some(Record::Votes(votes)) => self.insert_votes(&votes, true),
+                Some(Record::OwnVotes(votes)) => self.adopt_own_votes(&votes),
+                Some(Record::Certificate(reference, certificate)) => {
+                    self.dag.insert_certificate(reference, certificate)
+                }
+                Some(Record::Certified(references)) => self.dag.mark_certified(references),
+                _ => {}
+            }
+            // The window follows the complete vertices, as it did when the records were written.
+            self.complete_vertices();
+        }
+        for reference in self.dag.take_newly_certified() {
+            self.request_contents(reference.id);
+        }
+        self.apply_position();
+        self.request_poll();
+    }
+
+    fn load_vertex(&mut self, node: &Arc<Node>, log: &mut dyn Log) {
+        if self.dag.insert_vertex(node) {
+            self.adopt_vertex(node, log);
+        }
+    }
+
+    /// Continues from a position that the log has no decision for. The votes below `previous_floor` are no
+    /// longer indexed, so nothing is signed there even if `position` is older.
+    fn jump_to(&mut self, position: Position, previous_floor: u64, log: &mut dyn Log) {
+        if position.floor < previous_floor {
+            self.fence.state.min_round = self.fence.state.min_round.max(previous_floor);
+        }
+        self.log_index.set_oldest_round(position.floor);
+        self.load_dag(position, log);
+        self.log_decision(None, log);
+        // Peers that recover rely on these, and their first copies may now be deleted.
+        for votes in self.fence.list_highest() {
+            Record::Votes(votes).append_to(log);
+        }
+        log.request_sync();
+    }
+
+    /// Makes commits continue after `position`, the `Commit::position` of a snapshot from state sync.
+    pub fn install_position(&mut self, position: &[u8], log: &mut dyn Log, now: Micros) {
+        self.now = now;
+        let position = decode_position(position);
+        if !self.commits.seek_round(position.round) {
+            self.jump_to(position, self.dag.floor(), log);
+        }
+        self.replayed_round = self.replayed_round.min(self.commits.get_payload_round());
+        self.fetcher.restart_commit_requests();
+        self.tracker.restart_rounds_request();
+        self.request_poll();
+    }
+
+    fn log_signing_state(&mut self, log: &mut dyn Log) {
+        Record::Signing(self.fence.state).append_to(log);
+        log.request_sync();
+    }
+
+    pub(super) fn poll_fence(&mut self) {
+        let Some((nonce, repliers)) = self.fence.get_query() else { return };
+        if self.fence_timer.poll_expiry(&self.timeouts, self.now) {
+            self.send_to_all(ValidatorSet(!repliers.0), Message::FenceQuery { nonce }, IMMEDIATELY);
+        }
+        self.schedule_poll(self.fence_timer.deadline);
+    }
+
+    pub(super) fn receive_fence_reply(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: [u8; 16],
+        votes: Vec<Arc<Votes>>,
+        log: &mut dyn Log,
+    ) {
+        if !self
+            .fence
+            .get_query()
+            .is_some_and(|(expected, repliers)| expected == nonce && !repliers.contains(from))
+        {
+            return;
+        }
+        let validity = self.verify_bundles(votes.iter());
+        let valid: Vec<_> =
+            votes.into_iter().zip(validity).filter(|pair| pair.1).map(|pair| pair.0).collect();
+        let previous_state = self.fence.state;
+        self.fence.handle_reply(from, &valid);
+        if self.fence.state != previous_state {
+            tracing::warn!(state = ?self.fence.state, "the log is incomplete, so this validator skips the rounds that it may have signed");
+            self.log_signing_state(log);
+        }
+    }
+}
+
+/// A position comes from certified state, so one that does not decode is a bug of this program.
+fn decode_position(bytes: &[u8]) -> Position {
+    decode(bytes).expect("position must be the Commit::position of a block")
+}

@@ -1,0 +1,76 @@
+//! The committer's state between two blocks. It is a function of the decided sequence alone.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
+
+use crate::VertexId;
+
+/// The floor trails the first undecided round by this many rounds. All validators must share it.
+pub const GC_DEPTH: Round = 48;
+/// The score of one vertex that all committed children omit.
+const MISS_UNIT: u32 = 1024;
+/// Each round removes this fraction of a score.
+const MISS_DECAY_ROUNDS: u32 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Position {
+    /// The first round with an undecided slot.
+    pub round: Round,
+    /// Vertices below this round are never committed.
+    pub floor: Round,
+    /// Per author, a decaying sum of missed links.
+    miss_scores: Vec<u32>,
+    /// The committed authors of each round from the floor on.
+    committed: BTreeMap<Round, ValidatorSet>,
+}
+
+impl Position {
+    pub fn create_genesis(size: CommitteeSize) -> Self {
+        Self { round: 1, floor: 1, miss_scores: vec![0; size.0], committed: BTreeMap::new() }
+    }
+
+    pub fn get_committed_authors(&self, round: Round) -> ValidatorSet {
+        self.committed.get(&round).copied().unwrap_or_default()
+    }
+
+    pub fn is_committed(&self, id: VertexId) -> bool {
+        self.get_committed_authors(id.round).contains(id.author)
+    }
+
+    /// Returns whether `id` was uncommitted.
+    pub fn mark_committed(&mut self, id: VertexId) -> bool {
+        self.committed.entry(id.round).or_default().insert(id.author)
+    }
+
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.floor = self.floor.max(floor);
+        self.committed = self.committed.split_off(&self.floor);
+    }
+
+    /// Scores one round, given the strong links of each of its committed vertices.
+    pub fn score_links(&mut self, size: CommitteeSize, parent_sets: &[ValidatorSet]) {
+        for (author, score) in size.members().iter().zip(&mut self.miss_scores) {
+            let miss_count = parent_sets.iter().filter(|parents| !parents.contains(author)).count();
+            *score -= *score / MISS_DECAY_ROUNDS;
+            // Byzantine children alone cannot raise a score.
+            if miss_count > size.max_faulty() {
+                *score += MISS_UNIT * miss_count as u32 / parent_sets.len() as u32;
+            }
+        }
+    }
+
+    /// Scores a skipped slot at once. 2f+1 children omit its vertex, but their round is scored only later.
+    pub fn score_skipped_slot(&mut self, author: ValidatorIndex) {
+        self.miss_scores[author.index()] += MISS_UNIT;
+    }
+
+    /// Returns the authors whose score is close to the (f+1)-th best. There are at least f+1.
+    pub fn compute_eligible(&self, size: CommitteeSize) -> ValidatorSet {
+        let mut sorted = self.miss_scores.clone();
+        sorted.sort_unstable();
+        let limit = 2 * sorted[size.max_faulty()] + MISS_UNIT / 2;
+        size.members().iter().filter(|author| self.miss_scores[author.index()] <= limit).collect()
+    }
+}

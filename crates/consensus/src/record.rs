@@ -1,0 +1,72 @@
+//! The records of the write-ahead log.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::Digest;
+use mojave_types::storage::{Log, LogPosition};
+use mojave_types::{Round, encode};
+
+use crate::fence::SigningState;
+use crate::position::Position;
+use crate::{Batch, Proposal, VertexId, VertexRef, Votes};
+
+/// Every signature in the log has been verified.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// The bytes of the batch follow the encoded record.
+    Batch(Digest),
+    /// A proposal from the network. After a lost disk that may be one of this validator.
+    Proposal(Arc<Proposal>),
+    OwnProposal(Arc<Proposal>),
+    Votes(Arc<Votes>),
+    OwnVotes(Arc<Votes>),
+    /// A fetched certificate.
+    Certificate(VertexRef, Vec<Arc<Votes>>),
+    Certified(Vec<VertexRef>),
+    Decision(Box<Decision>),
+    Signing(SigningState),
+}
+
+/// A closed block, or a jump to a position that came from a snapshot.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Decision {
+    pub position: Position,
+    /// `position.round` of the previous decision with payload or jump. `None` marks a jump.
+    pub previous_round: Option<Round>,
+    pub leader_round: Round,
+    pub timestamp_ms: u64,
+    pub batches: Vec<(VertexId, Digest)>,
+    /// The first log position that concerns a round at or above `position.floor`.
+    pub replay_from: u64,
+    /// Repeated in each decision, so that it survives the deletion of older records.
+    pub signing: SigningState,
+}
+
+impl Record {
+    pub fn append_to(&self, log: &mut dyn Log) -> LogPosition {
+        log.append(&[&encode(self)])
+    }
+
+    /// Decodes the start of `bytes`, which have passed the log's checksum.
+    pub fn decode(mut bytes: &[u8]) -> Self {
+        Self::deserialize(&mut bytes).expect("the log holds only records of this format version")
+    }
+
+    pub fn read(log: &dyn Log, position: LogPosition) -> Option<Self> {
+        log.read(position).map(|bytes| Self::decode(&bytes))
+    }
+}
+
+pub(crate) fn append_batch(log: &mut dyn Log, batch: &Batch) -> LogPosition {
+    log.append(&[&encode(&Record::Batch(batch.digest())), batch.bytes()])
+}
+
+pub(crate) fn read_batch(log: &dyn Log, position: LogPosition, digest: Digest) -> Option<Batch> {
+    let mut bytes = log.read(position)?;
+    let header = encode(&Record::Batch(digest));
+    bytes.starts_with(&header).then(|| {
+        bytes.drain(..header.len());
+        Batch::from_parts(digest, bytes)
+    })
+}
