@@ -122,17 +122,17 @@ impl Model for MoveModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.list_protocol_actions(state, actions);
+        let is_abortable =
+            |phase| phase != ControlPhase::Switched || self.weakening == Some(Weakening::AbortAfterSwitch);
         match state.control.current {
             None if state.control.plan_count < self.max_plan_count => {
                 let destinations = (0..SHARD_COUNT).filter(|shard| *shard != state.shards[0].owner);
                 actions.extend(destinations.map(|destination| Action::Plan { destination }));
             }
-            Some(current) if state.control.abort_count < self.max_abort_count => {
-                if current.phase != ControlPhase::Switched
-                    || self.weakening == Some(Weakening::AbortAfterSwitch)
-                {
-                    actions.push(Action::Abort);
-                }
+            Some(current)
+                if state.control.abort_count < self.max_abort_count && is_abortable(current.phase) =>
+            {
+                actions.push(Action::Abort);
             }
             _ => {}
         }

@@ -96,5 +96,7 @@ fn late_manifest_of_an_aborted_move_must_be_ignored() {
 
 #[test]
 fn each_move_needs_its_own_partition() {
+    // From A to B to A, `Activated` precedes the second manifest on one channel. It takes a third shard to overtake it.
+    assert_correct(MoveModel { weakening: Some(Weakening::SharedPartition), ..create_model(1, 2, 1, 1) });
     assert_broken(Weakening::SharedPartition, 3, COMPLETION);
 }
