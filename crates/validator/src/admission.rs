@@ -1,0 +1,227 @@
+//! Decides which client submissions this validator orders, and verifies their signatures first.
+//!
+//! A request counts as pending from its arrival to its commit. When the oldest one has waited too long, admission
+//! sheds the heaviest senders first: a dominant account, then every client with many pending requests.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use mojave_crypto::Digest;
+use mojave_execution::VerifiedItem;
+use mojave_types::{AccountId, ClientId, Item, Micros, Refusal, SignedRequest};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::effect::JobResult;
+use crate::item_check::{attach_digest, check_items};
+use crate::outbox::Outbox;
+use crate::{Config, JobQueue};
+
+const MAX_PENDING_REQUESTS: usize = 32_768;
+/// Fewer pending requests are never a sign of overload, however long they wait.
+const MIN_CONGESTED_REQUESTS: usize = 1024;
+/// A client with fewer pending requests is admitted even under congestion.
+const LIGHT_CLIENT_REQUESTS: u32 = 16;
+/// Under congestion, one account may have this fraction of the pending requests.
+const ACCOUNT_SHARE_DIVISOR: usize = 8;
+/// Each bad signature costs its client this much time of credit, so it may send 500 per second.
+const BAD_SIGNATURE_PENALTY: Micros = 2000;
+const BAD_SIGNATURE_CREDIT: Micros = 500_000;
+/// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
+const MAX_JOB_SIGNATURES: usize = 1024;
+const RETRY_AFTER_MS: u32 = 250;
+
+pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS };
+
+/// Who sent a pending request, and when.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    client: ClientId,
+    account: AccountId,
+    pub arrived_at: Micros,
+}
+
+pub(crate) type Submission = (Origin, VerifiedItem);
+
+pub(crate) struct CheckedSubmissions {
+    submissions: Vec<Submission>,
+    validity: Vec<bool>,
+}
+
+fn check_submissions(submissions: Vec<Submission>, config: &Config, rng: &mut ChaCha20Rng) -> CheckedSubmissions {
+    let validity = check_items(&config.network, config.id.shard, submissions.iter().map(|(_, item)| item), rng);
+    CheckedSubmissions { submissions, validity }
+}
+
+struct ProposedBatch {
+    digest: Digest,
+    proposed_at: Micros,
+    origins: Vec<Origin>,
+}
+
+fn decrement<K: Eq + std::hash::Hash>(counts: &mut HashMap<K, u32>, key: K) {
+    if let hashbrown::hash_map::Entry::Occupied(mut count) = counts.entry(key) {
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+    }
+}
+
+pub(crate) struct Admission {
+    config: Arc<Config>,
+    rng: ChaCha20Rng,
+    unverified: VecDeque<Submission>,
+    /// The arrival time of the oldest request in the job in flight.
+    job_started_with: Option<Micros>,
+    verified: VecDeque<Submission>,
+    proposed: VecDeque<ProposedBatch>,
+    pending_count: usize,
+    client_counts: HashMap<ClientId, u32>,
+    account_counts: HashMap<AccountId, u32>,
+    /// The time up to which each client has spent its credit for bad signatures.
+    penalized_until: HashMap<ClientId, Micros>,
+}
+
+impl Admission {
+    pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
+        Self {
+            config,
+            rng,
+            unverified: VecDeque::new(),
+            job_started_with: None,
+            verified: VecDeque::new(),
+            proposed: VecDeque::new(),
+            pending_count: 0,
+            client_counts: HashMap::new(),
+            account_counts: HashMap::new(),
+            penalized_until: HashMap::new(),
+        }
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.pending_count
+    }
+
+    /// Returns the arrival time of the oldest pending request. A single batch that missed its round is passed
+    /// over, since that is no sign of overload.
+    fn find_oldest_arrival(&self) -> Option<Micros> {
+        let proposed = self.proposed.iter().filter_map(|batch| batch.origins.first()).nth(1);
+        let queued = [self.verified.front(), self.unverified.front()].into_iter().flatten().map(|(origin, _)| origin);
+        queued.chain(proposed).map(|origin| origin.arrived_at).chain(self.job_started_with).min()
+    }
+
+    fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
+        if self.penalized_until.get(&client).is_some_and(|until| *until > now.saturating_add(BAD_SIGNATURE_CREDIT)) {
+            return false;
+        }
+        if self.pending_count < MIN_CONGESTED_REQUESTS {
+            return true;
+        }
+        let delay = self.find_oldest_arrival().map_or(0, |arrived_at| now.saturating_sub(arrived_at));
+        let exceeds = |numerator: u64| {
+            delay > self.config.tuning.congestion_delay / 4 * numerator
+                || self.pending_count as u64 > MAX_PENDING_REQUESTS as u64 / 5 * numerator
+        };
+        let is_account_dominant = || {
+            self.account_counts.get(&account).is_some_and(|count| *count as usize > self.pending_count / ACCOUNT_SHARE_DIVISOR)
+        };
+        let is_client_heavy = || self.client_counts.get(&client).is_some_and(|count| *count >= LIGHT_CLIENT_REQUESTS);
+        !(self.pending_count >= MAX_PENDING_REQUESTS
+            || exceeds(3) && is_account_dominant()
+            || exceeds(4) && is_client_heavy())
+    }
+
+    pub fn submit(&mut self, client: ClientId, request: SignedRequest, now: Micros) -> Result<(), Refusal> {
+        let account = request.request.key.account;
+        if !self.has_capacity(client, account, now) {
+            return Err(OVERLOADED);
+        }
+        self.pending_count += 1;
+        *self.client_counts.entry(client).or_default() += 1;
+        *self.account_counts.entry(account).or_default() += 1;
+        self.unverified.push_back((Origin { client, account, arrived_at: now }, attach_digest(Item::Request(request))));
+        Ok(())
+    }
+
+    fn release(&mut self, origin: &Origin) {
+        self.pending_count -= 1;
+        decrement(&mut self.client_counts, origin.client);
+        decrement(&mut self.account_counts, origin.account);
+    }
+
+    fn has_enough_for_job(&self) -> bool {
+        self.unverified.len() >= self.config.tuning.min_offloaded_item_count.max(1)
+    }
+
+    /// Starts a verification job if enough requests are waiting. At most one is in flight, so that jobs grow, and
+    /// signatures get cheaper, with the load.
+    pub fn poll(&mut self, outbox: &mut Outbox) {
+        if self.job_started_with.is_none() && self.has_enough_for_job() {
+            let submissions: Vec<_> = self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
+            self.job_started_with = submissions.first().map(|(origin, _)| origin.arrived_at);
+            let (config, mut rng) = (self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
+            outbox.run(JobQueue::Compute, move || JobResult::Submissions(check_submissions(submissions, &config, &mut rng)));
+        }
+    }
+
+    pub fn handle_job_result(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
+        self.job_started_with = None;
+        self.accept_checked(checked, outbox, now);
+    }
+
+    fn accept_checked(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
+        for ((origin, item), is_valid) in checked.submissions.into_iter().zip(checked.validity) {
+            if is_valid {
+                self.verified.push_back((origin, item));
+            } else if let Item::Request(signed) = &item.item {
+                self.release(&origin);
+                self.penalized_until.retain(|_, until| *until > now);
+                let until = self.penalized_until.entry(origin.client).or_insert(now);
+                *until = until.saturating_add(BAD_SIGNATURE_PENALTY);
+                outbox.refuse(origin.client, signed.request.key, origin.account, Refusal::BadSignature);
+            }
+        }
+    }
+
+    /// Returns whether the next proposal would carry requests.
+    pub fn has_requests(&self) -> bool {
+        !self.verified.is_empty() || !self.unverified.is_empty() && !self.has_enough_for_job()
+    }
+
+    pub fn count_verified(&self) -> usize {
+        self.verified.len()
+    }
+
+    /// Verifies the requests that are too few for a job, so that they make the proposal at hand.
+    pub fn verify_remainder(&mut self, outbox: &mut Outbox, now: Micros) {
+        if !self.unverified.is_empty() && !self.has_enough_for_job() {
+            let checked = check_submissions(self.unverified.drain(..).collect(), &self.config, &mut self.rng);
+            self.accept_checked(checked, outbox, now);
+        }
+    }
+
+    pub fn pop_verified(&mut self) -> Option<Submission> {
+        self.verified.pop_front()
+    }
+
+    pub fn record_proposal(&mut self, digest: Digest, origins: Vec<Origin>, now: Micros) {
+        self.proposed.push_back(ProposedBatch { digest, proposed_at: now, origins });
+    }
+
+    /// Ends the pending state of the requests in an own batch. Returns when it was proposed, and their origins.
+    pub fn record_commit(&mut self, digest: &Digest) -> Option<(Micros, Vec<Origin>)> {
+        let index = self.proposed.iter().position(|batch| batch.digest == *digest)?;
+        let batch = self.proposed.remove(index)?;
+        batch.origins.iter().for_each(|origin| self.release(origin));
+        Some((batch.proposed_at, batch.origins))
+    }
+
+    /// Forgets all proposed batches, whose commits a state sync may have skipped.
+    pub fn forget_proposals(&mut self) {
+        for batch in std::mem::take(&mut self.proposed) {
+            batch.origins.iter().for_each(|origin| self.release(origin));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Certified blocks: the newest ones in memory for proofs, and all of them in the archive.
+
+use std::collections::VecDeque;
+
+use borsh::BorshDeserialize;
+use mojave_crypto::MerkleTree;
+use mojave_execution::EntryList;
+use mojave_types::storage::BlockArchive;
+use mojave_types::{Certificate, ChannelState, Height, ProvenEntry, ShardEvent, encode, encode_into};
+
+/// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
+const MAX_RECENT_BLOCKS: usize = 64;
+const MAX_RECENT_ENTRIES: usize = 100_000;
+
+/// A certified block's channels, which prove every unacknowledged segment up to it.
+pub(crate) struct CertifiedTip {
+    pub certificate: Certificate,
+    pub channel_states: Vec<ChannelState>,
+    pub channel_tree: MerkleTree,
+}
+
+pub(crate) struct RecentBlock {
+    pub certificate: Certificate,
+    pub entries: EntryList,
+    pub entry_tree: MerkleTree,
+}
+
+impl RecentBlock {
+    pub fn prove_entry(&self, index: usize) -> ProvenEntry {
+        ProvenEntry { entry: self.entries.get(index), path: self.entry_tree.build_path(index) }
+    }
+}
+
+pub(crate) struct Chain {
+    pub archive: Box<dyn BlockArchive>,
+    /// `None` at genesis.
+    pub tip: Option<CertifiedTip>,
+    recent: VecDeque<RecentBlock>,
+}
+
+impl Chain {
+    pub fn new(archive: Box<dyn BlockArchive>) -> Self {
+        Self { archive, tip: None, recent: VecDeque::new() }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.tip.as_ref().map_or(0, |tip| tip.certificate.header.height)
+    }
+
+    /// Continues from a snapshot.
+    pub fn reset(&mut self, tip: Option<CertifiedTip>) {
+        self.tip = tip;
+        self.recent.clear();
+    }
+
+    pub fn append(&mut self, tip: CertifiedTip, block: RecentBlock, events: &[ShardEvent]) {
+        // Together the two parts are the encoding of a `CertifiedBlock`.
+        let mut prefix = encode(&block.certificate);
+        encode_into(events, &mut prefix);
+        encode_into(&(block.entries.len() as u32), &mut prefix);
+        let header = &block.certificate.header;
+        self.archive.append(header.height, header.ledger_time_ms, &[&prefix, block.entries.as_bytes()]);
+
+        self.tip = Some(tip);
+        self.recent.push_back(block);
+        while self.recent.len() > MAX_RECENT_BLOCKS
+            || self.recent.iter().skip(1).map(|block| block.entries.len()).sum::<usize>() > MAX_RECENT_ENTRIES
+        {
+            self.recent.pop_front();
+        }
+    }
+
+    pub fn get_recent(&self, height: Height) -> Option<&RecentBlock> {
+        let offset = height.checked_sub(self.recent.front()?.certificate.header.height)?;
+        self.recent.get(usize::try_from(offset).ok()?)
+    }
+
+    pub fn read_certificate(&self, height: Height) -> Option<Certificate> {
+        match self.get_recent(height) {
+            Some(block) => Some(block.certificate.clone()),
+            None => Certificate::deserialize(&mut self.archive.read(height)?.as_slice()).ok(),
+        }
+    }
+}

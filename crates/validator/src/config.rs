@@ -1,0 +1,70 @@
+//! What a validator is started with.
+
+use std::sync::Arc;
+
+use mojave_crypto::SecretKey;
+use mojave_crypto::coin::CoinSecret;
+use mojave_execution::CacheConfig;
+use mojave_sync::StateStore;
+use mojave_types::storage::{BlockArchive, DiskCondition, Log};
+use mojave_types::{Micros, Network, ValidatorId};
+
+#[derive(Clone)]
+pub struct Config {
+    pub network: Arc<Network>,
+    pub id: ValidatorId,
+    pub secret_key: SecretKey,
+    pub coin_secret: CoinSecret,
+    pub tuning: Tuning,
+    /// Secret and fresh in each process: it randomizes batch verification and the recovery nonce.
+    pub seed: [u8; 32],
+}
+
+/// Local settings. None of them affects safety, and validators need not agree on them.
+#[derive(Clone)]
+pub struct Tuning {
+    pub consensus: mojave_consensus::Timing,
+    pub sync: mojave_sync::Tuning,
+    pub cache: CacheConfig,
+    /// The bounds on the measured time from a proposal to its commit, of which the relay timeouts are multiples.
+    pub commit_time_bounds: (Micros, Micros),
+    /// How long a block may lack a certificate before peers are asked for one.
+    pub certificate_timeout: Micros,
+    /// How long execution may wait for certificates that peers do not serve before a state sync starts.
+    pub certificate_sync_timeout: Micros,
+    /// How long after its arrival a large batch waits for attestations before it is verified locally.
+    pub attestation_timeout: Micros,
+    /// How long an attestation waits for another message to share a write with.
+    pub attestation_delay: Micros,
+    /// The age of the oldest uncommitted request above which admission sheds load.
+    pub congestion_delay: Micros,
+    /// Work on at least this many items runs on a job thread. Less work costs less than waking that thread.
+    pub min_offloaded_item_count: usize,
+    /// How long certified blocks are kept for indexers.
+    pub archive_retention_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            consensus: mojave_consensus::Timing::default(),
+            sync: mojave_sync::Tuning::default(),
+            cache: CacheConfig::default(),
+            commit_time_bounds: (30_000, 1_000_000),
+            certificate_timeout: 150_000,
+            certificate_sync_timeout: 10_000_000,
+            attestation_timeout: 150_000,
+            attestation_delay: 15_000,
+            congestion_delay: 600_000,
+            min_offloaded_item_count: 96,
+            archive_retention_ms: 24 * 3_600_000,
+        }
+    }
+}
+
+pub struct Storage {
+    pub condition: DiskCondition,
+    pub log: Box<dyn Log>,
+    pub store: Arc<dyn StateStore>,
+    pub archive: Box<dyn BlockArchive>,
+}

@@ -1,0 +1,39 @@
+//! What a validator asks its shell to do.
+
+use mojave_execution::Prefetched;
+use mojave_types::storage::Job;
+use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorSet};
+
+use crate::PeerMessage;
+use crate::admission::CheckedSubmissions;
+use crate::verification::PreparedBatch;
+
+/// Each queue runs its jobs in order on a thread of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobQueue {
+    /// Signature verification, decoding and prefetching.
+    Compute,
+    Flush,
+    Bulk,
+}
+
+pub enum Effect {
+    /// Everything that the message depends on is already durable.
+    SendPeer { shard: ShardId, to: ValidatorSet, message: PeerMessage },
+    SendClient { to: ClientId, message: ServerMessage },
+    /// Run `job`, and pass its result to `Validator::handle_completion`.
+    Run { queue: JobQueue, job: Job<Completion> },
+    /// The validator must stop, because its state differs from its committee's.
+    Halt { reason: String },
+}
+
+/// The result of a job.
+pub struct Completion(pub(crate) JobResult);
+
+pub(crate) enum JobResult {
+    Submissions(CheckedSubmissions),
+    Batch(PreparedBatch),
+    /// `generation` counts the executors that this process has opened.
+    Prefetch { generation: u64, rows: Prefetched },
+    Sync(mojave_sync::Completion),
+}

@@ -1,0 +1,52 @@
+//! Messages between validators. Each is one frame.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, Signature};
+use mojave_types::{Bundle, Certificate, Height, Lane};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockSignature {
+    pub height: Height,
+    pub header_hash: Digest,
+    pub signature: Signature,
+}
+
+/// The sender's progress on both channels between two shards. It asks for whatever the sender lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelPull {
+    /// The first segment of the recipient's shard that the sender needs.
+    pub first_sequence: u64,
+    pub sent_count: u64,
+    pub acknowledged_count: u64,
+    /// Whether this answers a pull, and must not be answered with another.
+    pub is_reply: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Consensus(mojave_consensus::Message),
+    /// The sender has checked every item of these batches and found all valid.
+    BatchesVerified(Vec<Digest>),
+    BlockSignature(BlockSignature),
+    /// Asks for a certificate above `certified`, if possible no higher than `executed`.
+    GetCertificate { certified: Height, executed: Height },
+    Certificate(Box<Certificate>),
+    /// From another shard. The recipient proposes a backup only if no other validator does.
+    Bundle { bundle: Box<Bundle>, is_backup: bool },
+    /// From another shard.
+    ChannelPull(ChannelPull),
+    Sync(mojave_sync::Message),
+}
+
+impl PeerMessage {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Consensus(message) => message.lane(),
+            Self::BatchesVerified(_) | Self::BlockSignature(_) | Self::GetCertificate { .. } | Self::Certificate(_) => {
+                Lane::Control
+            }
+            Self::Bundle { .. } | Self::ChannelPull(_) => Lane::Data,
+            Self::Sync(_) => Lane::Bulk,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Collects effects, and holds messages until the log records that they depend on are durable.
+
+use mojave_types::storage::{Log, LogPosition};
+use mojave_types::{
+    AccountId, ClientId, Lane, Refusal, RequestKey, ServerMessage, ValidatorId, ValidatorIndex, ValidatorSet,
+};
+
+use crate::effect::JobResult;
+use crate::{Completion, Config, Effect, JobQueue, PeerMessage};
+
+pub(crate) struct Outbox {
+    id: ValidatorId,
+    /// The committee without this validator.
+    pub peers: ValidatorSet,
+    effects: Vec<Effect>,
+    held: Vec<(LogPosition, ValidatorSet, PeerMessage)>,
+    /// The log position up to which a sync was requested.
+    sync_requested_end: LogPosition,
+}
+
+impl Outbox {
+    pub fn new(config: &Config) -> Self {
+        let mut peers = config.network.committee_size.members();
+        peers.remove(config.id.index);
+        Self { id: config.id, peers, effects: Vec::new(), held: Vec::new(), sync_requested_end: LogPosition(0) }
+    }
+
+    pub fn send(&mut self, to: ValidatorId, message: PeerMessage) {
+        self.effects.push(Effect::SendPeer { shard: to.shard, to: ValidatorSet::from_iter([to.index]), message });
+    }
+
+    pub fn send_to_member(&mut self, index: ValidatorIndex, message: PeerMessage) {
+        self.send(ValidatorId { shard: self.id.shard, index }, message);
+    }
+
+    pub fn broadcast(&mut self, message: PeerMessage) {
+        self.effects.push(Effect::SendPeer { shard: self.id.shard, to: self.peers, message });
+    }
+
+    /// Sends `message` to members of the own committee once the log is durable up to `after`.
+    pub fn send_when_durable(&mut self, to: ValidatorSet, message: PeerMessage, after: LogPosition) {
+        self.held.push((after, to, message));
+    }
+
+    /// Starts a sync unless one that covers `position` was already requested.
+    pub fn require_durable(&mut self, position: LogPosition, log: &mut dyn Log) {
+        if position > self.sync_requested_end.max(log.get_durable_end()) {
+            self.sync_requested_end = log.get_end();
+            log.request_sync();
+        }
+    }
+
+    /// Releases the held messages whose records are durable, and requests a sync for the others.
+    pub fn release_durable(&mut self, log: &mut dyn Log) {
+        if let Some(position) = self.held.iter().map(|(after, ..)| *after).max() {
+            self.require_durable(position, log);
+        }
+        let (durable_end, shard) = (log.get_durable_end(), self.id.shard);
+        let released = self.held.extract_if(.., |(after, ..)| *after <= durable_end);
+        self.effects.extend(released.map(|(_, to, message)| Effect::SendPeer { shard, to, message }));
+    }
+
+    /// Returns whether a write to every peer's control lane is due anyway.
+    pub fn has_control_broadcast(&self) -> bool {
+        self.effects.iter().any(|effect| {
+            matches!(effect, Effect::SendPeer { to, message, .. } if *to == self.peers && message.lane() == Lane::Control)
+        })
+    }
+
+    pub fn reply(&mut self, to: ClientId, message: ServerMessage) {
+        self.effects.push(Effect::SendClient { to, message });
+    }
+
+    pub fn refuse(&mut self, to: ClientId, key: RequestKey, account: AccountId, refusal: Refusal) {
+        self.reply(to, ServerMessage::Refused { key, account, refusal });
+    }
+
+    pub fn run(&mut self, queue: JobQueue, job: impl FnOnce() -> JobResult + Send + 'static) {
+        self.effects.push(Effect::Run { queue, job: Box::new(|| Completion(job())) });
+    }
+
+    pub fn halt(&mut self, reason: String) {
+        self.effects.push(Effect::Halt { reason });
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+}
