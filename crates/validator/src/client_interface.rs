@@ -82,13 +82,16 @@ impl Validator {
     /// Registers `watch`, and proves the record that it asks for if that exists already.
     pub(crate) fn start_watch(&mut self, key: RequestKey, watch: Watch) {
         let Watch { client, account, .. } = watch;
+        if self.sync.is_replacing_store() {
+            return self.outbox.refuse(client, key, account, OVERLOADED);
+        }
         let record = match self.executor.check_route(account.bucket()) {
             Ok(()) => self.executor.get_record(key, account),
             // The watch starts again when the bucket is activated.
             Err(Refusal::Migrating { .. }) => None,
             Err(refusal) => return self.outbox.refuse(client, key, account, refusal),
         };
-        if let Some(record) = record {
+        if let Some(record) = record.filter(|record| record.status.is_final() || !watch.awaits_final) {
             let recent = self.chain.get_recent(record.height).and_then(|block| {
                 let indexes = (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
                 let mut entries = indexes.map(|index| block.prove_entry(index));
@@ -96,11 +99,9 @@ impl Validator {
                 Some(ServerMessage::Entries { certificate: block.certificate.clone(), entries: vec![proven] })
             });
             if let Some(message) = recent {
-                self.outbox.reply(client, message);
-                if record.status.is_final() || !watch.awaits_final {
-                    return;
-                }
-            } else if !self.protocol_queue.push_proof(key, account) {
+                return self.outbox.reply(client, message);
+            }
+            if !self.protocol_queue.push_proof(key, account) {
                 return self.outbox.refuse(client, key, account, OVERLOADED);
             }
         }
@@ -111,7 +112,7 @@ impl Validator {
         for (client, query) in self.queries.take_turn() {
             let reply = match query {
                 ClientQuery::Read { id, height, queries } => {
-                    let is_available = !self.sync.is_execution_blocked();
+                    let is_available = !self.sync.is_replacing_store();
                     let read = |query| is_available.then(|| self.executor.read(height, query)).flatten();
                     match queries.iter().map(read).collect::<Option<Vec<Answer>>>() {
                         Some(answers) => ServerMessage::Answers { id, answers },
@@ -160,6 +161,7 @@ impl Validator {
             executed_entry_count: self.statistics.executed_entry_count,
             overloaded_refusal_count: self.statistics.overloaded_refusal_count,
             max_commit_gap_ms: self.statistics.get_max_commit_gap_ms(now),
+            injected_fault_count: 0,
             commit_latency_counts: self.statistics.list_commit_latencies(),
         }
     }

@@ -31,7 +31,6 @@ impl Validator {
         });
         self.chain.reset(tip);
         self.queries.set_certified_height(self.chain.get_height(), now);
-        self.move_tasks = None;
         self.follow_execution(now);
     }
 
@@ -60,7 +59,7 @@ impl Validator {
                     self.inbound.observe_proposal(bundle, &self.executor);
                 }
             }
-            if items.len() >= self.config.tuning.min_offloaded_item_count && self.prefetch_job_count < MAX_PREFETCH_JOBS {
+            if items.len() >= self.config.tuning.min_offloaded_item_count && self.prefetch_job_count < MAX_PREFETCH_JOBS && !self.sync.is_syncing() {
                 let plan = self.executor.plan_prefetch(items.iter().map(|item| &item.item));
                 if !plan.is_empty() {
                     self.prefetch_job_count += 1;
@@ -146,8 +145,8 @@ impl Validator {
         self.follow_execution(now);
 
         let mut snapshot = execution.snapshot.map(|changes| {
-            let pinned_heights = self.move_tasks.iter().flatten().filter_map(|task| match task {
-                MoveTask::Export { height, .. } => Some(*height),
+            let pinned_heights = self.executor.list_move_tasks(self.config.id.index).into_iter().filter_map(|task| match task {
+                MoveTask::Export { height, .. } => Some(height),
                 MoveTask::Stage { .. } => None,
             });
             PendingSnapshot { changes, replay_from, pinned_heights: pinned_heights.collect() }
@@ -173,10 +172,7 @@ impl Validator {
             self.outbound.update_progress(peer, &progress, eligible, &mut self.outbox, now);
         }
         let tasks = self.executor.list_move_tasks(self.config.id.index);
-        if self.move_tasks.as_ref() != Some(&tasks) {
-            self.sync.set_move_tasks(tasks.clone(), now);
-            self.move_tasks = Some(tasks);
-        }
+        self.sync.set_move_tasks(self.executor.get_height(), tasks, now);
     }
 
     /// Returns whether a block was certified.
@@ -199,7 +195,7 @@ impl Validator {
     fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock) {
         let ExecutedBlock { entries, entry_tree, events, channel_states, channel_tree, sent, refusals, .. } = pending.block;
         let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
-        if self.is_ready {
+        if self.is_ready && !self.sync.is_replacing_store() {
             for (peer, run) in &sent {
                 self.outbound.push_segments(&tip, *peer, run.first_sequence, &mut self.executor, &mut self.outbox);
             }

@@ -6,7 +6,7 @@ use mojave_consensus::{Commit, Consensus};
 use mojave_execution::Executor;
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::Log;
-use mojave_types::{Micros, MoveTask, ShardId, ValidatorId};
+use mojave_types::{Micros, ShardId, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -53,8 +53,6 @@ pub struct Validator {
     pub(crate) inbound: InboundRelay,
     pub(crate) outbound: OutboundRelay,
     pub(crate) sync: SyncService,
-    /// The tasks that `sync` was last given.
-    pub(crate) move_tasks: Option<Vec<MoveTask>>,
     pub(crate) watches: Watches,
     pub(crate) queries: QueryQueue,
 
@@ -101,7 +99,6 @@ impl Validator {
             chain: Chain::new(archive),
             inbound: InboundRelay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             outbound: OutboundRelay::new(config.clone()),
-            move_tasks: None,
             watches: Watches::default(),
             queries: QueryQueue::default(),
             can_report_height: false,
@@ -155,7 +152,7 @@ impl Validator {
                 }
                 self.inbound.handle_bundle(from, bundle, is_backup, executor, now);
             }
-            (false, PeerMessage::ChannelPull(pull)) if !self.sync.is_execution_blocked() => {
+            (false, PeerMessage::ChannelPull(pull)) if !self.sync.is_replacing_store() => {
                 self.outbound.handle_pull(from, pull, self.chain.tip.as_ref(), executor, outbox);
             }
             _ => {}
