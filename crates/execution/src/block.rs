@@ -1,6 +1,6 @@
 //! The input and the output of `Executor::execute`.
 
-use mojave_crypto::{Digest, MerkleTree, hash_leaf};
+use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaf};
 use mojave_types::storage::StateChanges;
 use mojave_types::{
     AccountId, BlockHeader, ChannelState, Entry, Item, Refusal, RequestId, RequestKey, SegmentRun,
@@ -105,8 +105,18 @@ pub struct ExecutedBlock {
     pub channel_tree: MerkleTree,
     /// This block's new segments per destination, with empty `later_digests`.
     pub sent: Vec<(ShardId, SegmentRun)>,
-    /// The requests and `Item::Prove`s that were refused, with the account that they were addressed to.
-    pub refusals: Vec<(RequestKey, AccountId, Refusal)>,
+    pub refusals: Vec<RefusedItem>,
+}
+
+/// A request or an `Item::Prove` that wrote no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RefusedItem {
+    pub key: RequestKey,
+    /// The account that it was addressed to.
+    pub account: AccountId,
+    /// `None` for an `Item::Prove`.
+    pub signature: Option<Signature>,
+    pub refusal: Refusal,
 }
 
 pub struct Execution {
@@ -121,5 +131,5 @@ pub struct Execution {
 pub(crate) struct OpenBlock {
     pub entries: EntryList,
     pub events: Vec<ShardEvent>,
-    pub refusals: Vec<(RequestKey, AccountId, Refusal)>,
+    pub refusals: Vec<RefusedItem>,
 }

@@ -17,7 +17,7 @@ use crate::query::Version;
 use crate::shard_state::ShardState;
 use crate::snapshot::SnapshotProgress;
 use crate::state::{BucketStatus, State};
-use crate::{BlockInput, CacheConfig, ExecutedBlock, Execution, VerifiedItem};
+use crate::{BlockInput, CacheConfig, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
 
 /// The retry hint for a bucket that waits for its handoff.
 const MIGRATING_RETRY_MS: u32 = 50;
@@ -121,12 +121,22 @@ impl Executor {
             Item::Request(signed) => {
                 if let Err(refusal) = self.execute_request(signed, item.digest) {
                     let key = signed.request.key;
-                    self.block.refusals.push((key, key.account, refusal));
+                    self.block.refusals.push(RefusedItem {
+                        key,
+                        account: key.account,
+                        signature: Some(signed.signature),
+                        refusal,
+                    });
                 }
             }
             Item::Prove { key, account } => {
                 if let Err(refusal) = self.replay_record(*key, *account, account.bucket()) {
-                    self.block.refusals.push((*key, *account, refusal));
+                    self.block.refusals.push(RefusedItem {
+                        key: *key,
+                        account: *account,
+                        signature: None,
+                        refusal,
+                    });
                 }
             }
             Item::Bundle(bundle) => self.execute_bundle(bundle),

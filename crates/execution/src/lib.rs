@@ -20,7 +20,7 @@ mod shard_state;
 mod snapshot;
 mod state;
 
-pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, VerifiedItem};
+pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
 pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT};
 pub use config::CacheConfig;
 pub use executor::Executor;

@@ -52,6 +52,15 @@ pub enum Query {
 }
 
 impl Query {
+    /// Returns its share of [`crate::MAX_READ_WEIGHT`]: 1, or more if the answer can be large.
+    pub fn get_weight(&self) -> usize {
+        const LARGE_QUERY_WEIGHT: usize = 32;
+        match self {
+            Self::Account(_) | Self::Record { .. } | Self::Ticket { .. } | Self::Header => 1,
+            _ => LARGE_QUERY_WEIGHT,
+        }
+    }
+
     /// Returns the bucket that must be active on the shard that answers.
     pub fn get_bucket(&self) -> Option<BucketId> {
         match self {

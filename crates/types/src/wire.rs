@@ -27,7 +27,7 @@ pub enum ClientMessage {
     ProbeHeight {
         id: u64,
     },
-    /// Asks for the answers at exactly `height`, once it is certified. At most [`MAX_QUERIES_PER_READ`].
+    /// Asks for the answers at exactly `height`, once it is certified. At most [`MAX_READ_WEIGHT`].
     Read {
         id: u64,
         height: Height,
@@ -45,8 +45,8 @@ pub enum ClientMessage {
     },
 }
 
-/// The most queries in one `ClientMessage::Read`.
-pub const MAX_QUERIES_PER_READ: usize = 256;
+/// The largest sum of `Query::get_weight` in one `ClientMessage::Read`.
+pub const MAX_READ_WEIGHT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ServerMessage {

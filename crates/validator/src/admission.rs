@@ -13,6 +13,7 @@ use mojave_types::{AccountId, ClientId, Item, Micros, Refusal, SignedRequest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use crate::credit::Credits;
 use crate::effect::JobResult;
 use crate::item_check::{attach_digest, check_items};
 use crate::outbox::Outbox;
@@ -27,7 +28,6 @@ const LIGHT_CLIENT_REQUESTS: u32 = 16;
 const ACCOUNT_SHARE_DIVISOR: usize = 8;
 /// Each bad signature costs its client this much time of credit, so it may send 500 per second.
 const BAD_SIGNATURE_PENALTY: Micros = 2000;
-const BAD_SIGNATURE_CREDIT: Micros = 500_000;
 /// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
 const MAX_JOB_SIGNATURES: usize = 1024;
 const RETRY_AFTER_MS: u32 = 250;
@@ -49,8 +49,13 @@ pub(crate) struct CheckedSubmissions {
     validity: Vec<bool>,
 }
 
-fn check_submissions(submissions: Vec<Submission>, config: &Config, rng: &mut ChaCha20Rng) -> CheckedSubmissions {
-    let validity = check_items(&config.network, config.id.shard, submissions.iter().map(|(_, item)| item), rng);
+fn check_submissions(
+    submissions: Vec<Submission>,
+    config: &Config,
+    rng: &mut ChaCha20Rng,
+) -> CheckedSubmissions {
+    let validity =
+        check_items(&config.network, config.id.shard, submissions.iter().map(|(_, item)| item), rng);
     CheckedSubmissions { submissions, validity }
 }
 
@@ -80,8 +85,7 @@ pub(crate) struct Admission {
     pending_count: usize,
     client_counts: HashMap<ClientId, u32>,
     account_counts: HashMap<AccountId, u32>,
-    /// The time up to which each client has spent its credit for bad signatures.
-    penalized_until: HashMap<ClientId, Micros>,
+    bad_signatures: Credits<ClientId>,
 }
 
 impl Admission {
@@ -96,7 +100,7 @@ impl Admission {
             pending_count: 0,
             client_counts: HashMap::new(),
             account_counts: HashMap::new(),
-            penalized_until: HashMap::new(),
+            bad_signatures: Credits::new(),
         }
     }
 
@@ -108,12 +112,13 @@ impl Admission {
     /// over, since that is no sign of overload.
     fn find_oldest_arrival(&self) -> Option<Micros> {
         let proposed = self.proposed.iter().filter_map(|batch| batch.origins.first()).nth(1);
-        let queued = [self.verified.front(), self.unverified.front()].into_iter().flatten().map(|(origin, _)| origin);
+        let queued =
+            [self.verified.front(), self.unverified.front()].into_iter().flatten().map(|(origin, _)| origin);
         queued.chain(proposed).map(|origin| origin.arrived_at).chain(self.job_started_with).min()
     }
 
     fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
-        if self.penalized_until.get(&client).is_some_and(|until| *until > now.saturating_add(BAD_SIGNATURE_CREDIT)) {
+        if !self.bad_signatures.has_credit(&client, now) {
             return false;
         }
         if self.pending_count < MIN_CONGESTED_REQUESTS {
@@ -125,9 +130,12 @@ impl Admission {
                 || self.pending_count as u64 > MAX_PENDING_REQUESTS as u64 / 5 * numerator
         };
         let is_account_dominant = || {
-            self.account_counts.get(&account).is_some_and(|count| *count as usize > self.pending_count / ACCOUNT_SHARE_DIVISOR)
+            self.account_counts
+                .get(&account)
+                .is_some_and(|count| *count as usize > self.pending_count / ACCOUNT_SHARE_DIVISOR)
         };
-        let is_client_heavy = || self.client_counts.get(&client).is_some_and(|count| *count >= LIGHT_CLIENT_REQUESTS);
+        let is_client_heavy =
+            || self.client_counts.get(&client).is_some_and(|count| *count >= LIGHT_CLIENT_REQUESTS);
         !(self.pending_count >= MAX_PENDING_REQUESTS
             || exceeds(3) && is_account_dominant()
             || exceeds(4) && is_client_heavy())
@@ -141,7 +149,8 @@ impl Admission {
         self.pending_count += 1;
         *self.client_counts.entry(client).or_default() += 1;
         *self.account_counts.entry(account).or_default() += 1;
-        self.unverified.push_back((Origin { client, account, arrived_at: now }, attach_digest(Item::Request(request))));
+        self.unverified
+            .push_back((Origin { client, account, arrived_at: now }, attach_digest(Item::Request(request))));
         Ok(())
     }
 
@@ -159,10 +168,13 @@ impl Admission {
     /// signatures get cheaper, with the load.
     pub fn poll(&mut self, outbox: &mut Outbox) {
         if self.job_started_with.is_none() && self.has_enough_for_job() {
-            let submissions: Vec<_> = self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
+            let submissions: Vec<_> =
+                self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
             self.job_started_with = submissions.first().map(|(origin, _)| origin.arrived_at);
             let (config, mut rng) = (self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
-            outbox.run(JobQueue::Compute, move || JobResult::Submissions(check_submissions(submissions, &config, &mut rng)));
+            outbox.run(JobQueue::Compute, move || {
+                JobResult::Submissions(check_submissions(submissions, &config, &mut rng))
+            });
         }
     }
 
@@ -177,9 +189,7 @@ impl Admission {
                 self.verified.push_back((origin, item));
             } else if let Item::Request(signed) = &item.item {
                 self.release(&origin);
-                self.penalized_until.retain(|_, until| *until > now);
-                let until = self.penalized_until.entry(origin.client).or_insert(now);
-                *until = until.saturating_add(BAD_SIGNATURE_PENALTY);
+                self.bad_signatures.spend(origin.client, BAD_SIGNATURE_PENALTY, now);
                 outbox.refuse(origin.client, signed.request.key, origin.account, Refusal::BadSignature);
             }
         }

@@ -118,18 +118,27 @@ impl Certification {
         }
         let height = executed.min(chain.get_height());
         if height > certified
-            && let Some(certificate) =
-                chain.read_certificate(height).or_else(|| chain.tip.as_ref().map(|tip| tip.certificate.clone()))
+            && let Some(certificate) = chain
+                .read_certificate(height)
+                .or_else(|| chain.tip.as_ref().map(|tip| tip.certificate.clone()))
         {
             outbox.send_to_member(from, PeerMessage::Certificate(Box::new(certificate)));
         }
     }
 
-    pub fn handle_certificate(&mut self, from: ValidatorIndex, certificate: Certificate, outbox: &mut Outbox, now: Micros) {
+    pub fn handle_certificate(
+        &mut self,
+        from: ValidatorIndex,
+        certificate: Certificate,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) {
         if certificate.header.height <= self.certified_height || self.pending.is_empty() {
             return;
         }
-        if certificate.header.shard != self.config.id.shard || certificate.verify(&self.config.network, &mut self.rng).is_err() {
+        if certificate.header.shard != self.config.id.shard
+            || certificate.verify(&self.config.network, &mut self.rng).is_err()
+        {
             self.misbehaving.insert(from);
         } else if certificate.header.height > self.get_executed_height() {
             self.is_behind = true;
@@ -144,9 +153,12 @@ impl Certification {
         let Some((_, own)) = self.get_pending(height) else { return };
         if own.block.header != certificate.header {
             let (own, certified) = (&own.block.header, &certificate.header);
-            return outbox.halt(format!("the executed header {own:?} differs from the certified header {certified:?}"));
+            return outbox.halt(format!(
+                "the executed header {own:?} differs from the certified header {certified:?}"
+            ));
         }
-        let blocks: Vec<_> = self.pending.drain(..(height - self.certified_height) as usize).map(|(_, block)| block).collect();
+        let blocks: Vec<_> =
+            self.pending.drain(..(height - self.certified_height) as usize).map(|(_, block)| block).collect();
         let mut headers: VecDeque<_> = blocks.iter().map(|pending| pending.block.header.clone()).collect();
         headers.extend(certificate.descendants);
         for block in blocks {
@@ -173,7 +185,8 @@ impl Certification {
             && pending.durable_after <= durable_end
         {
             let signature = self.config.secret_key.sign(&self.config.network.block_domain, header_hash);
-            let signature = BlockSignature { height: self.signed_height + 1, header_hash: *header_hash, signature };
+            let signature =
+                BlockSignature { height: self.signed_height + 1, header_hash: *header_hash, signature };
             self.signed_height += 1;
             self.handle_signature(self.config.id.index, signature);
             outbox.broadcast(PeerMessage::BlockSignature(signature));
@@ -193,7 +206,10 @@ impl Certification {
                 .map(|(signer, signature)| (*signer, *signature))
                 .partition(|(_, signature)| signature.header_hash == *hash);
             if differing.len() >= quorum {
-                outbox.halt(format!("{quorum} validators signed another header than {:?}", pending.block.header));
+                outbox.halt(format!(
+                    "{quorum} validators signed another header than {:?}",
+                    pending.block.header
+                ));
             }
             if matching.len() < quorum {
                 return None;
@@ -203,10 +219,16 @@ impl Certification {
             // The own signature needs no verification, so it is always among the chosen.
             matching.sort_by_key(|(signer, _)| *signer != self.config.id.index);
             matching.truncate(quorum);
-            let unverified: Vec<_> = matching.iter().filter(|(signer, _)| *signer != self.config.id.index).collect();
+            let unverified: Vec<_> =
+                matching.iter().filter(|(signer, _)| *signer != self.config.id.index).collect();
             let mut verifier = BatchVerifier::default();
             for (signer, BlockSignature { header_hash, signature, .. }) in &unverified {
-                verifier.push(&committee.validators[signer.index()].public_key, &network.block_domain, *header_hash, signature);
+                verifier.push(
+                    &committee.validators[signer.index()].public_key,
+                    &network.block_domain,
+                    *header_hash,
+                    signature,
+                );
             }
             let invalid = verifier.find_invalid(&mut self.rng);
             for index in &invalid {
@@ -224,8 +246,12 @@ impl Certification {
 
     /// Asks two peers in turn, since any of them may be silent, and repeats the newest own signature.
     fn request_certificate(&mut self, outbox: &mut Outbox, now: Micros) {
-        let request = PeerMessage::GetCertificate { certified: self.certified_height, executed: self.get_executed_height() };
-        let first = self.config.id.index.index() + self.certified_height as usize % 64 + 2 * self.request_count;
+        let request = PeerMessage::GetCertificate {
+            certified: self.certified_height,
+            executed: self.get_executed_height(),
+        };
+        let first =
+            self.config.id.index.index() + self.certified_height as usize % 64 + 2 * self.request_count;
         for peer in outbox.peers.iter().cycle().skip(first % outbox.peers.len()).take(2) {
             outbox.send_to_member(peer, request.clone());
         }
@@ -261,7 +287,9 @@ impl Certification {
     /// Returns whether peers are ahead and no longer serve the certificates that execution is waiting for.
     pub fn needs_snapshot(&self, now: Micros) -> bool {
         let timeout = self.config.tuning.certificate_sync_timeout;
-        self.is_behind && self.is_full() && self.waiting_since.is_some_and(|since| now >= since.saturating_add(timeout))
+        self.is_behind
+            && self.is_full()
+            && self.waiting_since.is_some_and(|since| now >= since.saturating_add(timeout))
     }
 
     pub fn take_certified(&mut self) -> Vec<(Certificate, PendingBlock)> {

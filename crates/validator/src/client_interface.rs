@@ -1,13 +1,14 @@
 //! How a validator answers clients.
 
 use mojave_types::{
-    Answer, CONTROL_SHARD, ClientId, ClientMessage, Height, MAX_QUERIES_PER_READ, Micros, Refusal, RequestKey,
-    ServerMessage, SignedPlan, SignedRequest, ValidatorSet, ValidatorStatus,
+    Answer, CONTROL_SHARD, ClientId, ClientMessage, Height, MAX_READ_WEIGHT, Micros, Query, Refusal,
+    RequestKey, ServerMessage, SignedPlan, SignedRequest, ValidatorSet, ValidatorStatus,
 };
 
 use crate::Validator;
 use crate::admission::OVERLOADED;
 use crate::query_queue::ClientQuery;
+use crate::validator::PLAN_COST;
 use crate::watches::{Watch, is_on_route};
 
 /// A reply to `GetBlocks` takes no further block above this size.
@@ -20,27 +21,42 @@ impl Validator {
             ClientMessage::Submit(request) => {
                 let key = request.request.key;
                 if let Err(refusal) = self.submit(client, request, now) {
-                    self.statistics.overloaded_refusal_count += u64::from(matches!(refusal, Refusal::Overloaded { .. }));
+                    self.statistics.overloaded_refusal_count +=
+                        u64::from(matches!(refusal, Refusal::Overloaded { .. }));
                     self.outbox.refuse(client, key, key.account, refusal);
                 }
             }
             ClientMessage::Watch { key, account } if self.is_ready && self.watches.has_capacity(client) => {
-                self.start_watch(key, Watch { client, account, awaits_final: account == key.account, created_at: now });
+                self.start_watch(
+                    key,
+                    Watch {
+                        client,
+                        account,
+                        awaits_final: account == key.account,
+                        signature: None,
+                        created_at: now,
+                    },
+                );
             }
             ClientMessage::Watch { key, account } => self.outbox.refuse(client, key, account, OVERLOADED),
             ClientMessage::ProbeHeight { id } => {
                 if self.can_report_height {
-                    self.outbox.reply(client, ServerMessage::Height { id, executed: self.executor.get_height() });
+                    self.outbox
+                        .reply(client, ServerMessage::Height { id, executed: self.executor.get_height() });
                 }
             }
             ClientMessage::Read { id, height, queries } => {
-                if queries.len() > MAX_QUERIES_PER_READ {
+                if queries.iter().map(Query::get_weight).sum::<usize>() > MAX_READ_WEIGHT {
                     self.outbox.reply(client, ServerMessage::Malformed);
                 } else if !self.queries.push(client, ClientQuery::Read { id, height, queries }, now) {
                     self.outbox.reply(client, ServerMessage::ReadUnavailable { id });
                 }
             }
-            ClientMessage::SubmitPlan(plan) => self.submit_plan(*plan),
+            ClientMessage::SubmitPlan(plan) => {
+                if self.plan_submissions.try_spend(client, PLAN_COST, now) {
+                    self.submit_plan(*plan);
+                }
+            }
             // A client whose queue is full gets no reply to these two, and retries after its timeout.
             ClientMessage::GetBlocks { id, first_height } => {
                 self.queries.push(client, ClientQuery::Blocks { id, first_height }, now);
@@ -53,19 +69,22 @@ impl Validator {
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.queries.remove_client(client);
+        self.watches.remove_client(client);
     }
 
     fn submit(&mut self, client: ClientId, request: SignedRequest, now: Micros) -> Result<(), Refusal> {
         if !request.request.operation.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        if !self.is_ready || self.is_behind() {
+        if !self.is_ready || self.is_behind || !self.watches.has_capacity(client) {
             return Err(OVERLOADED);
         }
         self.executor.check_admission(&request)?;
         let (key, awaits_final) = (request.request.key, request.request.operation.is_round_trip());
+        let signature = Some(request.signature);
         self.admission.submit(client, request, now)?;
-        self.watches.insert(key, Watch { client, account: key.account, awaits_final, created_at: now });
+        self.watches
+            .insert(key, Watch { client, account: key.account, awaits_final, signature, created_at: now });
         Ok(())
     }
 
@@ -73,7 +92,11 @@ impl Validator {
         let network = &self.config.network;
         if self.config.id.shard == CONTROL_SHARD
             && [network.genesis.planner_key, network.genesis.operator_key].contains(&signed.public_key)
-            && signed.public_key.verify(&network.plan_domain, &signed.plan.compute_digest(), &signed.signature)
+            && signed.public_key.verify(
+                &network.plan_domain,
+                &signed.plan.compute_digest(),
+                &signed.signature,
+            )
         {
             self.protocol_queue.push_plan(signed);
         }
@@ -93,9 +116,11 @@ impl Validator {
         };
         if let Some(record) = record.filter(|record| record.status.is_final() || !watch.awaits_final) {
             let recent = self.chain.get_recent(record.height).and_then(|block| {
-                let indexes = (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
+                let indexes =
+                    (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
                 let mut entries = indexes.map(|index| block.prove_entry(index));
-                let proven = entries.find(|proven| proven.entry.status == record.status && is_on_route(&proven.entry))?;
+                let proven = entries
+                    .find(|proven| proven.entry.status == record.status && is_on_route(&proven.entry))?;
                 Some(ServerMessage::Entries { certificate: block.certificate.clone(), entries: vec![proven] })
             });
             if let Some(message) = recent {
@@ -120,7 +145,9 @@ impl Validator {
                     }
                 }
                 ClientQuery::Blocks { id, first_height } => self.read_blocks(id, first_height),
-                ClientQuery::Status { id } => ServerMessage::Status { id, status: Box::new(self.get_status(now)) },
+                ClientQuery::Status { id } => {
+                    ServerMessage::Status { id, status: Box::new(self.get_status(now)) }
+                }
             };
             self.outbox.reply(client, reply);
         }
@@ -138,7 +165,10 @@ impl Validator {
             }
         }
         if blocks.is_empty() {
-            return ServerMessage::BlocksUnavailable { id, next_height: self.chain.archive.find_next_height(first_height) };
+            return ServerMessage::BlocksUnavailable {
+                id,
+                next_height: self.chain.archive.find_next_height(first_height),
+            };
         }
         ServerMessage::Blocks { id, blocks }
     }
@@ -147,7 +177,7 @@ impl Validator {
         let consensus = self.consensus.get_status();
         let progress = self.list_other_shards().map(|peer| self.executor.get_channel_progress(peer));
         ValidatorStatus {
-            is_ready: self.is_ready && !self.is_behind(),
+            is_ready: self.is_ready && !self.is_behind,
             round: consensus.round,
             executed_height: self.executor.get_height(),
             certified_height: self.chain.get_height(),
@@ -157,7 +187,9 @@ impl Validator {
             dag_bytes: consensus.dag_bytes as u64,
             log_bytes: self.log.get_size_bytes(),
             pending_request_count: self.admission.count_pending() as u64,
-            unacknowledged_segment_count: progress.map(|channel| channel.sent_count - channel.acknowledged_count).sum(),
+            unacknowledged_segment_count: progress
+                .map(|channel| channel.sent_count - channel.acknowledged_count)
+                .sum(),
             executed_entry_count: self.statistics.executed_entry_count,
             overloaded_refusal_count: self.statistics.overloaded_refusal_count,
             max_commit_gap_ms: self.statistics.get_max_commit_gap_ms(now),

@@ -19,12 +19,24 @@ pub enum JobQueue {
 
 pub enum Effect {
     /// Everything that the message depends on is already durable.
-    SendPeer { shard: ShardId, to: ValidatorSet, message: PeerMessage },
-    SendClient { to: ClientId, message: ServerMessage },
+    SendPeer {
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+    },
+    SendClient {
+        to: ClientId,
+        message: ServerMessage,
+    },
     /// Run `job`, and pass its result to `Validator::handle_completion`.
-    Run { queue: JobQueue, job: Job<Completion> },
+    Run {
+        queue: JobQueue,
+        job: Job<Completion>,
+    },
     /// The validator must stop, because its state differs from its committee's.
-    Halt { reason: String },
+    Halt {
+        reason: String,
+    },
 }
 
 /// The result of a job.
@@ -34,6 +46,9 @@ pub(crate) enum JobResult {
     Submissions(CheckedSubmissions),
     Batch(PreparedBatch),
     /// `generation` counts the executors that this process has opened.
-    Prefetch { generation: u64, rows: Prefetched },
+    Prefetch {
+        generation: u64,
+        rows: Prefetched,
+    },
     Sync(mojave_sync::Completion),
 }

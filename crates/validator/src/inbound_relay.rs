@@ -12,6 +12,7 @@ use mojave_types::{Bundle, Item, Micros, ShardId, ValidatorId};
 use rand_chacha::ChaCha20Rng;
 
 use crate::Config;
+use crate::credit::Credits;
 use crate::item_check::{attach_digest, check_items, retain_valid};
 use crate::statistics::CommitTime;
 
@@ -19,6 +20,9 @@ const MAX_HELD_BUNDLES_PER_SENDER: usize = 64;
 const MAX_HELD_BYTES_PER_SENDER: usize = 2 << 20;
 /// The bundle bytes in one vertex. The rest of the vertex is left to client requests.
 const MAX_PROPOSED_BYTES: usize = 1 << 20;
+
+/// How long a sender is ignored after an invalid bundle.
+const INVALID_BUNDLE_PENALTY: Micros = 10_000_000;
 
 struct HeldBundle {
     bundle: Box<Bundle>,
@@ -62,6 +66,7 @@ pub(crate) struct InboundRelay {
     rng: ChaCha20Rng,
     commit_time: CommitTime,
     held: BTreeMap<ValidatorId, VecDeque<HeldBundle>>,
+    invalid_bundles: Credits<ValidatorId>,
     /// Indexed by source shard.
     proposals: Vec<Proposals>,
 }
@@ -69,16 +74,31 @@ pub(crate) struct InboundRelay {
 impl InboundRelay {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         let proposals = vec![Proposals::default(); config.network.shard_count()];
-        Self { commit_time: CommitTime::new(&config.tuning), config, rng, held: BTreeMap::new(), proposals }
+        Self {
+            commit_time: CommitTime::new(&config.tuning),
+            config,
+            rng,
+            held: BTreeMap::new(),
+            invalid_bundles: Credits::new(),
+            proposals,
+        }
     }
 
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
         self.commit_time = commit_time;
     }
 
-    pub fn handle_bundle(&mut self, from: ValidatorId, bundle: Box<Bundle>, is_backup: bool, executor: &Executor, now: Micros) {
+    pub fn handle_bundle(
+        &mut self,
+        from: ValidatorId,
+        bundle: Box<Bundle>,
+        is_backup: bool,
+        executor: &Executor,
+        now: Micros,
+    ) {
         let size_bytes = borsh::object_length(&bundle).unwrap_or(usize::MAX);
         if bundle.source() != from.shard
+            || !self.invalid_bundles.has_credit(&from, now)
             || size_bytes > mojave_consensus::MAX_BATCH_BYTES
             || !is_useful(&bundle, &executor.get_channel_progress(from.shard))
         {
@@ -104,7 +124,9 @@ impl InboundRelay {
     /// Notes a bundle in a batch of this committee.
     pub fn observe_proposal(&mut self, bundle: &Bundle, executor: &Executor) {
         let source = bundle.source();
-        let Some(proposals) = self.proposals.get_mut(source.index()).filter(|_| source != self.config.id.shard) else {
+        let Some(proposals) =
+            self.proposals.get_mut(source.index()).filter(|_| source != self.config.id.shard)
+        else {
             return;
         };
         let needed = get_needed_sequences(bundle, &executor.get_channel_progress(source));
@@ -139,10 +161,12 @@ impl InboundRelay {
     /// none can displace another's.
     pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
         let mut items = Vec::new();
+        let mut senders = Vec::new();
         let mut size_bytes = 0;
         while size_bytes < MAX_PROPOSED_BYTES {
-            let due = self.held.values_mut().filter_map(|held| {
+            let due = self.held.iter_mut().filter_map(|(sender, held)| {
                 let index = held.iter().position(|held| held.due_at <= now)?;
+                senders.push(*sender);
                 held.remove(index)
             });
             let due: Vec<_> = due.collect();
@@ -154,8 +178,14 @@ impl InboundRelay {
         }
         self.held.retain(|_, held| !held.is_empty());
         let validity = check_items(&self.config.network, self.config.id.shard, items.iter(), &mut self.rng);
+        for (sender, _) in senders.into_iter().zip(&validity).filter(|(_, is_valid)| !**is_valid) {
+            self.held.remove(&sender);
+            self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY, now);
+        }
         retain_valid(&mut items, &validity);
-        items.retain(|item| matches!(&item.item, Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)));
+        items.retain(
+            |item| matches!(&item.item, Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)),
+        );
         items
     }
 
@@ -173,7 +203,8 @@ impl InboundRelay {
         }
         let (count, until) = proposals.own_acknowledgement;
         let acknowledged = bundle.state.received_count;
-        let is_new_acknowledgement = acknowledged > progress.acknowledged_count && (acknowledged > count || until <= now);
+        let is_new_acknowledgement =
+            acknowledged > progress.acknowledged_count && (acknowledged > count || until <= now);
         if is_new_acknowledgement {
             proposals.own_acknowledgement = (acknowledged, repeat_at);
         }
@@ -182,5 +213,6 @@ impl InboundRelay {
 }
 
 fn is_proposed(proposals: &Proposals, bundle: &Bundle) -> bool {
-    !bundle.run.segments.is_empty() && get_sequences(bundle).all(|sequence| proposals.by_anyone.contains(&sequence))
+    !bundle.run.segments.is_empty()
+        && get_sequences(bundle).all(|sequence| proposals.by_anyone.contains(&sequence))
 }

@@ -10,6 +10,7 @@ mod certification;
 mod chain;
 mod client_interface;
 mod config;
+mod credit;
 mod effect;
 mod inbound_relay;
 mod item_check;

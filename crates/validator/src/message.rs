@@ -29,10 +29,16 @@ pub enum PeerMessage {
     BatchesVerified(Vec<Digest>),
     BlockSignature(BlockSignature),
     /// Asks for a certificate above `certified`, if possible no higher than `executed`.
-    GetCertificate { certified: Height, executed: Height },
+    GetCertificate {
+        certified: Height,
+        executed: Height,
+    },
     Certificate(Box<Certificate>),
     /// From another shard. The recipient proposes a backup only if no other validator does.
-    Bundle { bundle: Box<Bundle>, is_backup: bool },
+    Bundle {
+        bundle: Box<Bundle>,
+        is_backup: bool,
+    },
     /// From another shard.
     ChannelPull(ChannelPull),
     Sync(mojave_sync::Message),
@@ -42,9 +48,10 @@ impl PeerMessage {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Consensus(message) => message.lane(),
-            Self::BatchesVerified(_) | Self::BlockSignature(_) | Self::GetCertificate { .. } | Self::Certificate(_) => {
-                Lane::Control
-            }
+            Self::BatchesVerified(_)
+            | Self::BlockSignature(_)
+            | Self::GetCertificate { .. }
+            | Self::Certificate(_) => Lane::Control,
             Self::Bundle { .. } | Self::ChannelPull(_) => Lane::Data,
             Self::Sync(_) => Lane::Bulk,
         }

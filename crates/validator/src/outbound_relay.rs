@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor};
-use mojave_types::{Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, ShardId, ValidatorId, ValidatorIndex, ValidatorSet};
+use mojave_types::{
+    Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+};
 
 use crate::chain::CertifiedTip;
 use crate::outbox::Outbox;
@@ -43,9 +45,15 @@ pub(crate) struct OutboundRelay {
     channels: Vec<Channel>,
 }
 
-fn build_bundle(tip: &CertifiedTip, peer: ShardId, first_sequence: u64, executor: &mut Executor) -> Option<Box<Bundle>> {
+fn build_bundle(
+    tip: &CertifiedTip,
+    peer: ShardId,
+    first_sequence: u64,
+    executor: &mut Executor,
+) -> Option<Box<Bundle>> {
     let state = *tip.channel_states.get(peer.index())?;
-    let run = executor.get_segments(&state, first_sequence.min(state.sent_count), MAX_BUNDLE_SEGMENT_BYTES)?;
+    let run =
+        executor.get_segments(&state, first_sequence.min(state.sent_count), MAX_BUNDLE_SEGMENT_BYTES)?;
     let path = tip.channel_tree.build_path(peer.index());
     Some(Box::new(Bundle { certificate: tip.certificate.clone(), state, path, run }))
 }
@@ -58,7 +66,8 @@ fn build_pull(progress: &ChannelProgress, first_sequence: u64, is_reply: bool) -
 impl OutboundRelay {
     pub fn new(config: Arc<Config>) -> Self {
         let eligible = config.network.committee_size.members();
-        let channel = Channel { eligible, unacknowledged: None, gap: None, attempt_count: 0, continuation: None };
+        let channel =
+            Channel { eligible, unacknowledged: None, gap: None, attempt_count: 0, continuation: None };
         let channels = vec![channel; config.network.shard_count()];
         Self { commit_time: CommitTime::new(&config.tuning), config, channels }
     }
@@ -134,7 +143,13 @@ impl OutboundRelay {
     }
 
     /// Continues with the sender of `bundle` if it answered a pull and has more segments.
-    pub fn continue_pull(&mut self, from: ValidatorId, bundle: &Bundle, executor: &Executor, outbox: &mut Outbox) {
+    pub fn continue_pull(
+        &mut self,
+        from: ValidatorId,
+        bundle: &Bundle,
+        executor: &Executor,
+        outbox: &mut Outbox,
+    ) {
         let channel = &mut self.channels[from.shard.index()];
         let has_more = !bundle.run.segments.is_empty() && !bundle.run.later_digests.is_empty();
         if has_more && bundle.run.later_digests.len() > MAX_PUSHED_BUNDLES {
@@ -145,8 +160,12 @@ impl OutboundRelay {
 
     fn send_continuation(&mut self, peer: ShardId, progress: &ChannelProgress, outbox: &mut Outbox) {
         let continuation = &mut self.channels[peer.index()].continuation;
-        if let Some((index, sequence)) = continuation.take_if(|(_, sequence)| *sequence < progress.window_end) {
-            outbox.send(ValidatorId { shard: peer, index }, build_pull(progress, sequence.max(progress.next_missing), true));
+        if let Some((index, sequence)) = continuation.take_if(|(_, sequence)| *sequence < progress.window_end)
+        {
+            outbox.send(
+                ValidatorId { shard: peer, index },
+                build_pull(progress, sequence.max(progress.next_missing), true),
+            );
         }
     }
 
@@ -160,7 +179,11 @@ impl OutboundRelay {
         now: Micros,
     ) {
         self.send_continuation(peer, progress, outbox);
-        let turn_delay = self.commit_time.get_turn_delay().saturating_mul(self.get_rank(peer, eligible, progress.received_count) as u64);
+        let turn_delay = self.commit_time.get_turn_delay().saturating_mul(self.get_rank(
+            peer,
+            eligible,
+            progress.received_count,
+        ) as u64);
         let channel = &mut self.channels[peer.index()];
         let timers = [
             (
@@ -169,7 +192,12 @@ impl OutboundRelay {
                 progress.acknowledged_count,
                 self.commit_time.get_acknowledgement_timeout(),
             ),
-            (&mut channel.gap, progress.has_gap, progress.next_missing, self.commit_time.get_execution_timeout()),
+            (
+                &mut channel.gap,
+                progress.has_gap,
+                progress.next_missing,
+                self.commit_time.get_execution_timeout(),
+            ),
         ];
         for (stall, is_waiting, count, timeout) in timers {
             if stall.is_some_and(|stall| stall.count != count || !is_waiting) {
@@ -177,7 +205,8 @@ impl OutboundRelay {
                 channel.attempt_count = 0;
             }
             if is_waiting && stall.is_none() {
-                *stall = Some(Stall { count, pull_at: now.saturating_add(timeout).saturating_add(turn_delay) });
+                *stall =
+                    Some(Stall { count, pull_at: now.saturating_add(timeout).saturating_add(turn_delay) });
             }
         }
     }
@@ -185,15 +214,21 @@ impl OutboundRelay {
     pub fn poll(&mut self, executor: &Executor, outbox: &mut Outbox, now: Micros) {
         let size = self.config.network.committee_size.0;
         // At least one microsecond, so that a zero timeout cannot repeat without time passing.
-        let retry_at = now.saturating_add(self.commit_time.get_turn_delay().saturating_mul(size as u64).max(1));
+        let retry_at =
+            now.saturating_add(self.commit_time.get_turn_delay().saturating_mul(size as u64).max(1));
         for (peer, channel) in self.config.network.shards().zip(&mut self.channels) {
             let stalls = [&mut channel.unacknowledged, &mut channel.gap].into_iter().flatten();
-            let due_count = stalls.filter(|stall| stall.pull_at <= now).map(|stall| stall.pull_at = retry_at).count();
+            let due_count =
+                stalls.filter(|stall| stall.pull_at <= now).map(|stall| stall.pull_at = retry_at).count();
             if due_count > 0 {
-                let index = ValidatorIndex(((self.config.id.index.index() + channel.attempt_count) % size) as u8);
+                let index =
+                    ValidatorIndex(((self.config.id.index.index() + channel.attempt_count) % size) as u8);
                 channel.attempt_count += 1;
                 let progress = executor.get_channel_progress(peer);
-                outbox.send(ValidatorId { shard: peer, index }, build_pull(&progress, progress.next_missing, false));
+                outbox.send(
+                    ValidatorId { shard: peer, index },
+                    build_pull(&progress, progress.next_missing, false),
+                );
             }
         }
     }

@@ -22,11 +22,21 @@ impl Outbox {
     pub fn new(config: &Config) -> Self {
         let mut peers = config.network.committee_size.members();
         peers.remove(config.id.index);
-        Self { id: config.id, peers, effects: Vec::new(), held: Vec::new(), sync_requested_end: LogPosition(0) }
+        Self {
+            id: config.id,
+            peers,
+            effects: Vec::new(),
+            held: Vec::new(),
+            sync_requested_end: LogPosition(0),
+        }
     }
 
     pub fn send(&mut self, to: ValidatorId, message: PeerMessage) {
-        self.effects.push(Effect::SendPeer { shard: to.shard, to: ValidatorSet::from_iter([to.index]), message });
+        self.effects.push(Effect::SendPeer {
+            shard: to.shard,
+            to: ValidatorSet::from_iter([to.index]),
+            message,
+        });
     }
 
     pub fn send_to_member(&mut self, index: ValidatorIndex, message: PeerMessage) {

@@ -10,13 +10,13 @@ use crate::admission::{Admission, Origin};
 use crate::inbound_relay::InboundRelay;
 use crate::item_check::attach_digest;
 use crate::outbox::Outbox;
-use crate::verification::Verification;
+use crate::verification::{MAX_ITEMS_PER_BATCH, Verification};
 
 /// A batch takes no further request above this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// This many verified requests are sent as a batch ahead of the next vertex.
 pub(crate) const STREAMED_BATCH_REQUESTS: usize = 1024;
-const MAX_QUEUED_PLANS: usize = 16;
+const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
 /// It also bounds the proofs in one vertex, so that status queries cannot displace payments.
 const MAX_QUEUED_PROOFS: usize = 512;
 
@@ -42,12 +42,16 @@ impl ProtocolQueue {
 
     /// Queues a plan with a valid signature. A full queue keeps the newest plan numbers, which replays do not have.
     pub fn push_plan(&mut self, plan: SignedPlan) {
+        let key = plan.public_key;
         if !self.plans.contains(&plan) {
             self.plans.push(plan);
         }
-        if self.plans.len() > MAX_QUEUED_PLANS {
-            self.plans.sort_by_key(|signed| (signed.plan.number, signed.plan.expires_at_ms));
-            self.plans.remove(0);
+        let of_key = self.plans.iter().enumerate().filter(|(_, signed)| signed.public_key == key);
+        if of_key.clone().count() > MAX_QUEUED_PLANS_PER_KEY
+            && let Some((index, _)) =
+                of_key.min_by_key(|(_, signed)| (signed.plan.number, signed.plan.expires_at_ms))
+        {
+            self.plans.remove(index);
         }
     }
 
@@ -84,7 +88,9 @@ impl BatchBuilder {
 
     /// Moves items from the front of `queue` while they fit.
     fn fill_from(&mut self, queue: &mut VecDeque<VerifiedItem>) {
-        while let Some(item) = queue.pop_front() {
+        while self.items.len() < MAX_ITEMS_PER_BATCH
+            && let Some(item) = queue.pop_front()
+        {
             let previous_length = self.bytes.len();
             self.push(item);
             if self.bytes.len() > MAX_BATCH_BYTES {
@@ -116,6 +122,7 @@ impl Payload<'_> {
     fn seal(&mut self, mut builder: BatchBuilder, includes_requests: bool) -> Option<Batch> {
         while includes_requests
             && builder.bytes.len() < TARGET_BATCH_BYTES
+            && builder.items.len() < MAX_ITEMS_PER_BATCH
             && let Some((origin, item)) = self.admission.pop_verified()
         {
             builder.push(item);
@@ -149,7 +156,9 @@ impl PayloadSource for Payload<'_> {
         if queue.items.len() < MAX_QUEUED_PROOFS {
             queue.items.extend(self.inbound.take_due_bundles(self.executor, self.now));
             queue.items.extend(queue.plans.drain(..).map(|plan| attach_digest(Item::Plan(Box::new(plan)))));
-            queue.items.extend(queue.proofs.drain(..).map(|(key, account)| attach_digest(Item::Prove { key, account })));
+            queue.items.extend(
+                queue.proofs.drain(..).map(|(key, account)| attach_digest(Item::Prove { key, account })),
+            );
         }
         if self.allows_requests {
             self.admission.verify_remainder(self.outbox, self.now);

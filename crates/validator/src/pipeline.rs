@@ -37,7 +37,12 @@ impl Validator {
     /// Reopens the executor after a state sync has replaced the store.
     pub(crate) fn handle_state_replaced(&mut self, now: Micros) {
         let config = self.config.clone();
-        self.executor = Executor::open(config.network.clone(), config.id.shard, self.store.clone(), config.tuning.cache.clone());
+        self.executor = Executor::open(
+            config.network.clone(),
+            config.id.shard,
+            self.store.clone(),
+            config.tuning.cache.clone(),
+        );
         self.executor_generation += 1;
         tracing::info!(height = self.executor.get_height(), "installed a snapshot from peers");
         if let Some(position) = self.executor.get_position() {
@@ -47,7 +52,8 @@ impl Validator {
             self.forget_batches(&commit);
         }
         self.admission.forget_proposals();
-        self.certification = Certification::new(config, self.executor.get_height(), ChaCha20Rng::from_rng(&mut self.rng));
+        self.certification =
+            Certification::new(config, self.executor.get_height(), ChaCha20Rng::from_rng(&mut self.rng));
         self.adopt_snapshot(now);
     }
 
@@ -59,12 +65,16 @@ impl Validator {
                     self.inbound.observe_proposal(bundle, &self.executor);
                 }
             }
-            if items.len() >= self.config.tuning.min_offloaded_item_count && self.prefetch_job_count < MAX_PREFETCH_JOBS && !self.sync.is_syncing() {
+            if items.len() >= self.config.tuning.min_offloaded_item_count
+                && self.prefetch_job_count < MAX_PREFETCH_JOBS
+                && !self.sync.is_syncing()
+            {
                 let plan = self.executor.plan_prefetch(items.iter().map(|item| &item.item));
                 if !plan.is_empty() {
                     self.prefetch_job_count += 1;
                     let generation = self.executor_generation;
-                    self.outbox.run(JobQueue::Compute, move || JobResult::Prefetch { generation, rows: plan.run() });
+                    self.outbox
+                        .run(JobQueue::Compute, move || JobResult::Prefetch { generation, rows: plan.run() });
                 }
             }
         }
@@ -81,7 +91,9 @@ impl Validator {
         for (_, batch) in commit.batches.iter().filter(|(author, _)| *author == self.config.id.index) {
             if let Some((proposed_at, origins)) = self.admission.record_commit(&batch.digest()) {
                 self.commit_time.record(now.saturating_sub(proposed_at));
-                origins.iter().for_each(|origin| self.statistics.record_commit_latency(now.saturating_sub(origin.arrived_at)));
+                origins.iter().for_each(|origin| {
+                    self.statistics.record_commit_latency(now.saturating_sub(origin.arrived_at))
+                });
             }
         }
         self.inbound.set_commit_time(self.commit_time);
@@ -141,14 +153,21 @@ impl Validator {
             }
         }
         let Commit { timestamp_ms, eligible, durable_after, replay_from, .. } = *commit;
-        let execution = self.executor.execute(BlockInput { timestamp_ms, eligible, position: &commit.position, items: &items });
+        let execution = self.executor.execute(BlockInput {
+            timestamp_ms,
+            eligible,
+            position: &commit.position,
+            items: &items,
+        });
         self.follow_execution(now);
 
         let mut snapshot = execution.snapshot.map(|changes| {
-            let pinned_heights = self.executor.list_move_tasks(self.config.id.index).into_iter().filter_map(|task| match task {
-                MoveTask::Export { height, .. } => Some(height),
-                MoveTask::Stage { .. } => None,
-            });
+            let pinned_heights = self.executor.list_move_tasks(self.config.id.index).into_iter().filter_map(
+                |task| match task {
+                    MoveTask::Export { height, .. } => Some(height),
+                    MoveTask::Stage { .. } => None,
+                },
+            );
             PendingSnapshot { changes, replay_from, pinned_heights: pinned_heights.collect() }
         });
         for block in execution.blocks {
@@ -157,7 +176,9 @@ impl Validator {
             let snapshot = snapshot.take_if(|snapshot| snapshot.changes.height == height);
             self.certification.push_block(PendingBlock { block, snapshot, durable_after }, now);
             // A block that is replayed after a restart was certified before it.
-            if !self.is_ready && let Some(certificate) = self.chain.read_certificate(height) {
+            if !self.is_ready
+                && let Some(certificate) = self.chain.read_certificate(height)
+            {
                 self.certification.apply_certificate(certificate, &mut self.outbox, now);
             }
         }
@@ -193,23 +214,32 @@ impl Validator {
     }
 
     fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock) {
-        let ExecutedBlock { entries, entry_tree, events, channel_states, channel_tree, sent, refusals, .. } = pending.block;
+        let ExecutedBlock {
+            entries, entry_tree, events, channel_states, channel_tree, sent, refusals, ..
+        } = pending.block;
         let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
         if self.is_ready && !self.sync.is_replacing_store() {
             for (peer, run) in &sent {
-                self.outbound.push_segments(&tip, *peer, run.first_sequence, &mut self.executor, &mut self.outbox);
+                self.outbound.push_segments(
+                    &tip,
+                    *peer,
+                    run.first_sequence,
+                    &mut self.executor,
+                    &mut self.outbox,
+                );
             }
         }
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
         self.watches.notify(&block, &mut self.outbox);
-        for (key, account, refusal) in refusals {
-            self.watches.refuse(key, account, refusal, &mut self.outbox);
+        for refused in refusals {
+            self.watches.refuse(refused, &mut self.outbox);
         }
         self.chain.append(tip, block, &events);
         self.restart_moved_watches(&events);
 
         if let Some(PendingSnapshot { changes, replay_from, pinned_heights }) = pending.snapshot {
-            let oldest_time_ms = certificate.header.ledger_time_ms.saturating_sub(self.config.tuning.archive_retention_ms);
+            let oldest_time_ms =
+                certificate.header.ledger_time_ms.saturating_sub(self.config.tuning.archive_retention_ms);
             let sync_archive = self.chain.archive.prepare_sync(oldest_time_ms);
             self.sync.flush(changes, certificate, replay_from, &pinned_heights, sync_archive);
         }
@@ -222,7 +252,9 @@ impl Validator {
             match event {
                 ShardEvent::EpochStarted { moves } => {
                     let routes = moves.iter().map(|(_, route)| route);
-                    buckets.extend(routes.filter(|route| route.source == self.config.id.shard).map(|route| route.bucket));
+                    buckets.extend(
+                        routes.filter(|route| route.source == self.config.id.shard).map(|route| route.bucket),
+                    );
                 }
                 ShardEvent::BucketActivated { bucket, .. } => buckets.extend([*bucket]),
                 _ => {}

@@ -19,10 +19,7 @@ pub(crate) enum ClientQuery {
 
 impl ClientQuery {
     fn get_cost(&self) -> usize {
-        let get_query_cost = |query: &Query| match query {
-            Query::Account(_) | Query::Record { .. } | Query::Ticket { .. } | Query::Header => 1,
-            _ => SCAN_COST,
-        };
+        let get_query_cost = |query: &Query| if query.get_weight() == 1 { 1 } else { SCAN_COST };
         match self {
             Self::Read { queries, .. } => 1 + queries.iter().map(get_query_cost).sum::<usize>(),
             Self::Blocks { .. } => SCAN_COST,
@@ -54,6 +51,7 @@ pub(crate) struct QueryQueue {
     turns: VecDeque<ClientId>,
     cost: usize,
     certified_height: Height,
+    swept_at: Micros,
 }
 
 impl QueryQueue {
@@ -64,6 +62,10 @@ impl QueryQueue {
         // The last part of the capacity is kept for clients that have nothing queued.
         let limit = if client_cost == 0 { MAX_QUEUED_COST } else { MAX_QUEUED_COST / 2 };
         if client_cost > MAX_QUEUED_COST_PER_CLIENT || self.cost > limit {
+            // An idle shard certifies no block, so nothing else would drop its expired queries.
+            if now >= self.swept_at.saturating_add(1_000_000) {
+                self.set_certified_height(self.certified_height, now);
+            }
             return false;
         }
         let queue = self.clients.entry(client).or_default();
@@ -82,7 +84,7 @@ impl QueryQueue {
 
     /// Makes the queries up to `height` ready, and drops those that have waited too long.
     pub fn set_certified_height(&mut self, height: Height, now: Micros) {
-        self.certified_height = height;
+        (self.certified_height, self.swept_at) = (height, now);
         self.clients.retain(|client, queue| {
             let had_turn = !queue.ready.is_empty();
             let ready = queue.waiting.extract_if(.., |(_, query)| query.get_required_height() <= height);
@@ -90,8 +92,10 @@ impl QueryQueue {
             if !had_turn && !queue.ready.is_empty() {
                 self.turns.push_back(*client);
             }
-            let is_expired = |(since, _): &mut (Micros, _)| now.saturating_sub(*since) > SUBSCRIPTION_LIFETIME_MS * 1000;
-            let expired_cost: usize = queue.waiting.extract_if(.., is_expired).map(|(_, query)| query.get_cost()).sum();
+            let is_expired =
+                |(since, _): &mut (Micros, _)| now.saturating_sub(*since) > SUBSCRIPTION_LIFETIME_MS * 1000;
+            let expired_cost: usize =
+                queue.waiting.extract_if(.., is_expired).map(|(_, query)| query.get_cost()).sum();
             queue.cost -= expired_cost;
             self.cost -= expired_cost;
             queue.cost > 0

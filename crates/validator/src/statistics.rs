@@ -23,7 +23,8 @@ impl CommitTime {
     }
 
     pub fn record(&mut self, sample: Micros) {
-        self.average = (self.average - self.average / 8).saturating_add(sample.clamp(self.bounds.0, self.bounds.1) / 8);
+        self.average =
+            (self.average - self.average / 8).saturating_add(sample.clamp(self.bounds.0, self.bounds.1) / 8);
     }
 
     /// How long a backup waits to see the primary's proposal: one round and one delay, with a margin.

@@ -6,13 +6,14 @@ use mojave_consensus::{Commit, Consensus};
 use mojave_execution::Executor;
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::Log;
-use mojave_types::{Micros, ShardId, ValidatorId};
+use mojave_types::{ClientId, Micros, ShardId, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::admission::Admission;
 use crate::certification::Certification;
 use crate::chain::Chain;
+use crate::credit::Credits;
 use crate::effect::JobResult;
 use crate::inbound_relay::InboundRelay;
 use crate::outbound_relay::OutboundRelay;
@@ -26,6 +27,10 @@ use crate::{Completion, Config, Effect, JobQueue, PeerMessage, Storage};
 
 /// With more committed blocks than this uncertified, a validator orders no client requests.
 const MAX_CERTIFICATION_LAG: usize = 32;
+
+/// A peer may pull 200 bundles or certificates per second, and a client may submit 50 plans.
+const PEER_REQUEST_COST: Micros = 5000;
+pub(crate) const PLAN_COST: Micros = 20_000;
 
 /// A shell passes in the events that have arrived, calls [`Self::poll`], and carries out [`Self::take_effects`].
 /// It also polls at [`Self::next_deadline`] and whenever more of the log has become durable.
@@ -55,10 +60,14 @@ pub struct Validator {
     pub(crate) sync: SyncService,
     pub(crate) watches: Watches,
     pub(crate) queries: QueryQueue,
+    pub(crate) plan_submissions: Credits<ClientId>,
+    peer_requests: Credits<ValidatorId>,
 
     /// Whether the executed height covers every block that this validator may have signed.
     pub(crate) can_report_height: bool,
     pub(crate) is_ready: bool,
+    /// Whether certified blocks trail committed ones by more than the budget.
+    pub(crate) is_behind: bool,
     pub(crate) commit_time: CommitTime,
     pub(crate) statistics: Statistics,
     /// The earliest time for another `Item::Tick`.
@@ -74,7 +83,12 @@ impl Validator {
         let Storage { condition, mut log, store, archive } = storage;
         let (network, id) = (config.network.clone(), config.id);
         let mut rng = ChaCha20Rng::from_seed(config.seed);
-        let sync_config = mojave_sync::Config { network: network.clone(), id, tuning: config.tuning.sync.clone(), seed: rng.random() };
+        let sync_config = mojave_sync::Config {
+            network: network.clone(),
+            id,
+            tuning: config.tuning.sync.clone(),
+            seed: rng.random(),
+        };
         let sync = SyncService::open(sync_config, store.clone(), now);
         let executor = Executor::open(network.clone(), id.shard, store.clone(), config.tuning.cache.clone());
         let consensus_config = mojave_consensus::Config {
@@ -95,14 +109,21 @@ impl Validator {
             execute_at: None,
             executor_generation: 0,
             prefetch_job_count: 0,
-            certification: Certification::new(config.clone(), executor.get_height(), ChaCha20Rng::from_rng(&mut rng)),
+            certification: Certification::new(
+                config.clone(),
+                executor.get_height(),
+                ChaCha20Rng::from_rng(&mut rng),
+            ),
             chain: Chain::new(archive),
             inbound: InboundRelay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             outbound: OutboundRelay::new(config.clone()),
             watches: Watches::default(),
             queries: QueryQueue::default(),
+            plan_submissions: Credits::new(),
+            peer_requests: Credits::new(),
             can_report_height: false,
             is_ready: false,
+            is_behind: false,
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             next_tick_at: now,
@@ -124,22 +145,27 @@ impl Validator {
         self.config.network.shards().filter(move |shard| *shard != own_shard)
     }
 
-    /// Returns whether certified blocks trail committed ones by more than the budget.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.consensus.get_status().pending_commit_count as usize + self.certification.count_pending() > MAX_CERTIFICATION_LAG
-    }
-
     /// Handles a message from the validator `from`, which the transport has authenticated.
     pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
         if from == self.config.id || self.config.network.get_validator(from).is_none() {
             return;
         }
+        let is_request = matches!(message, PeerMessage::GetCertificate { .. } | PeerMessage::ChannelPull(_));
+        if is_request && !self.peer_requests.try_spend(from, PEER_REQUEST_COST, now) {
+            return;
+        }
         let (executor, outbox) = (&mut self.executor, &mut self.outbox);
         match (from.shard == self.config.id.shard, message) {
             (_, PeerMessage::Sync(message)) => self.sync.handle_message(from, message, now),
-            (true, PeerMessage::Consensus(message)) => self.consensus.handle_message(from.index, message, &mut *self.log, now),
-            (true, PeerMessage::BatchesVerified(digests)) => self.verification.handle_attestations(from.index, &digests),
-            (true, PeerMessage::BlockSignature(signature)) => self.certification.handle_signature(from.index, signature),
+            (true, PeerMessage::Consensus(message)) => {
+                self.consensus.handle_message(from.index, message, &mut *self.log, now)
+            }
+            (true, PeerMessage::BatchesVerified(digests)) => {
+                self.verification.handle_attestations(from.index, &digests)
+            }
+            (true, PeerMessage::BlockSignature(signature)) => {
+                self.certification.handle_signature(from.index, signature)
+            }
             (true, PeerMessage::GetCertificate { certified, executed }) => {
                 self.certification.handle_request(from.index, (certified, executed), &self.chain, outbox);
             }
@@ -161,7 +187,9 @@ impl Validator {
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
         match completion.0 {
-            JobResult::Submissions(checked) => self.admission.handle_job_result(checked, &mut self.outbox, now),
+            JobResult::Submissions(checked) => {
+                self.admission.handle_job_result(checked, &mut self.outbox, now)
+            }
             JobResult::Batch(prepared) => self.verification.handle_job_result(prepared, now),
             JobResult::Prefetch { generation, rows } => {
                 self.prefetch_job_count -= 1;
@@ -180,7 +208,7 @@ impl Validator {
         self.last_polled_at = now;
         self.sync.poll(now);
         self.process_sync_outputs(now);
-        let was_behind = self.is_behind();
+        let was_behind = self.is_behind;
         self.poll_consensus(now);
         let had_protocol_items = !self.protocol_queue.is_empty();
         self.execute_commits(now);
@@ -204,13 +232,20 @@ impl Validator {
         self.verification.send_attestations(&mut self.outbox, now);
         let is_waiting = self.admission.count_pending() > 0 && self.is_ready;
         self.statistics.record_progress(has_certified, is_waiting, now);
-        let has_new_payload = was_behind && !self.is_behind() || !had_protocol_items && !self.protocol_queue.is_empty();
-        self.has_more_work = has_new_payload || self.queries.has_ready() || was_execution_paused && has_certified;
+        let has_new_payload =
+            was_behind && !self.is_behind || !had_protocol_items && !self.protocol_queue.is_empty();
+        self.has_more_work =
+            has_new_payload || self.queries.has_ready() || was_execution_paused && has_certified;
     }
 
     fn update_readiness(&mut self) {
         let status = self.consensus.get_status();
-        self.can_report_height |= status.has_replayed && status.is_ready && self.commit.is_none();
+        let has_executed_all =
+            status.has_replayed && status.pending_commit_count == 0 && self.commit.is_none();
+        self.can_report_height |= status.is_ready && has_executed_all;
+        self.is_behind =
+            status.pending_commit_count as usize + self.certification.count_pending() > MAX_CERTIFICATION_LAG;
+        self.consensus.set_execution_lag(self.is_behind);
         self.is_ready = self.can_report_height && status.is_ready && !self.sync.is_execution_blocked();
     }
 
@@ -224,8 +259,6 @@ impl Validator {
             self.protocol_queue.push_tick();
             self.next_tick_at = now.saturating_add(self.commit_time.get_backup_delay().max(1));
         }
-        let is_behind = self.is_behind();
-        self.consensus.set_execution_lag(is_behind);
         let mut payload = Payload {
             admission: &mut self.admission,
             queue: &mut self.protocol_queue,
@@ -233,7 +266,7 @@ impl Validator {
             verification: &mut self.verification,
             executor: &self.executor,
             outbox: &mut self.outbox,
-            allows_requests: !is_behind,
+            allows_requests: !self.is_behind,
             now,
         };
         self.consensus.poll(&mut payload, &mut *self.log, now);
@@ -254,7 +287,9 @@ impl Validator {
                     self.outbox.send_when_durable(to, PeerMessage::Consensus(message), after);
                 }
                 mojave_consensus::Output::BatchReceived { author, batch } => received.push((author, batch)),
-                mojave_consensus::Output::SnapshotNeeded => self.sync.start_state_sync(self.executor.get_height(), now),
+                mojave_consensus::Output::SnapshotNeeded => {
+                    self.sync.start_state_sync(self.executor.get_height(), now)
+                }
             }
         }
         // The sync starts first, so that the disk works while this thread verifies.
@@ -273,7 +308,9 @@ impl Validator {
             }
             for output in outputs {
                 match output {
-                    mojave_sync::Output::Send { to, message } => self.outbox.send(to, PeerMessage::Sync(message)),
+                    mojave_sync::Output::Send { to, message } => {
+                        self.outbox.send(to, PeerMessage::Sync(message))
+                    }
                     mojave_sync::Output::Run { queue, job } => {
                         let queue = match queue {
                             mojave_sync::JobQueue::Flush => JobQueue::Flush,
@@ -282,8 +319,12 @@ impl Validator {
                         self.outbox.run(queue, || JobResult::Sync(job()));
                     }
                     mojave_sync::Output::Flushed { height } => self.executor.confirm_flush(height),
-                    mojave_sync::Output::ReleaseLog { before } => self.consensus.release_log(before, &mut *self.log),
-                    mojave_sync::Output::Attest(attestation) => self.protocol_queue.push_attestation(attestation),
+                    mojave_sync::Output::ReleaseLog { before } => {
+                        self.consensus.release_log(before, &mut *self.log)
+                    }
+                    mojave_sync::Output::Attest(attestation) => {
+                        self.protocol_queue.push_attestation(attestation)
+                    }
                     mojave_sync::Output::StateReplaced => self.handle_state_replaced(now),
                 }
             }

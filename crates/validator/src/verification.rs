@@ -22,11 +22,13 @@ use crate::{Config, JobQueue, PeerMessage};
 
 /// How many of one peer's attestations are remembered.
 const MAX_ATTESTATIONS_PER_PEER: usize = 1024;
-/// The encoded bytes of one author's batches that are prepared ahead of their commit.
-const MAX_PREPARED_BYTES_PER_AUTHOR: usize = 8 << 20;
+/// The memory of one author's batches that are prepared ahead of their commit.
+const MAX_PREPARED_BYTES_PER_AUTHOR: usize = 24 << 20;
+/// A batch with more items is invalid. This bounds its decoded size, since an item can be a single byte.
+pub(crate) const MAX_ITEMS_PER_BATCH: usize = 4096;
 const MAX_PREPARED_BATCHES_PER_AUTHOR: usize = 256;
-/// The size of a signed transfer, by which the work in a batch is estimated before it is decoded.
-const TYPICAL_ITEM_BYTES: usize = 155;
+/// Relayed bundles of this size take about as long to verify as one request.
+const BYTES_PER_ITEM_OF_WORK: usize = 1024;
 /// The most jobs in flight that no commit is waiting for.
 const MAX_EARLY_JOBS: usize = 64;
 
@@ -46,10 +48,25 @@ pub(crate) struct PreparedBatch {
     verdict: Verdict,
 }
 
+/// Returns the item count that `batch` declares.
+fn count_items(batch: &Batch) -> usize {
+    batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count) as usize)
+}
+
 /// Decodes `batch` and, given an `rng`, verifies it. A batch that does not decode has no items.
-fn prepare_batch(batch: &Batch, network: &Network, shard: ShardId, rng: Option<ChaCha20Rng>) -> PreparedBatch {
-    let Ok(items) = decode::<Vec<Item>>(batch.bytes()) else {
-        return PreparedBatch { digest: batch.digest(), items: Arc::default(), verdict: Verdict::SomeInvalid };
+fn prepare_batch(
+    batch: &Batch,
+    network: &Network,
+    shard: ShardId,
+    rng: Option<ChaCha20Rng>,
+) -> PreparedBatch {
+    let items = (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode::<Vec<Item>>(batch.bytes()));
+    let Some(Ok(items)) = items else {
+        return PreparedBatch {
+            digest: batch.digest(),
+            items: Arc::default(),
+            verdict: Verdict::SomeInvalid,
+        };
     };
     let mut items: Vec<_> = items.into_iter().map(attach_digest).collect();
     let verdict = rng.map_or(Verdict::Unchecked, |mut rng| {
@@ -113,7 +130,8 @@ impl Verification {
     }
 
     fn is_large(&self, batch: &Batch) -> bool {
-        batch.bytes().len() / TYPICAL_ITEM_BYTES >= self.config.tuning.min_offloaded_item_count
+        count_items(batch).max(batch.bytes().len() / BYTES_PER_ITEM_OF_WORK)
+            >= self.config.tuning.min_offloaded_item_count
     }
 
     fn is_attested(&self, author: ValidatorIndex, digest: &Digest) -> bool {
@@ -125,7 +143,8 @@ impl Verification {
     /// Makes room among the early batches of `author`, and notes `batch` as the newest.
     fn track_early_batch(&mut self, author: ValidatorIndex, batch: &Batch) {
         let batches = &mut self.early_batches[author.index()];
-        batches.push_back((batch.digest(), batch.bytes().len()));
+        let item_bytes = count_items(batch).min(MAX_ITEMS_PER_BATCH) * size_of::<VerifiedItem>();
+        batches.push_back((batch.digest(), batch.bytes().len() + item_bytes));
         let mut size_bytes: usize = batches.iter().map(|(_, size)| size).sum();
         while (size_bytes > MAX_PREPARED_BYTES_PER_AUTHOR || batches.len() > MAX_PREPARED_BATCHES_PER_AUTHOR)
             && let Some((digest, size)) = batches.pop_front()
@@ -137,7 +156,8 @@ impl Verification {
 
     /// Notes a batch of this validator, whose items admission has verified.
     pub fn insert_own(&mut self, batch: &Batch, items: Vec<VerifiedItem>, now: Micros) {
-        let prepared = PreparedBatch { digest: batch.digest(), items: Arc::new(items), verdict: Verdict::AllValid };
+        let prepared =
+            PreparedBatch { digest: batch.digest(), items: Arc::new(items), verdict: Verdict::AllValid };
         self.decoded.push(prepared.items.clone());
         self.track_early_batch(self.config.id.index, batch);
         self.slots.insert(batch.digest(), Slot { received_at: now, prepared: Some(prepared) });
@@ -164,7 +184,9 @@ impl Verification {
         if self.is_large(batch) {
             self.job_count += 1;
             let (batch, network) = (batch.clone(), self.config.network.clone());
-            outbox.run(JobQueue::Compute, move || JobResult::Batch(prepare_batch(&batch, &network, shard, rng)));
+            outbox.run(JobQueue::Compute, move || {
+                JobResult::Batch(prepare_batch(&batch, &network, shard, rng))
+            });
         } else {
             self.store_prepared(prepare_batch(batch, &self.config.network, shard, rng), now);
         }
@@ -241,7 +263,8 @@ impl Verification {
     }
 
     pub fn send_attestations(&mut self, outbox: &mut Outbox, now: Micros) {
-        if self.attestation_deadline.is_some_and(|deadline| now >= deadline || outbox.has_control_broadcast()) {
+        if self.attestation_deadline.is_some_and(|deadline| now >= deadline || outbox.has_control_broadcast())
+        {
             self.attestation_deadline = None;
             outbox.broadcast(PeerMessage::BatchesVerified(std::mem::take(&mut self.unsent_attestations)));
         }

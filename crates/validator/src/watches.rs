@@ -3,17 +3,20 @@
 use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
+use mojave_crypto::Signature;
+use mojave_execution::RefusedItem;
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, ProvenEntry, ReceiptBody, Refusal, RequestKey,
+    AccountId, BucketId, ClientId, Entry, Height, Micros, ProvenEntry, ReceiptBody, RequestKey,
     SUBSCRIPTION_LIFETIME_MS, ServerMessage, Step,
 };
 
 use crate::chain::RecentBlock;
 use crate::outbox::Outbox;
 
-/// The limits on `ClientMessage::Watch`. Admission bounds the watches of submissions.
+/// Above this, only light clients get further watches.
 const MAX_WATCHES: usize = 1 << 19;
 const MAX_WATCHES_PER_CLIENT: usize = 1 << 17;
+const LIGHT_CLIENT_WATCHES: usize = 256;
 const LIFETIME: Micros = SUBSCRIPTION_LIFETIME_MS * 1000;
 
 #[derive(Clone, Copy)]
@@ -22,6 +25,8 @@ pub(crate) struct Watch {
     pub account: AccountId,
     /// Whether it outlasts entries that are not final.
     pub awaits_final: bool,
+    /// The signature of the submitted request, if the watch came with one.
+    pub signature: Option<Signature>,
     pub created_at: Micros,
 }
 
@@ -40,15 +45,26 @@ pub(crate) struct Watches {
 
 impl Watches {
     pub fn has_capacity(&self, client: ClientId) -> bool {
-        self.by_key.len() < MAX_WATCHES && self.client_counts.get(&client).is_none_or(|count| *count < MAX_WATCHES_PER_CLIENT)
+        let limit =
+            if self.by_key.len() < MAX_WATCHES { MAX_WATCHES_PER_CLIENT } else { LIGHT_CLIENT_WATCHES };
+        self.client_counts.get(&client).is_none_or(|count| *count < limit)
     }
 
     pub fn insert(&mut self, key: RequestKey, watch: Watch) {
         let watches = self.by_key.entry(key).or_insert_with(|| Vec::with_capacity(1));
         // A client has at most two watches per key: on the sender and on the counterparty.
         let is_on_sender = watch.account == key.account;
-        match watches.iter_mut().find(|(old, _)| old.client == watch.client && (old.account == key.account) == is_on_sender) {
-            Some((old, _)) => *old = Watch { awaits_final: old.awaits_final || watch.awaits_final, ..watch },
+        match watches
+            .iter_mut()
+            .find(|(old, _)| old.client == watch.client && (old.account == key.account) == is_on_sender)
+        {
+            Some((old, _)) => {
+                *old = Watch {
+                    awaits_final: old.awaits_final || watch.awaits_final,
+                    signature: watch.signature.or(old.signature),
+                    ..watch
+                }
+            }
             None => {
                 watches.push((watch, 0));
                 *self.client_counts.entry(watch.client).or_default() += 1;
@@ -56,15 +72,22 @@ impl Watches {
         }
     }
 
-    /// Drops expired watches and recounts the others, once per second.
+    /// The next sweep drops the watches of `client`.
+    pub fn remove_client(&mut self, client: ClientId) {
+        self.client_counts.remove(&client);
+    }
+
+    /// Drops the watches that have expired or lost their client, and recounts the others, once per second.
     pub fn sweep(&mut self, now: Micros) {
         if now < self.next_sweep_at {
             return;
         }
         self.next_sweep_at = now.saturating_add(1_000_000);
-        self.client_counts.clear();
+        let connected = std::mem::take(&mut self.client_counts);
         self.by_key.retain(|_, watches| {
-            watches.retain(|(watch, _)| now.saturating_sub(watch.created_at) < LIFETIME);
+            watches.retain(|(watch, _)| {
+                now.saturating_sub(watch.created_at) < LIFETIME && connected.contains_key(&watch.client)
+            });
             watches.iter().for_each(|(watch, _)| *self.client_counts.entry(watch.client).or_default() += 1);
             !watches.is_empty()
         });
@@ -99,9 +122,14 @@ impl Watches {
         }
     }
 
-    /// Passes on a refusal by execution. Anyone can have a request refused under another's key, so the watch stays.
-    pub fn refuse(&self, key: RequestKey, account: AccountId, refusal: Refusal, outbox: &mut Outbox) {
-        for (watch, _) in self.by_key.get(&key).into_iter().flatten().filter(|(watch, _)| watch.account == account) {
+    /// Passes on a refusal by execution. Anyone can have a request refused under another's key, so only those who
+    /// sent the very same request hear of it.
+    pub fn refuse(&self, refused: RefusedItem, outbox: &mut Outbox) {
+        let RefusedItem { key, account, signature, refusal } = refused;
+        let watches = self.by_key.get(&key).into_iter().flatten();
+        for (watch, _) in
+            watches.filter(|(watch, _)| watch.account == account && watch.signature == signature)
+        {
             outbox.refuse(watch.client, key, account, refusal);
         }
     }
@@ -110,7 +138,11 @@ impl Watches {
     pub fn take_buckets(&mut self, is_selected: impl Fn(BucketId) -> bool) -> Vec<(RequestKey, Watch)> {
         let mut taken = Vec::new();
         self.by_key.retain(|key, watches| {
-            taken.extend(watches.extract_if(.., |(watch, _)| is_selected(watch.account.bucket())).map(|(watch, _)| (*key, watch)));
+            taken.extend(
+                watches
+                    .extract_if(.., |(watch, _)| is_selected(watch.account.bucket()))
+                    .map(|(watch, _)| (*key, watch)),
+            );
             !watches.is_empty()
         });
         taken.sort_by_key(|(key, watch)| (*key, watch.client, watch.account));

@@ -79,7 +79,15 @@ fn cut_falls_between_two_items_of_one_commit() {
         [(0, 2), (1, 0)]
     );
     let wrong_shard = Refusal::WrongShard { owner: ShardId(2) };
-    assert_eq!(blocks[1].refusals, [(after.request.key, sender, wrong_shard)]);
+    assert_eq!(
+        blocks[1].refusals,
+        [mojave_execution::RefusedItem {
+            key: after.request.key,
+            account: sender,
+            signature: Some(after.signature),
+            refusal: wrong_shard
+        }]
+    );
     let cut_height = blocks[1].header.height;
     assert_eq!(test.read_at(1, cut_height, Query::Account(sender)), Some(Answer::Refused(wrong_shard)));
 

@@ -57,7 +57,12 @@ fn prove_emits_only_existing_records() {
     );
     assert_eq!(
         test.commit(0, vec![prove])[0].refusals,
-        [(key, recipient, Refusal::WrongShard { owner: ShardId(1) })]
+        [mojave_execution::RefusedItem {
+            key: key,
+            account: recipient,
+            signature: None,
+            refusal: Refusal::WrongShard { owner: ShardId(1) }
+        }]
     );
     test.verify_history();
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use batch::{Batch, Progress};
 use mojave_types::{
-    Answer, CONTROL_SHARD, ClientMessage, Height, MAX_QUERIES_PER_READ, Micros, Query, Refusal, ShardId,
+    Answer, CONTROL_SHARD, ClientMessage, Height, MAX_READ_WEIGHT, Micros, Query, Refusal, ShardId,
     ValidatorId, ValidatorSet,
 };
 use probe::Probe;
@@ -19,8 +19,6 @@ use crate::{CallId, ClientError, ReadResult};
 /// The probes of one shard start at least this far apart, and at most four per round trip.
 const MIN_PROBE_INTERVAL: Micros = 1000;
 const MAX_PROBE_INTERVAL: Micros = 25_000;
-/// A query with a large answer counts as this many towards `MAX_QUERIES_PER_READ`.
-const LARGE_QUERY_WEIGHT: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Target {
@@ -60,13 +58,6 @@ fn find_shard(query: &Query, target: Target, context: &Context) -> ShardId {
     match target {
         Target::Owner => query.get_bucket().map_or(CONTROL_SHARD, |bucket| context.routes.get_owner(bucket)),
         Target::Shard(shard) | Target::Height(shard, _) => shard,
-    }
-}
-
-fn get_weight(query: &Query) -> usize {
-    match query {
-        Query::Account(_) | Query::Record { .. } | Query::Ticket { .. } | Query::Header => 1,
-        _ => LARGE_QUERY_WEIGHT,
     }
 }
 
@@ -251,8 +242,8 @@ impl Reads {
         while remaining.peek().is_some() {
             let mut weight = 0;
             let mut has_room = |(_, query): &(CallId, Query)| {
-                weight += get_weight(query);
-                weight <= MAX_QUERIES_PER_READ
+                weight += query.get_weight();
+                weight <= MAX_READ_WEIGHT
             };
             let (reads, queries) = std::iter::from_fn(|| remaining.next_if(&mut has_room)).unzip();
             self.last_message_id += 1;

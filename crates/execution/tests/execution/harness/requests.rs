@@ -57,7 +57,7 @@ impl TestNetwork {
     /// Commits `signed` on `shard` and returns its first entry or its refusal.
     pub fn submit_to(&mut self, shard: u16, signed: &SignedRequest) -> Result<Entry, Refusal> {
         let block = &self.commit(shard, vec![Item::Request(signed.clone())])[0];
-        block.refusals.first().map_or_else(|| Ok(block.entries.get(0)), |(_, _, refusal)| Err(*refusal))
+        block.refusals.first().map_or_else(|| Ok(block.entries.get(0)), |refused| Err(refused.refusal))
     }
 
     pub fn submit(&mut self, signed: &SignedRequest) -> Result<Entry, Refusal> {
