@@ -1,0 +1,83 @@
+//! The simulated clock and the events that are scheduled on it.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use mojave_types::{Micros, ValidatorId};
+use mojave_validator::JobQueue;
+
+use crate::faults::Fault;
+
+/// The true time at which every run starts.
+pub const START_TIME: Micros = 1_800_000_000_000_000;
+
+/// An index of `World::nodes`. Twins are two nodes with one validator id.
+pub type NodeIndex = usize;
+pub type Frame = Rc<Vec<u8>>;
+
+/// What a validator process receives.
+pub enum Input {
+    Peer(ValidatorId, Frame),
+    Client(usize, Frame),
+}
+
+pub enum Event {
+    DeliverToNode(NodeIndex, Input),
+    DeliverToClient { client: usize, from: ValidatorId, frame: Frame },
+    PollNode(NodeIndex),
+    PollClient(usize),
+    /// `incarnation` counts the starts of the node, so that a crash cancels its disk work.
+    CompleteSync { node: NodeIndex, incarnation: u64 },
+    RunJob { node: NodeIndex, incarnation: u64, queue: JobQueue },
+    Fault(Fault),
+    SendRequest,
+    ReadControlState,
+    Heal,
+}
+
+pub struct Agenda {
+    pub now: Micros,
+    events: BTreeMap<(Micros, u64), Event>,
+    pub scheduled_count: u64,
+}
+
+impl Agenda {
+    pub fn new() -> Self {
+        Self { now: START_TIME, events: BTreeMap::new(), scheduled_count: 0 }
+    }
+
+    pub fn schedule_at(&mut self, time: Micros, event: Event) {
+        self.scheduled_count += 1;
+        self.events.insert((time.max(self.now), self.scheduled_count), event);
+    }
+
+    pub fn schedule_after(&mut self, delay: Micros, event: Event) {
+        self.schedule_at(self.now.saturating_add(delay), event);
+    }
+
+    /// Advances the clock to the next event and returns it.
+    pub fn pop(&mut self) -> Option<Event> {
+        let ((time, _), event) = self.events.pop_first()?;
+        self.now = time;
+        Some(event)
+    }
+}
+
+/// The pending poll of one process. An event whose time it no longer names is obsolete.
+#[derive(Default)]
+pub struct PollTimer(Option<Micros>);
+
+impl PollTimer {
+    pub fn request(&mut self, time: Micros, event: Event, agenda: &mut Agenda) {
+        let time = time.max(agenda.now);
+        if self.0.is_none_or(|pending| time < pending) {
+            self.0 = Some(time);
+            agenda.schedule_at(time, event);
+        }
+    }
+
+    /// Returns whether the poll is due at `now`, and clears it if so.
+    pub fn fire(&mut self, now: Micros) -> bool {
+        self.0.take_if(|time| *time <= now).is_some()
+    }
+}

@@ -1,0 +1,152 @@
+//! One simulated client process: the production client, and the record of what it sent and received.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mojave_checker::{BlockLog, History, RequestTag};
+use mojave_client::{CallId, ClientConfig, ClientCore, ClientError, ClientEvent};
+use mojave_types::{Answer, ControlView, Height, Micros, Network, Query, Refusal, ShardId, SignedPlan, SignedRequest};
+
+use crate::agenda::{Agenda, Event, PollTimer};
+use crate::traffic::Traffic;
+
+const TURN_DURATION: Micros = 1000;
+
+enum Call {
+    Submit(RequestTag, Box<SignedRequest>),
+    Read { started_at: Micros, query: Query },
+    Follow { last_height: Height },
+}
+
+#[derive(Default)]
+pub struct Records {
+    pub history: History,
+    pub blocks: BlockLog,
+}
+
+pub struct ClientHost {
+    index: usize,
+    network: Arc<Network>,
+    pub core: ClientCore,
+    calls: BTreeMap<CallId, Call>,
+    /// The plan in flight. Nothing waits for its verdict.
+    plan_call: Option<CallId>,
+    poll_timer: PollTimer,
+}
+
+impl ClientHost {
+    pub fn new(index: usize, network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
+        let core = ClientCore::new(network.clone(), config, seed);
+        Self { index, network, core, calls: BTreeMap::new(), plan_call: None, poll_timer: PollTimer::default() }
+    }
+
+    pub fn wake(&mut self, agenda: &mut Agenda) {
+        self.poll_timer.request(agenda.now + TURN_DURATION, Event::PollClient(self.index), agenda);
+    }
+
+    fn track(&mut self, id: Result<CallId, ClientError>, call: Call, agenda: &mut Agenda) {
+        self.calls.insert(id.expect("a simulated client stays far below its limits"), call);
+        self.wake(agenda);
+    }
+
+    pub fn submit(&mut self, request: SignedRequest, records: &mut Records, agenda: &mut Agenda) {
+        let tag = records.history.record_request(agenda.now, &request);
+        let id = self.core.submit(request.clone(), agenda.now);
+        self.track(id, Call::Submit(tag, Box::new(request)), agenda);
+    }
+
+    pub fn read(&mut self, query: Query, agenda: &mut Agenda) {
+        let id = self.core.read(query.clone(), agenda.now);
+        self.track(id, Call::Read { started_at: agenda.now, query }, agenda);
+    }
+
+    pub fn cancel_plan(&mut self) {
+        self.plan_call.take().into_iter().for_each(|call| self.core.cancel(call));
+    }
+
+    pub fn submit_plan(&mut self, plan: SignedPlan, agenda: &mut Agenda) {
+        self.cancel_plan();
+        self.plan_call = self.core.submit_plan(plan, agenda.now).ok();
+        self.wake(agenda);
+    }
+
+    pub fn fetch_blocks(&mut self, shard: ShardId, last_height: Height, agenda: &mut Agenda) {
+        let id = self.core.follow_blocks(shard, 1, agenda.now);
+        self.track(id, Call::Follow { last_height }, agenda);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn describe_calls(&self) -> Vec<String> {
+        let describe = |call: &Call| match call {
+            Call::Submit(_, signed) => format!("{:?} in bucket {}", signed.request, signed.request.key.account.bucket()),
+            Call::Read { query, .. } => format!("{query:?}"),
+            Call::Follow { last_height } => format!("blocks up to {last_height}"),
+        };
+        self.calls.values().take(3).map(describe).collect()
+    }
+
+    /// Runs one turn. Returns the control state if a read of it has finished.
+    pub fn poll(&mut self, traffic: &mut Traffic, records: &mut Records, agenda: &mut Agenda) -> Result<Option<Box<ControlView>>, String> {
+        if !self.poll_timer.fire(agenda.now) {
+            return Ok(None);
+        }
+        self.core.poll(agenda.now);
+        let mut view = None;
+        while let Some(event) = self.core.next_event() {
+            view = self.record_event(event, traffic, records, agenda.now)?.or(view);
+        }
+        Ok(view)
+    }
+
+    pub fn schedule_deadline(&mut self, agenda: &mut Agenda) {
+        if let Some(deadline) = self.core.next_deadline() {
+            self.poll_timer.request(deadline.max(agenda.now + TURN_DURATION), Event::PollClient(self.index), agenda);
+        }
+    }
+
+    fn record_event(&mut self, event: ClientEvent, traffic: &mut Traffic, records: &mut Records, now: Micros) -> Result<Option<Box<ControlView>>, String> {
+        let history = &mut records.history;
+        match event {
+            ClientEvent::Saved { call, outcome } => {
+                if let Some(Call::Submit(tag, _)) = self.calls.get(&call) {
+                    history.record_outcome(now, *tag, outcome.header(), &outcome.proven);
+                }
+            }
+            ClientEvent::Finished { call, result } => {
+                let Some(Call::Submit(tag, signed)) = self.calls.remove(&call) else { return Err("a call finished twice".to_owned()) };
+                match result {
+                    Ok(outcome) => {
+                        history.record_outcome(now, tag, outcome.header(), &outcome.proven);
+                        traffic.observe_outcome(&signed.request, outcome.entry());
+                    }
+                    Err(ClientError::IdConflict(outcome)) => history.record_conflict(now, tag, outcome.header(), &outcome.proven),
+                    Err(ClientError::Refused(Refusal::BadSignature)) if !signed.verify(&self.network) => {}
+                    Err(ClientError::Refused(Refusal::UnknownKey)) if crate::traffic::may_have_unknown_key(&signed) => {}
+                    Err(error) => return Err(format!("{:?} failed: {error}", signed.request)),
+                }
+            }
+            ClientEvent::Read { call, result } => {
+                let Some(Call::Read { started_at, query }) = self.calls.remove(&call) else { return Err("a read finished twice".to_owned()) };
+                let read = result.map_err(|error| format!("{query:?} failed: {error}"))?;
+                if let Answer::Control(view) = read.answer {
+                    return Ok(Some(view));
+                }
+                history.record_read(started_at, now, read.shard, read.height, query, read.answer);
+            }
+            ClientEvent::Blocks { call, result } => {
+                for block in result.map_err(|error| format!("following blocks failed: {error}"))? {
+                    records.blocks.push(&block);
+                    if matches!(self.calls.get(&call), Some(Call::Follow { last_height }) if *last_height == block.certificate.header.height) {
+                        self.calls.remove(&call);
+                        self.core.cancel(call);
+                    }
+                }
+            }
+            ClientEvent::LookedUp { .. } | ClientEvent::PlanDecided { .. } | ClientEvent::ValidatorStatus { .. } => {}
+        }
+        Ok(None)
+    }
+}

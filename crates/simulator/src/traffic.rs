@@ -1,0 +1,167 @@
+//! Draws requests and reads of every kind on a few accounts, so that they conflict often.
+
+use std::collections::BTreeMap;
+
+use mojave_crypto::SecretKey;
+use mojave_types::testing::derive_key;
+use mojave_types::{
+    AccountId, Entry, EventId, Micros, Network, Operation, Query, Request, RequestId, RequestKey, SeatChoice, SeatRange,
+    SignedRequest, Status, TicketId, TicketTerms,
+};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha20Rng;
+
+use crate::scenario::{ACCOUNT_COUNT, get_account_id, get_key_name, get_recovery_key_name};
+
+/// The first accounts issue one event each.
+const ISSUER_COUNT: usize = 2;
+const SEAT_COUNT: u32 = 8;
+/// The last accounts also rotate keys and freeze.
+const FIRST_ROTATING_ACCOUNT: usize = ACCOUNT_COUNT - 2;
+
+pub struct Traffic {
+    rng: ChaCha20Rng,
+    sent: Vec<SignedRequest>,
+    /// The probable holder of each sold ticket, as an account index.
+    holders: BTreeMap<TicketId, usize>,
+    listed: Vec<(TicketId, usize)>,
+    key_generations: [usize; ACCOUNT_COUNT],
+}
+
+fn find_account_index(id: AccountId) -> Option<usize> {
+    (0..ACCOUNT_COUNT).find(|index| get_account_id(*index) == id)
+}
+
+impl Traffic {
+    pub fn new(rng: ChaCha20Rng) -> Self {
+        Self { rng, sent: Vec::new(), holders: BTreeMap::new(), listed: Vec::new(), key_generations: [0; ACCOUNT_COUNT] }
+    }
+
+    /// Learns from the final `entry` of `request` who holds which ticket and key.
+    pub fn observe_outcome(&mut self, request: &Request, entry: &Entry) {
+        let Some(sender) = find_account_index(request.key.account).filter(|_| entry.status == Status::Settled) else { return };
+        match request.operation {
+            Operation::Purchase { event, .. } => {
+                self.holders.extend(entry.seats.iter().map(|seat| (TicketId { event, seat: *seat }, sender)));
+            }
+            Operation::TransferTicket { ticket, to } => self.holders.extend(find_account_index(to).map(|index| (ticket, index))),
+            Operation::ListTicket { ticket, .. } => self.listed.push((ticket, sender)),
+            Operation::RotateKey { .. } => self.key_generations[sender] = 1,
+            _ => {}
+        }
+    }
+
+    /// Returns an account that sometimes does not exist, unless the registrar has opened it.
+    fn draw_recipient(&mut self) -> AccountId {
+        get_account_id(self.rng.random_range(0..ACCOUNT_COUNT + 2))
+    }
+
+    fn draw_event(&mut self) -> EventId {
+        EventId { issuer: get_account_id(self.rng.random_range(0..ISSUER_COUNT)), number: 0 }
+    }
+
+    fn draw_ticket(&mut self) -> (TicketId, usize) {
+        let known: Vec<_> = self.holders.iter().map(|(ticket, holder)| (*ticket, *holder)).collect();
+        known.choose(&mut self.rng).copied().unwrap_or_else(|| (TicketId { event: self.draw_event(), seat: 0 }, 0))
+    }
+
+    fn draw_purchase(&mut self) -> Operation {
+        let max_total = self.rng.random_range(90..400);
+        if let Some((ticket, holder)) = self.listed.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.5)) {
+            let seats = SeatChoice::Named(vec![ticket.seat]);
+            return Operation::Purchase { seller: get_account_id(holder), event: ticket.event, seats, max_total };
+        }
+        let (event, seat) = (self.draw_event(), self.rng.random_range(0..SEAT_COUNT));
+        let seats = match self.rng.random_range(0..4) {
+            0 => SeatChoice::Any(self.rng.random_range(1..3)),
+            1 => SeatChoice::Named(vec![seat, seat + 1]),
+            _ => SeatChoice::Named(vec![seat]),
+        };
+        Operation::Purchase { seller: event.issuer, event, seats, max_total }
+    }
+
+    fn build_issue(first_seat: u32) -> Operation {
+        let terms = TicketTerms { face_price: 100, royalty_bps: 1000, resale_cap: 200 };
+        Operation::IssueTickets { event_number: 0, range: SeatRange { first_seat, seat_count: SEAT_COUNT, terms, opens_at_ms: 0 } }
+    }
+
+    /// Returns the index of a sender and its operation.
+    fn draw_operation(&mut self) -> (usize, Operation) {
+        let sender = self.rng.random_range(0..ACCOUNT_COUNT);
+        let issuer = sender % ISSUER_COUNT;
+        let rotating = FIRST_ROTATING_ACCOUNT + sender % 2;
+        let (ticket, holder) = self.draw_ticket();
+        match self.rng.random_range(0..100) {
+            _ if self.sent.len() < ISSUER_COUNT => (self.sent.len(), Self::build_issue(0)),
+            0..30 => (sender, Operation::Transfer { to: self.draw_recipient(), amount: self.rng.random_range(0..1500) }),
+            30..58 => (sender, self.draw_purchase()),
+            58..68 => (holder, Operation::ListTicket { ticket, price: self.rng.random_range(50..220) }),
+            68..70 => (holder, Operation::CancelListing { ticket }),
+            70..79 => (holder, Operation::TransferTicket { ticket, to: self.draw_recipient() }),
+            79..82 => (holder, Operation::RedeemTicket { ticket }),
+            82..89 => (holder, Operation::RefundTicket { ticket }),
+            89..92 => (issuer, Operation::CancelEvent { event_number: 0 }),
+            92..94 => (issuer, Self::build_issue(self.rng.random_range(0..2 * SEAT_COUNT))),
+            94..96 => {
+                (rotating, Operation::RotateKey { key: derive_key(&get_key_name(rotating, 1)).public_key(), recovery_key: None })
+            }
+            96..98 => (rotating, Operation::FreezeAccount),
+            _ => (rotating, Operation::UnfreezeAccount),
+        }
+    }
+
+    fn choose_key(&mut self, sender: usize) -> SecretKey {
+        let uses_recovery_key = sender >= FIRST_ROTATING_ACCOUNT && self.rng.random_bool(0.3);
+        derive_key(&if uses_recovery_key { get_recovery_key_name(sender) } else { get_key_name(sender, self.key_generations[sender]) })
+    }
+
+    /// Returns the bytes of an earlier request.
+    pub fn draw_resend(&mut self) -> Option<SignedRequest> {
+        self.sent.choose(&mut self.rng).cloned()
+    }
+
+    pub fn draw_request(&mut self, network: &Network, now: Micros) -> SignedRequest {
+        let kind = if self.sent.len() < ISSUER_COUNT { u32::MAX } else { self.rng.random_range(0..100) };
+        if kind < 15 && let Some(resend) = self.draw_resend() {
+            return resend;
+        }
+        let (sender, mut operation) = self.draw_operation();
+        let mut key = RequestKey { account: get_account_id(sender), id: RequestId::new(now / 1000, self.rng.random()) };
+        let mut secret_key = self.choose_key(sender);
+        let mut expires_at_ms = None;
+        match kind {
+            15..20 => key = self.sent.iter().rev().map(|sent| sent.request.key).find(|old| old.account == key.account).unwrap_or(key),
+            20..25 => expires_at_ms = Some(now / 1000 + self.rng.random_range(0..300)),
+            25..27 => secret_key = derive_key("stranger"),
+            27..31 => {
+                let account = self.draw_recipient();
+                operation = Operation::OpenAccount { account, key: secret_key.public_key(), recovery_key: None };
+                (key.account, secret_key) = (network.genesis.registrar, derive_key("registrar"));
+            }
+            _ => {}
+        }
+        let mut signed = Request { key, expires_at_ms, operation }.sign(network, &secret_key);
+        if kind == 31 {
+            signed.signature.0[40] ^= 1;
+        }
+        self.sent.push(signed.clone());
+        signed
+    }
+
+    pub fn draw_query(&mut self) -> Query {
+        let (ticket, holder) = self.draw_ticket();
+        match self.rng.random_range(0..10) {
+            0 => Query::Ticket { holder: get_account_id(holder), ticket },
+            1 => Query::Event(ticket.event),
+            2 => Query::Tickets { holder: get_account_id(holder), after: None, limit: 100 },
+            _ => Query::Account(self.draw_recipient()),
+        }
+    }
+}
+
+/// Returns whether `unknown_key` is a possible answer: a stranger signed, or the account may have rotated its key.
+pub fn may_have_unknown_key(signed: &SignedRequest) -> bool {
+    signed.public_key == derive_key("stranger").public_key()
+        || find_account_index(signed.request.key.account).is_some_and(|index| index >= FIRST_ROTATING_ACCOUNT)
+}
