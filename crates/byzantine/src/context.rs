@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use mojave_consensus::{Batch, MAX_BATCHES_PER_VERTEX, Message, Proposal, Signer, Vertex};
 use mojave_crypto::SecretKey;
-use mojave_types::{ClientId, Item, Micros, Network, Round, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode};
+use mojave_types::{
+    ClientId, Item, Micros, Network, Round, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode,
+};
 use mojave_validator::{Effect, PeerMessage};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -37,7 +39,8 @@ impl Context {
 
     /// Returns `count` random members of the committee other than this validator.
     pub fn choose_peers(&self, count: usize, rng: &mut ChaCha8Rng) -> ValidatorSet {
-        let mut peers: Vec<_> = self.network.committee_size.members().iter().filter(|index| *index != self.id.index).collect();
+        let mut peers: Vec<_> =
+            self.network.committee_size.members().iter().filter(|index| *index != self.id.index).collect();
         peers.shuffle(rng);
         peers.into_iter().take(count).collect()
     }
@@ -61,7 +64,12 @@ impl Context {
     }
 
     /// Sends `proposal` with the changes that `alter` makes, validly signed.
-    pub fn send_altered_proposal(&mut self, to: ValidatorSet, proposal: &Proposal, alter: impl FnOnce(&mut Vertex)) {
+    pub fn send_altered_proposal(
+        &mut self,
+        to: ValidatorSet,
+        proposal: &Proposal,
+        alter: impl FnOnce(&mut Vertex),
+    ) {
         let mut vertex = proposal.vertex.clone();
         alter(&mut vertex);
         let altered = Message::Proposal(Arc::new(self.signer.sign_vertex(vertex, proposal.sequence)));
@@ -69,7 +77,13 @@ impl Context {
     }
 
     /// Sends `proposal` with a further batch of `items` at the front, which only `batch_recipients` receive.
-    pub fn send_with_batch(&mut self, to: ValidatorSet, proposal: &Proposal, items: &[Item], batch_recipients: ValidatorSet) -> Batch {
+    pub fn send_with_batch(
+        &mut self,
+        to: ValidatorSet,
+        proposal: &Proposal,
+        items: &[Item],
+        batch_recipients: ValidatorSet,
+    ) -> Batch {
         let batch = Batch::new(encode(items));
         let message = PeerMessage::Consensus(Message::Batch(batch.clone()));
         self.send(self.id.shard, ValidatorSet(to.0 & batch_recipients.0), message);

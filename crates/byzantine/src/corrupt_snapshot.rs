@@ -28,7 +28,13 @@ fn corrupt_part(part: Part, bytes: &mut Vec<u8>) {
 }
 
 impl Strategy for CorruptSnapshot {
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, mut message: PeerMessage, context: &mut Context) {
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        mut message: PeerMessage,
+        context: &mut Context,
+    ) {
         match &mut message {
             PeerMessage::Sync(mojave_sync::Message::Data { part, bytes, .. }) => {
                 corrupt_part(*part, bytes);
@@ -38,7 +44,9 @@ impl Strategy for CorruptSnapshot {
                 offers.iter_mut().for_each(|offer| offer.manifest.digest.0[0] ^= 1);
                 context.fault_count += 1;
             }
-            PeerMessage::Sync(mojave_sync::Message::Request { subject: Subject::Move(id), .. }) if self.claimed.insert(*id) => {
+            PeerMessage::Sync(mojave_sync::Message::Request { subject: Subject::Move(id), .. })
+                if self.claimed.insert(*id) =>
+            {
                 self.lies.push(Item::Attestation(Attestation::Staged { id: *id }));
             }
             PeerMessage::Consensus(Message::Batch(batch)) => {

@@ -23,7 +23,13 @@ fn falsify_answer(answer: &mut Answer) {
 }
 
 impl Strategy for Equivocate {
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, mut message: PeerMessage, context: &mut Context) {
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        mut message: PeerMessage,
+        context: &mut Context,
+    ) {
         let mut rng = context.rng.clone();
         let count = rng.random_range(1..=context.network.committee_size.quorum());
         let deceived = ValidatorSet(to.0 & context.choose_peers(count, &mut rng).0);
@@ -36,7 +42,8 @@ impl Strategy for Equivocate {
             PeerMessage::Consensus(Message::Votes(votes)) => {
                 let mut references = votes.references.clone();
                 references.iter_mut().for_each(|reference| reference.digest.0[0] ^= 1);
-                let conflicting = Message::Votes(Arc::new(context.signer.sign_votes(references, votes.sequence)));
+                let conflicting =
+                    Message::Votes(Arc::new(context.signer.sign_votes(references, votes.sequence)));
                 context.send_faulty(shard, deceived, PeerMessage::Consensus(conflicting), 0);
             }
             PeerMessage::BlockSignature(BlockSignature { height, header_hash, .. }) => {
@@ -49,7 +56,12 @@ impl Strategy for Equivocate {
                 context.send_faulty(shard, deceived, PeerMessage::BlockSignature(conflicting), 0);
             }
             PeerMessage::Bundle { bundle, .. } => {
-                bundle.run.segments.iter_mut().filter_map(|segment| segment.last_mut()).for_each(|byte| *byte ^= 1);
+                bundle
+                    .run
+                    .segments
+                    .iter_mut()
+                    .filter_map(|segment| segment.last_mut())
+                    .for_each(|byte| *byte ^= 1);
                 others = to;
             }
             _ => others = to,
@@ -60,21 +72,41 @@ impl Strategy for Equivocate {
     fn send_to_client(&mut self, to: ClientId, mut message: ServerMessage, context: &mut Context) {
         context.fault_count += 1;
         match &mut message {
-            ServerMessage::Height { executed, .. } => *executed = if context.rng.random_bool(0.5) { 0 } else { 1 << 63 },
+            ServerMessage::Height { executed, .. } => {
+                *executed = if context.rng.random_bool(0.5) { 0 } else { 1 << 63 }
+            }
             ServerMessage::Answers { answers, .. } => answers.iter_mut().for_each(falsify_answer),
-            ServerMessage::Blocks { blocks, .. } => blocks.iter_mut().filter_map(|block| block.last_mut()).for_each(|byte| *byte ^= 1),
+            ServerMessage::Blocks { blocks, .. } => {
+                blocks.iter_mut().filter_map(|block| block.last_mut()).for_each(|byte| *byte ^= 1)
+            }
             ServerMessage::Entries { entries, .. } if context.rng.random_bool(0.5) => {
                 for proven in entries {
                     let is_settled = proven.entry.status == Status::Settled;
-                    proven.entry.status = if is_settled { Status::Rejected(RejectCode::InsufficientFunds) } else { Status::Settled };
+                    proven.entry.status = if is_settled {
+                        Status::Rejected(RejectCode::InsufficientFunds)
+                    } else {
+                        Status::Settled
+                    };
                 }
             }
             ServerMessage::Entries { entries, .. } => {
                 for proven in entries {
                     let owner = ShardId(context.rng.random_range(0..=context.network.shard_count() as u16));
-                    let refusals = [Refusal::WrongShard { owner }, Refusal::UnknownKey, Refusal::BadSignature, Refusal::Overloaded { retry_after_ms: u32::MAX }];
+                    let refusals = [
+                        Refusal::WrongShard { owner },
+                        Refusal::UnknownKey,
+                        Refusal::BadSignature,
+                        Refusal::Overloaded { retry_after_ms: u32::MAX },
+                    ];
                     let refusal = refusals[context.rng.random_range(0..refusals.len())];
-                    context.reply(to, ServerMessage::Refused { key: proven.entry.key, account: proven.entry.account, refusal });
+                    context.reply(
+                        to,
+                        ServerMessage::Refused {
+                            key: proven.entry.key,
+                            account: proven.entry.account,
+                            refusal,
+                        },
+                    );
                 }
                 return;
             }

@@ -21,9 +21,11 @@ impl Strategy for ForgeItems {
     fn accepts_client_message(&mut self, message: &ClientMessage, context: &mut Context) -> bool {
         if let ClientMessage::Submit(signed) = message {
             let mut forged = signed.clone();
-            forged.request.operation = Operation::Transfer { to: context.network.genesis.registrar, amount: 1 };
+            forged.request.operation =
+                Operation::Transfer { to: context.network.genesis.registrar, amount: 1 };
             let signed_by_stranger = forged.request.clone().sign(&context.network, &context.secret_key);
-            self.items.extend([forged, signed_by_stranger, signed.clone(), signed.clone()].map(Item::Request));
+            self.items
+                .extend([forged, signed_by_stranger, signed.clone(), signed.clone()].map(Item::Request));
             self.items.truncate(MAX_COLLECTED_ITEMS);
         }
         true
@@ -39,7 +41,8 @@ impl Strategy for ForgeItems {
                 forged.run.later_digests.clear();
                 forged.state.sent_count = forged.run.end_sequence();
                 let digests = forged.run.segments.iter().map(|segment| hash_segment(segment));
-                forged.state.head = digests.fold(forged.run.previous_head, |head, digest| extend_chain(&head, &digest));
+                forged.state.head =
+                    digests.fold(forged.run.previous_head, |head, digest| extend_chain(&head, &digest));
                 self.items.extend([Item::Bundle(forged), Item::Bundle(bundle.clone())]);
                 self.items.truncate(MAX_COLLECTED_ITEMS);
             }
@@ -48,14 +51,27 @@ impl Strategy for ForgeItems {
         true
     }
 
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, context: &mut Context) {
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+        context: &mut Context,
+    ) {
         match &message {
-            PeerMessage::Consensus(Message::Proposal(proposal)) if !self.items.is_empty() && context.rng.random_bool(0.5) => {
+            PeerMessage::Consensus(Message::Proposal(proposal))
+                if !self.items.is_empty() && context.rng.random_bool(0.5) =>
+            {
                 context.send_with_batch(to, proposal, &std::mem::take(&mut self.items), to);
                 return;
             }
             PeerMessage::Consensus(Message::Votes(_)) => {
-                context.send_faulty(shard, to, PeerMessage::BatchesVerified(std::mem::take(&mut self.seen_batches)), 0);
+                context.send_faulty(
+                    shard,
+                    to,
+                    PeerMessage::BatchesVerified(std::mem::take(&mut self.seen_batches)),
+                    0,
+                );
             }
             // A certified bundle also goes to a shard that it is not for.
             PeerMessage::Bundle { .. } => {

@@ -18,7 +18,9 @@ use std::sync::Arc;
 
 use context::Context;
 use mojave_crypto::SecretKey;
-use mojave_types::{ClientId, ClientMessage, Micros, Network, ServerMessage, ShardId, ValidatorId, ValidatorSet};
+use mojave_types::{
+    ClientId, ClientMessage, Micros, Network, ServerMessage, ShardId, ValidatorId, ValidatorSet,
+};
 use mojave_validator::{Effect, PeerMessage};
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +58,13 @@ trait Strategy {
         true
     }
 
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, context: &mut Context);
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+        context: &mut Context,
+    );
 
     fn send_to_client(&mut self, to: ClientId, message: ServerMessage, context: &mut Context) {
         context.reply(to, message);
@@ -69,7 +77,13 @@ pub struct Adversary {
 }
 
 impl Adversary {
-    pub fn new(behavior: Behavior, network: Arc<Network>, id: ValidatorId, secret_key: SecretKey, seed: u64) -> Self {
+    pub fn new(
+        behavior: Behavior,
+        network: Arc<Network>,
+        id: ValidatorId,
+        secret_key: SecretKey,
+        seed: u64,
+    ) -> Self {
         let strategy: Box<dyn Strategy> = match behavior {
             Behavior::Withhold => Box::new(withhold::Withhold),
             Behavior::Equivocate => Box::new(equivocate::Equivocate),
@@ -84,7 +98,8 @@ impl Adversary {
 
     /// Returns whether the validator should see `message`. Status requests always pass, for monitoring.
     pub fn accepts_client_message(&mut self, message: &ClientMessage) -> bool {
-        matches!(message, ClientMessage::GetStatus { .. }) || self.strategy.accepts_client_message(message, &mut self.context)
+        matches!(message, ClientMessage::GetStatus { .. })
+            || self.strategy.accepts_client_message(message, &mut self.context)
     }
 
     pub fn accepts_peer_message(&mut self, message: &PeerMessage) -> bool {
@@ -102,7 +117,9 @@ impl Adversary {
                     context.reply(to, ServerMessage::Status { id, status });
                 }
                 Effect::SendClient { to, message } => self.strategy.send_to_client(to, message, context),
-                Effect::SendPeer { shard, to, message } => self.strategy.send_to_peers(shard, to, message, context),
+                Effect::SendPeer { shard, to, message } => {
+                    self.strategy.send_to_peers(shard, to, message, context)
+                }
                 Effect::Run { .. } | Effect::Halt { .. } => context.push_effect(effect),
             }
         }

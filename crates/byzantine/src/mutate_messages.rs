@@ -16,13 +16,21 @@ fn mutate<T: BorshSerialize + BorshDeserialize>(value: &T, rng: &mut ChaCha8Rng)
     // Rounds, heights and indexes come first; hashes and signatures make up the rest.
     let limit = if rng.random_bool(0.7) { bytes.len().min(48) } else { bytes.len() };
     let start = rng.random_range(0..limit);
-    let (length, value) = [(1, rng.random()), (1, bytes[start].wrapping_add(1)), (8, 0), (8, 0xff), (4, 0xff)][rng.random_range(0..5)];
+    let (length, value) =
+        [(1, rng.random()), (1, bytes[start].wrapping_add(1)), (8, 0), (8, 0xff), (4, 0xff)]
+            [rng.random_range(0..5)];
     bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = value);
     decode(&bytes).ok()
 }
 
 impl Strategy for MutateMessages {
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, context: &mut Context) {
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+        context: &mut Context,
+    ) {
         match &message {
             PeerMessage::Consensus(Message::Proposal(proposal)) if context.rng.random_bool(0.3) => {
                 if let Some(mutated) = mutate(&proposal.vertex, &mut context.rng) {

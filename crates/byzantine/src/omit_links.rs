@@ -9,8 +9,16 @@ use crate::{Context, Strategy};
 pub(crate) struct OmitLinks;
 
 impl Strategy for OmitLinks {
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, context: &mut Context) {
-        let PeerMessage::Consensus(Message::Proposal(proposal)) = &message else { return context.send(shard, to, message) };
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+        context: &mut Context,
+    ) {
+        let PeerMessage::Consensus(Message::Proposal(proposal)) = &message else {
+            return context.send(shard, to, message);
+        };
         let quorum = context.network.committee_size.quorum();
         context.send_altered_proposal(to, proposal, |vertex| {
             vertex.parents.truncate(quorum);

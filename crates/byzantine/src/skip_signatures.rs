@@ -8,7 +8,13 @@ use crate::{Context, Strategy};
 pub(crate) struct SkipSignatures;
 
 impl Strategy for SkipSignatures {
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, context: &mut Context) {
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+        context: &mut Context,
+    ) {
         match &message {
             PeerMessage::BlockSignature(signature) if signature.height % 3 == 0 => {
                 let favored = ValidatorSet::full(context.network.committee_size.weak_quorum());

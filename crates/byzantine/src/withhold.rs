@@ -3,7 +3,9 @@
 
 use mojave_consensus::Message;
 use mojave_crypto::coin::CoinShare;
-use mojave_types::{ClientId, ClientMessage, Item, RequestId, RequestKey, ServerMessage, ShardId, ValidatorSet};
+use mojave_types::{
+    ClientId, ClientMessage, Item, RequestId, RequestKey, ServerMessage, ShardId, ValidatorSet,
+};
 use mojave_validator::PeerMessage;
 use rand::RngExt;
 
@@ -21,13 +23,21 @@ impl Strategy for Withhold {
         !matches!(message, PeerMessage::Bundle { .. } | PeerMessage::ChannelPull(_))
     }
 
-    fn send_to_peers(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, context: &mut Context) {
+    fn send_to_peers(
+        &mut self,
+        shard: ShardId,
+        to: ValidatorSet,
+        message: PeerMessage,
+        context: &mut Context,
+    ) {
         match &message {
             PeerMessage::Consensus(Message::Proposal(proposal)) => {
                 let size = context.network.committee_size;
                 let mut rng = context.create_round_rng(proposal.vertex.id.round);
                 match rng.random_range(0..16) {
-                    0..4 => context.send_altered_proposal(to, proposal, |vertex| vertex.coin_share = CoinShare::default()),
+                    0..4 => context.send_altered_proposal(to, proposal, |vertex| {
+                        vertex.coin_share = CoinShare::default()
+                    }),
                     4..8 => context.send_faulty(shard, to, message, rng.random_range(20_000..300_000)),
                     choice @ 8..12 => {
                         // With a bare quorum the vertex is certified, and the others must fetch the batch.
@@ -50,7 +60,9 @@ impl Strategy for Withhold {
                 | Message::Progress { needs_reply: true, .. },
             )
             | PeerMessage::GetCertificate { .. }
-            | PeerMessage::Sync(mojave_sync::Message::GetOffers { .. } | mojave_sync::Message::Request { .. }) => {
+            | PeerMessage::Sync(
+                mojave_sync::Message::GetOffers { .. } | mojave_sync::Message::Request { .. },
+            ) => {
                 context.send(shard, to, message);
             }
             _ => context.fault_count += 1,

@@ -23,12 +23,23 @@ pub enum Input {
 
 pub enum Event {
     DeliverToNode(NodeIndex, Input),
-    DeliverToClient { client: usize, from: ValidatorId, frame: Frame },
+    DeliverToClient {
+        client: usize,
+        from: ValidatorId,
+        frame: Frame,
+    },
     PollNode(NodeIndex),
     PollClient(usize),
     /// `incarnation` counts the starts of the node, so that a crash cancels its disk work.
-    CompleteSync { node: NodeIndex, incarnation: u64 },
-    RunJob { node: NodeIndex, incarnation: u64, queue: JobQueue },
+    CompleteSync {
+        node: NodeIndex,
+        incarnation: u64,
+    },
+    RunJob {
+        node: NodeIndex,
+        incarnation: u64,
+        queue: JobQueue,
+    },
     Fault(Fault),
     SendRequest,
     ReadControlState,

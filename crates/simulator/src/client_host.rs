@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use mojave_checker::{BlockLog, History, RequestTag};
 use mojave_client::{CallId, ClientConfig, ClientCore, ClientError, ClientEvent};
-use mojave_types::{Answer, ControlView, Height, Micros, Network, Query, Refusal, ShardId, SignedPlan, SignedRequest};
+use mojave_types::{
+    Answer, ControlView, Height, Micros, Network, Query, Refusal, ShardId, SignedPlan, SignedRequest,
+};
 
 use crate::agenda::{Agenda, Event, PollTimer};
 use crate::traffic::Traffic;
@@ -37,7 +39,14 @@ pub struct ClientHost {
 impl ClientHost {
     pub fn new(index: usize, network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
         let core = ClientCore::new(network.clone(), config, seed);
-        Self { index, network, core, calls: BTreeMap::new(), plan_call: None, poll_timer: PollTimer::default() }
+        Self {
+            index,
+            network,
+            core,
+            calls: BTreeMap::new(),
+            plan_call: None,
+            poll_timer: PollTimer::default(),
+        }
     }
 
     pub fn wake(&mut self, agenda: &mut Agenda) {
@@ -81,7 +90,9 @@ impl ClientHost {
 
     pub fn describe_calls(&self) -> Vec<String> {
         let describe = |call: &Call| match call {
-            Call::Submit(_, signed) => format!("{:?} in bucket {}", signed.request, signed.request.key.account.bucket()),
+            Call::Submit(_, signed) => {
+                format!("{:?} in bucket {}", signed.request, signed.request.key.account.bucket())
+            }
             Call::Read { query, .. } => format!("{query:?}"),
             Call::Follow { last_height } => format!("blocks up to {last_height}"),
         };
@@ -89,7 +100,12 @@ impl ClientHost {
     }
 
     /// Runs one turn. Returns the control state if a read of it has finished.
-    pub fn poll(&mut self, traffic: &mut Traffic, records: &mut Records, agenda: &mut Agenda) -> Result<Option<Box<ControlView>>, String> {
+    pub fn poll(
+        &mut self,
+        traffic: &mut Traffic,
+        records: &mut Records,
+        agenda: &mut Agenda,
+    ) -> Result<Option<Box<ControlView>>, String> {
         if !self.poll_timer.fire(agenda.now) {
             return Ok(None);
         }
@@ -103,11 +119,21 @@ impl ClientHost {
 
     pub fn schedule_deadline(&mut self, agenda: &mut Agenda) {
         if let Some(deadline) = self.core.next_deadline() {
-            self.poll_timer.request(deadline.max(agenda.now + TURN_DURATION), Event::PollClient(self.index), agenda);
+            self.poll_timer.request(
+                deadline.max(agenda.now + TURN_DURATION),
+                Event::PollClient(self.index),
+                agenda,
+            );
         }
     }
 
-    fn record_event(&mut self, event: ClientEvent, traffic: &mut Traffic, records: &mut Records, now: Micros) -> Result<Option<Box<ControlView>>, String> {
+    fn record_event(
+        &mut self,
+        event: ClientEvent,
+        traffic: &mut Traffic,
+        records: &mut Records,
+        now: Micros,
+    ) -> Result<Option<Box<ControlView>>, String> {
         let history = &mut records.history;
         match event {
             ClientEvent::Saved { call, outcome } => {
@@ -116,20 +142,27 @@ impl ClientHost {
                 }
             }
             ClientEvent::Finished { call, result } => {
-                let Some(Call::Submit(tag, signed)) = self.calls.remove(&call) else { return Err("a call finished twice".to_owned()) };
+                let Some(Call::Submit(tag, signed)) = self.calls.remove(&call) else {
+                    return Err("a call finished twice".to_owned());
+                };
                 match result {
                     Ok(outcome) => {
                         history.record_outcome(now, tag, outcome.header(), &outcome.proven);
                         traffic.observe_outcome(&signed.request, outcome.entry());
                     }
-                    Err(ClientError::IdConflict(outcome)) => history.record_conflict(now, tag, outcome.header(), &outcome.proven),
+                    Err(ClientError::IdConflict(outcome)) => {
+                        history.record_conflict(now, tag, outcome.header(), &outcome.proven)
+                    }
                     Err(ClientError::Refused(Refusal::BadSignature)) if !signed.verify(&self.network) => {}
-                    Err(ClientError::Refused(Refusal::UnknownKey)) if crate::traffic::may_have_unknown_key(&signed) => {}
+                    Err(ClientError::Refused(Refusal::UnknownKey))
+                        if crate::traffic::may_have_unknown_key(&signed) => {}
                     Err(error) => return Err(format!("{:?} failed: {error}", signed.request)),
                 }
             }
             ClientEvent::Read { call, result } => {
-                let Some(Call::Read { started_at, query }) = self.calls.remove(&call) else { return Err("a read finished twice".to_owned()) };
+                let Some(Call::Read { started_at, query }) = self.calls.remove(&call) else {
+                    return Err("a read finished twice".to_owned());
+                };
                 let read = result.map_err(|error| format!("{query:?} failed: {error}"))?;
                 if let Answer::Control(view) = read.answer {
                     return Ok(Some(view));
@@ -139,13 +172,16 @@ impl ClientHost {
             ClientEvent::Blocks { call, result } => {
                 for block in result.map_err(|error| format!("following blocks failed: {error}"))? {
                     records.blocks.push(&block);
-                    if matches!(self.calls.get(&call), Some(Call::Follow { last_height }) if *last_height == block.certificate.header.height) {
+                    if matches!(self.calls.get(&call), Some(Call::Follow { last_height }) if *last_height == block.certificate.header.height)
+                    {
                         self.calls.remove(&call);
                         self.core.cancel(call);
                     }
                 }
             }
-            ClientEvent::LookedUp { .. } | ClientEvent::PlanDecided { .. } | ClientEvent::ValidatorStatus { .. } => {}
+            ClientEvent::LookedUp { .. }
+            | ClientEvent::PlanDecided { .. }
+            | ClientEvent::ValidatorStatus { .. } => {}
         }
         Ok(None)
     }

@@ -38,7 +38,8 @@ fn draw_partition(node_count: usize, rng: &mut ChaCha20Rng) -> Vec<(NodeIndex, N
 
 pub fn schedule_faults(scenario: &Scenario, nodes: &[Node], rng: &mut ChaCha20Rng, agenda: &mut Agenda) {
     let duration = scenario.fault_duration;
-    let mut schedule = |time: Micros, fault| agenda.schedule_after(time.min(duration - 1), Event::Fault(fault));
+    let mut schedule =
+        |time: Micros, fault| agenda.schedule_after(time.min(duration - 1), Event::Fault(fault));
     let draw_interval = |rng: &mut ChaCha20Rng| {
         let start = rng.random_range(0..duration);
         let longest = if rng.random_bool(0.5) { duration } else { 20_000 };
@@ -50,7 +51,14 @@ pub fn schedule_faults(scenario: &Scenario, nodes: &[Node], rng: &mut ChaCha20Rn
             Some(Role::Crash) => schedule(start, Fault::Crash(node.index)),
             Some(Role::DiskLoss) => {
                 schedule(rng.random_range(0..=start), Fault::SaveBackup(node.index));
-                schedule(start, if rng.random_bool(0.6) { Fault::Wipe(node.index) } else { Fault::RestoreBackup(node.index) });
+                schedule(
+                    start,
+                    if rng.random_bool(0.6) {
+                        Fault::Wipe(node.index)
+                    } else {
+                        Fault::RestoreBackup(node.index)
+                    },
+                );
                 schedule(end, Fault::Start(node.index));
             }
             _ => {}

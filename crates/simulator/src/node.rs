@@ -42,7 +42,14 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(index: NodeIndex, config: Config, role: Option<Role>, disk: MemoryDisk, clock_offset: Micros, rng: ChaCha20Rng) -> Self {
+    pub fn new(
+        index: NodeIndex,
+        config: Config,
+        role: Option<Role>,
+        disk: MemoryDisk,
+        clock_offset: Micros,
+        rng: ChaCha20Rng,
+    ) -> Self {
         Self {
             index,
             role,
@@ -82,14 +89,19 @@ impl Node {
         };
         let config = Config { seed: self.rng.random(), ..self.config.clone() };
         let adversary = match self.role {
-            Some(Role::Byzantine(behavior)) => {
-                Some(Adversary::new(behavior, config.network.clone(), config.id, config.secret_key.clone(), self.rng.random()))
-            }
+            Some(Role::Byzantine(behavior)) => Some(Adversary::new(
+                behavior,
+                config.network.clone(),
+                config.id,
+                config.secret_key.clone(),
+                self.rng.random(),
+            )),
             _ => None,
         };
         let validator = Validator::open(config, storage, agenda.now + self.clock_offset);
         let (inputs, completions, jobs) = Default::default();
-        self.process = Some(Process { validator, adversary, inputs, completions, jobs, is_sync_scheduled: false });
+        self.process =
+            Some(Process { validator, adversary, inputs, completions, jobs, is_sync_scheduled: false });
         self.wake(agenda);
     }
 
@@ -121,7 +133,9 @@ impl Node {
 
     /// Runs the oldest job of `queue`. Returns whether the node crashed right after it.
     pub fn run_job(&mut self, incarnation: u64, queue: JobQueue, agenda: &mut Agenda) -> bool {
-        let Some(process) = self.process.as_mut().filter(|_| incarnation == self.incarnation) else { return false };
+        let Some(process) = self.process.as_mut().filter(|_| incarnation == self.incarnation) else {
+            return false;
+        };
         let Some(job) = process.jobs.entry(queue).or_default().pop_front() else { return false };
         process.completions.push(job());
         self.wake(agenda);
@@ -153,14 +167,20 @@ impl Node {
             match input {
                 Input::Peer(from, frame) => {
                     if let Ok(message) = decode(&frame)
-                        && process.adversary.as_mut().is_none_or(|adversary| adversary.accepts_peer_message(&message))
+                        && process
+                            .adversary
+                            .as_mut()
+                            .is_none_or(|adversary| adversary.accepts_peer_message(&message))
                     {
                         validator.handle_peer_message(from, message, now);
                     }
                 }
                 Input::Client(client, frame) => {
                     if let Ok(message) = decode(&frame)
-                        && process.adversary.as_mut().is_none_or(|adversary| adversary.accepts_client_message(&message))
+                        && process
+                            .adversary
+                            .as_mut()
+                            .is_none_or(|adversary| adversary.accepts_client_message(&message))
                     {
                         validator.handle_client_message(ClientId(client as u64), message, now);
                     }
@@ -181,12 +201,18 @@ impl Node {
             self.poll_timer.request(time, Event::PollNode(node), agenda);
         }
         if self.disk.has_pending_sync() && !std::mem::replace(&mut process.is_sync_scheduled, true) {
-            agenda.schedule_after(Self::draw_disk_delay(&mut self.rng), Event::CompleteSync { node, incarnation });
+            agenda.schedule_after(
+                Self::draw_disk_delay(&mut self.rng),
+                Event::CompleteSync { node, incarnation },
+            );
         }
         for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Run { .. })) {
             if let Effect::Run { queue, job } = effect {
                 process.jobs.entry(queue).or_default().push_back(job);
-                agenda.schedule_after(Self::draw_disk_delay(&mut self.rng), Event::RunJob { node, incarnation, queue });
+                agenda.schedule_after(
+                    Self::draw_disk_delay(&mut self.rng),
+                    Event::RunJob { node, incarnation, queue },
+                );
             }
         }
         effects

@@ -2,7 +2,9 @@
 
 use mojave_planner::{Planner, PlannerConfig};
 use mojave_types::testing::derive_key;
-use mojave_types::{BucketId, BucketMove, ControlView, MoveId, Network, Plan, PlanAction, ShardId, SignedPlan};
+use mojave_types::{
+    BucketId, BucketMove, ControlView, MoveId, Network, Plan, PlanAction, ShardId, SignedPlan,
+};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha20Rng;
@@ -26,7 +28,8 @@ impl Planning {
         let mut moves = Vec::new();
         for bucket in (0..USED_BUCKET_COUNT).map(BucketId).filter(is_settled) {
             let source = view.ownership.get_owner(bucket);
-            let destination = ShardId((source.0 + self.rng.random_range(1..shard_count.max(2))) % shard_count);
+            let destination =
+                ShardId((source.0 + self.rng.random_range(1..shard_count.max(2))) % shard_count);
             moves.extend(self.rng.random_bool(0.5).then_some(BucketMove { bucket, source, destination }));
         }
         PlanAction::Move(moves)
@@ -35,11 +38,18 @@ impl Planning {
     fn draw_malicious_action(&mut self) -> PlanAction {
         let mut draw_shard = || ShardId(self.rng.random_range(0..4));
         let (source, destination) = (draw_shard(), draw_shard());
-        let bucket = BucketId(if self.rng.random_bool(0.8) { self.rng.random_range(0..USED_BUCKET_COUNT) } else { u16::MAX });
+        let bucket = BucketId(if self.rng.random_bool(0.8) {
+            self.rng.random_range(0..USED_BUCKET_COUNT)
+        } else {
+            u16::MAX
+        });
         match self.rng.random_range(0..4) {
             0 => PlanAction::Abort(MoveId(self.rng.random_range(0..8))),
             1 => PlanAction::Pin { bucket, is_pinned: true },
-            _ => PlanAction::Move(vec![BucketMove { bucket, source, destination }; self.rng.random_range(1..3)]),
+            _ => PlanAction::Move(vec![
+                BucketMove { bucket, source, destination };
+                self.rng.random_range(1..3)
+            ]),
         }
     }
 
@@ -48,10 +58,13 @@ impl Planning {
             0 => return self.submitted.choose(&mut self.rng).cloned(),
             1..3 => (self.planner.propose_plan(network, view)?.action, "planner"),
             3..6 => (self.draw_malicious_action(), "planner"),
-            6..9 if !view.moves.is_empty() => (PlanAction::Abort(view.moves.choose(&mut self.rng)?.id), "planner"),
+            6..9 if !view.moves.is_empty() => {
+                (PlanAction::Abort(view.moves.choose(&mut self.rng)?.id), "planner")
+            }
             _ => (self.draw_moves(network, view), "operator"),
         };
-        let plan = Plan { number: view.next_plan_number, expires_at_ms: u64::MAX, action }.sign(network, &derive_key(signer));
+        let plan = Plan { number: view.next_plan_number, expires_at_ms: u64::MAX, action }
+            .sign(network, &derive_key(signer));
         self.submitted.push(plan.clone());
         Some(plan)
     }

@@ -6,7 +6,8 @@ use mojave_byzantine::Behavior;
 use mojave_crypto::coin::{CoinSecret, deal};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
-    AccountId, BucketId, CommitteeSize, GenesisAccount, Micros, Network, Parameters, ShardId, ValidatorId, ValidatorIndex,
+    AccountId, BucketId, CommitteeSize, GenesisAccount, Micros, Network, Parameters, ShardId, ValidatorId,
+    ValidatorIndex,
 };
 use mojave_validator::Tuning;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -104,7 +105,11 @@ impl Scenario {
             scheduler,
             roles,
             request_count: rng.random_range(20..80),
-            fault_duration: if timers == Timers::Zero { 300_000 } else { rng.random_range(500_000..3_000_000) },
+            fault_duration: if timers == Timers::Zero {
+                300_000
+            } else {
+                rng.random_range(500_000..3_000_000)
+            },
             max_clock_skew: [0, 50_000, 3_000_000].choose(&mut rng).copied().unwrap_or(0),
             has_small_limits: rng.random_bool(0.6),
         }
@@ -128,9 +133,14 @@ impl Scenario {
         let mut genesis = build_genesis(self.shard_count, self.committee_size);
         genesis.created_at_ms = START_TIME / 1000 - 60_000;
         let size = CommitteeSize(self.committee_size.into());
-        let coin_secrets: Vec<_> = genesis.committees.iter().map(|_| deal(size.0, size.quorum(), rng)).collect();
+        let coin_secrets: Vec<_> =
+            genesis.committees.iter().map(|_| deal(size.0, size.quorum(), rng)).collect();
         for (committee, secrets) in genesis.committees.iter_mut().zip(&coin_secrets) {
-            committee.validators.iter_mut().zip(secrets).for_each(|(info, secret)| info.coin_key = secret.public_key());
+            committee
+                .validators
+                .iter_mut()
+                .zip(secrets)
+                .for_each(|(info, secret)| info.coin_key = secret.public_key());
         }
         genesis.accounts.extend((0..ACCOUNT_COUNT).map(|index| GenesisAccount {
             id: get_account_id(index),
@@ -159,14 +169,31 @@ impl Scenario {
         if self.has_small_limits {
             tuning.sync.min_retention = 0;
         }
-        let Tuning { consensus, sync, .. } = &mut tuning;
+        let (consensus, sync) = (&mut tuning.consensus, &mut tuning.sync);
         for timer in [
-            &mut consensus.min_round_interval, &mut consensus.min_grace, &mut consensus.max_grace, &mut consensus.max_vote_delay,
-            &mut consensus.vote_postponement, &mut consensus.fetch_delay, &mut consensus.retry_timeout, &mut consensus.max_retry_timeout,
-            &mut consensus.max_timestamp_age, &mut sync.request_timeout, &mut sync.retry_delay, &mut sync.stall_timeout,
-            &mut sync.lease_timeout, &mut sync.max_lease_duration, &mut sync.max_log_lease_duration, &mut sync.min_retention,
-            &mut tuning.commit_time_bounds.0, &mut tuning.commit_time_bounds.1, &mut tuning.certificate_timeout,
-            &mut tuning.certificate_sync_timeout, &mut tuning.attestation_timeout, &mut tuning.attestation_delay, &mut tuning.congestion_delay,
+            &mut consensus.min_round_interval,
+            &mut consensus.min_grace,
+            &mut consensus.max_grace,
+            &mut consensus.max_vote_delay,
+            &mut consensus.vote_postponement,
+            &mut consensus.fetch_delay,
+            &mut consensus.retry_timeout,
+            &mut consensus.max_retry_timeout,
+            &mut consensus.max_timestamp_age,
+            &mut sync.request_timeout,
+            &mut sync.retry_delay,
+            &mut sync.stall_timeout,
+            &mut sync.lease_timeout,
+            &mut sync.max_lease_duration,
+            &mut sync.max_log_lease_duration,
+            &mut sync.min_retention,
+            &mut tuning.commit_time_bounds.0,
+            &mut tuning.commit_time_bounds.1,
+            &mut tuning.certificate_timeout,
+            &mut tuning.certificate_sync_timeout,
+            &mut tuning.attestation_timeout,
+            &mut tuning.attestation_delay,
+            &mut tuning.congestion_delay,
         ] {
             *timer = self.scale(*timer);
         }

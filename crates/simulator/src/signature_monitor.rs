@@ -31,14 +31,22 @@ impl SignatureMonitor {
     pub fn observe(&mut self, sender: ValidatorId, message: &PeerMessage) -> Result<(), String> {
         match message {
             PeerMessage::BlockSignature(signature) => {
-                let first_hash = *self.headers.entry((sender.shard, signature.height)).or_insert(signature.header_hash);
+                let first_hash =
+                    *self.headers.entry((sender.shard, signature.height)).or_insert(signature.header_hash);
                 if first_hash == signature.header_hash {
                     return Ok(());
                 }
-                Err(format!("honest validators of shard {} signed two headers at height {}", sender.shard, signature.height))
+                Err(format!(
+                    "honest validators of shard {} signed two headers at height {}",
+                    sender.shard, signature.height
+                ))
             }
-            PeerMessage::Consensus(Message::Proposal(proposal)) => self.observe_vote(sender, proposal.vertex.compute_reference()),
-            PeerMessage::Consensus(Message::Votes(votes)) => votes.references.iter().try_for_each(|vote| self.observe_vote(sender, *vote)),
+            PeerMessage::Consensus(Message::Proposal(proposal)) => {
+                self.observe_vote(sender, proposal.vertex.compute_reference())
+            }
+            PeerMessage::Consensus(Message::Votes(votes)) => {
+                votes.references.iter().try_for_each(|vote| self.observe_vote(sender, *vote))
+            }
             _ => Ok(()),
         }
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use mojave_crypto::SecretKey;
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    AccountId, Entry, EventId, Micros, Network, Operation, Query, Request, RequestId, RequestKey, SeatChoice, SeatRange,
-    SignedRequest, Status, TicketId, TicketTerms,
+    AccountId, Entry, EventId, Micros, Network, Operation, Query, Request, RequestId, RequestKey, SeatChoice,
+    SeatRange, SignedRequest, Status, TicketId, TicketTerms,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -35,17 +35,29 @@ fn find_account_index(id: AccountId) -> Option<usize> {
 
 impl Traffic {
     pub fn new(rng: ChaCha20Rng) -> Self {
-        Self { rng, sent: Vec::new(), holders: BTreeMap::new(), listed: Vec::new(), key_generations: [0; ACCOUNT_COUNT] }
+        Self {
+            rng,
+            sent: Vec::new(),
+            holders: BTreeMap::new(),
+            listed: Vec::new(),
+            key_generations: [0; ACCOUNT_COUNT],
+        }
     }
 
     /// Learns from the final `entry` of `request` who holds which ticket and key.
     pub fn observe_outcome(&mut self, request: &Request, entry: &Entry) {
-        let Some(sender) = find_account_index(request.key.account).filter(|_| entry.status == Status::Settled) else { return };
+        let Some(sender) =
+            find_account_index(request.key.account).filter(|_| entry.status == Status::Settled)
+        else {
+            return;
+        };
         match request.operation {
             Operation::Purchase { event, .. } => {
                 self.holders.extend(entry.seats.iter().map(|seat| (TicketId { event, seat: *seat }, sender)));
             }
-            Operation::TransferTicket { ticket, to } => self.holders.extend(find_account_index(to).map(|index| (ticket, index))),
+            Operation::TransferTicket { ticket, to } => {
+                self.holders.extend(find_account_index(to).map(|index| (ticket, index)))
+            }
             Operation::ListTicket { ticket, .. } => self.listed.push((ticket, sender)),
             Operation::RotateKey { .. } => self.key_generations[sender] = 1,
             _ => {}
@@ -63,14 +75,24 @@ impl Traffic {
 
     fn draw_ticket(&mut self) -> (TicketId, usize) {
         let known: Vec<_> = self.holders.iter().map(|(ticket, holder)| (*ticket, *holder)).collect();
-        known.choose(&mut self.rng).copied().unwrap_or_else(|| (TicketId { event: self.draw_event(), seat: 0 }, 0))
+        known
+            .choose(&mut self.rng)
+            .copied()
+            .unwrap_or_else(|| (TicketId { event: self.draw_event(), seat: 0 }, 0))
     }
 
     fn draw_purchase(&mut self) -> Operation {
         let max_total = self.rng.random_range(90..400);
-        if let Some((ticket, holder)) = self.listed.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.5)) {
+        if let Some((ticket, holder)) =
+            self.listed.choose(&mut self.rng).copied().filter(|_| self.rng.random_bool(0.5))
+        {
             let seats = SeatChoice::Named(vec![ticket.seat]);
-            return Operation::Purchase { seller: get_account_id(holder), event: ticket.event, seats, max_total };
+            return Operation::Purchase {
+                seller: get_account_id(holder),
+                event: ticket.event,
+                seats,
+                max_total,
+            };
         }
         let (event, seat) = (self.draw_event(), self.rng.random_range(0..SEAT_COUNT));
         let seats = match self.rng.random_range(0..4) {
@@ -83,7 +105,10 @@ impl Traffic {
 
     fn build_issue(first_seat: u32) -> Operation {
         let terms = TicketTerms { face_price: 100, royalty_bps: 1000, resale_cap: 200 };
-        Operation::IssueTickets { event_number: 0, range: SeatRange { first_seat, seat_count: SEAT_COUNT, terms, opens_at_ms: 0 } }
+        Operation::IssueTickets {
+            event_number: 0,
+            range: SeatRange { first_seat, seat_count: SEAT_COUNT, terms, opens_at_ms: 0 },
+        }
     }
 
     /// Returns the index of a sender and its operation.
@@ -94,7 +119,10 @@ impl Traffic {
         let (ticket, holder) = self.draw_ticket();
         match self.rng.random_range(0..100) {
             _ if self.sent.len() < ISSUER_COUNT => (self.sent.len(), Self::build_issue(0)),
-            0..30 => (sender, Operation::Transfer { to: self.draw_recipient(), amount: self.rng.random_range(0..1500) }),
+            0..30 => (
+                sender,
+                Operation::Transfer { to: self.draw_recipient(), amount: self.rng.random_range(0..1500) },
+            ),
             30..58 => (sender, self.draw_purchase()),
             58..68 => (holder, Operation::ListTicket { ticket, price: self.rng.random_range(50..220) }),
             68..70 => (holder, Operation::CancelListing { ticket }),
@@ -103,9 +131,13 @@ impl Traffic {
             82..89 => (holder, Operation::RefundTicket { ticket }),
             89..92 => (issuer, Operation::CancelEvent { event_number: 0 }),
             92..94 => (issuer, Self::build_issue(self.rng.random_range(0..2 * SEAT_COUNT))),
-            94..96 => {
-                (rotating, Operation::RotateKey { key: derive_key(&get_key_name(rotating, 1)).public_key(), recovery_key: None })
-            }
+            94..96 => (
+                rotating,
+                Operation::RotateKey {
+                    key: derive_key(&get_key_name(rotating, 1)).public_key(),
+                    recovery_key: None,
+                },
+            ),
             96..98 => (rotating, Operation::FreezeAccount),
             _ => (rotating, Operation::UnfreezeAccount),
         }
@@ -113,7 +145,11 @@ impl Traffic {
 
     fn choose_key(&mut self, sender: usize) -> SecretKey {
         let uses_recovery_key = sender >= FIRST_ROTATING_ACCOUNT && self.rng.random_bool(0.3);
-        derive_key(&if uses_recovery_key { get_recovery_key_name(sender) } else { get_key_name(sender, self.key_generations[sender]) })
+        derive_key(&if uses_recovery_key {
+            get_recovery_key_name(sender)
+        } else {
+            get_key_name(sender, self.key_generations[sender])
+        })
     }
 
     /// Returns the bytes of an earlier request.
@@ -123,20 +159,32 @@ impl Traffic {
 
     pub fn draw_request(&mut self, network: &Network, now: Micros) -> SignedRequest {
         let kind = if self.sent.len() < ISSUER_COUNT { u32::MAX } else { self.rng.random_range(0..100) };
-        if kind < 15 && let Some(resend) = self.draw_resend() {
+        if kind < 15
+            && let Some(resend) = self.draw_resend()
+        {
             return resend;
         }
         let (sender, mut operation) = self.draw_operation();
-        let mut key = RequestKey { account: get_account_id(sender), id: RequestId::new(now / 1000, self.rng.random()) };
+        let mut key =
+            RequestKey { account: get_account_id(sender), id: RequestId::new(now / 1000, self.rng.random()) };
         let mut secret_key = self.choose_key(sender);
         let mut expires_at_ms = None;
         match kind {
-            15..20 => key = self.sent.iter().rev().map(|sent| sent.request.key).find(|old| old.account == key.account).unwrap_or(key),
+            15..20 => {
+                key = self
+                    .sent
+                    .iter()
+                    .rev()
+                    .map(|sent| sent.request.key)
+                    .find(|old| old.account == key.account)
+                    .unwrap_or(key)
+            }
             20..25 => expires_at_ms = Some(now / 1000 + self.rng.random_range(0..300)),
             25..27 => secret_key = derive_key("stranger"),
             27..31 => {
                 let account = self.draw_recipient();
-                operation = Operation::OpenAccount { account, key: secret_key.public_key(), recovery_key: None };
+                operation =
+                    Operation::OpenAccount { account, key: secret_key.public_key(), recovery_key: None };
                 (key.account, secret_key) = (network.genesis.registrar, derive_key("registrar"));
             }
             _ => {}

@@ -7,7 +7,9 @@ use mojave_checker::{CheckOptions, check_history};
 use mojave_client::ClientConfig;
 use mojave_storage::memory::MemoryDisk;
 use mojave_types::testing::derive_validator_key;
-use mojave_types::{BucketId, ControlView, Height, MAX_PEER_FRAME_BYTES, Micros, Network, Query, ShardId, ValidatorId, encode};
+use mojave_types::{
+    BucketId, ControlView, Height, MAX_PEER_FRAME_BYTES, Micros, Network, Query, ShardId, ValidatorId, encode,
+};
 use mojave_validator::{Config, Effect};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -57,7 +59,10 @@ impl World {
     pub fn new(scenario: Scenario) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(!scenario.seed);
         let (network, coin_secrets) = scenario.build_network(&mut rng);
-        let genesis_disks: Vec<_> = network.shards().map(|shard| MemoryDisk::new(mojave_execution::genesis::plan_rows(&network, shard))).collect();
+        let genesis_disks: Vec<_> = network
+            .shards()
+            .map(|shard| MemoryDisk::new(mojave_execution::genesis::plan_rows(&network, shard)))
+            .collect();
         let twins = scenario.roles.iter().filter(|(_, role)| *role == Role::Twins).map(|(id, _)| *id);
         let nodes = network.validators().chain(twins).enumerate().map(|(index, id)| {
             let config = Config {
@@ -68,14 +73,28 @@ impl World {
                 tuning: scenario.build_tuning(),
                 seed: [0; 32],
             };
-            let (disk, clock_offset) = (genesis_disks[id.shard.index()].clone(), rng.random_range(0..=scenario.max_clock_skew));
-            Node::new(index, config, scenario.get_role(id), disk, clock_offset, ChaCha20Rng::from_rng(&mut rng))
+            let (disk, clock_offset) =
+                (genesis_disks[id.shard.index()].clone(), rng.random_range(0..=scenario.max_clock_skew));
+            Node::new(
+                index,
+                config,
+                scenario.get_role(id),
+                disk,
+                clock_offset,
+                ChaCha20Rng::from_rng(&mut rng),
+            )
         });
         let nodes = nodes.collect();
         let clients = (0..CLIENT_COUNT).map(|index| {
             let config = ClientConfig { timeout: Micros::MAX, ..ClientConfig::default() };
-            let initial_retry_timeout = scenario.scale(config.initial_retry_timeout).max(config.initial_retry_timeout / 4);
-            ClientHost::new(index, network.clone(), ClientConfig { initial_retry_timeout, ..config }, rng.random())
+            let initial_retry_timeout =
+                scenario.scale(config.initial_retry_timeout).max(config.initial_retry_timeout / 4);
+            ClientHost::new(
+                index,
+                network.clone(),
+                ClientConfig { initial_retry_timeout, ..config },
+                rng.random(),
+            )
         });
         let clients = clients.collect();
         Self {
@@ -99,7 +118,8 @@ impl World {
         self.nodes.iter_mut().for_each(|node| node.start(&mut self.agenda));
         schedule_faults(&self.scenario, &self.nodes, &mut self.rng, &mut self.agenda);
         for _ in 0..self.scenario.request_count {
-            self.agenda.schedule_after(self.rng.random_range(0..self.scenario.fault_duration), Event::SendRequest);
+            self.agenda
+                .schedule_after(self.rng.random_range(0..self.scenario.fault_duration), Event::SendRequest);
         }
         self.agenda.schedule_after(0, Event::ReadControlState);
         self.agenda.schedule_after(self.scenario.fault_duration, Event::Heal);
@@ -133,20 +153,25 @@ impl World {
 
     /// Returns the height at which all honest validators of `shard` have nothing left to do.
     fn find_settled_height(&self, shard: ShardId) -> Option<Height> {
-        let mut heights = self.nodes.iter().filter(|node| node.id().shard == shard && node.is_honest() && node.role != Some(Role::Crash)).map(|node| {
-            let status = node.get_status(&self.agenda)?;
-            let is_settled = status.is_ready
-                && status.certified_height == status.executed_height
-                && status.unacknowledged_segment_count == 0
-                && status.pending_request_count == 0;
-            is_settled.then_some(status.certified_height)
-        });
+        let mut heights = self
+            .nodes
+            .iter()
+            .filter(|node| node.id().shard == shard && node.is_honest() && node.role != Some(Role::Crash))
+            .map(|node| {
+                let status = node.get_status(&self.agenda)?;
+                let is_settled = status.is_ready
+                    && status.certified_height == status.executed_height
+                    && status.unacknowledged_segment_count == 0
+                    && status.pending_request_count == 0;
+                is_settled.then_some(status.certified_height)
+            });
         let height = heights.next()??;
         heights.all(|other| other == Some(height)).then_some(height)
     }
 
     fn is_settled(&self) -> bool {
-        self.are_clients_idle() && self.network.shards().all(|shard| self.find_settled_height(shard).is_some())
+        self.are_clients_idle()
+            && self.network.shards().all(|shard| self.find_settled_height(shard).is_some())
     }
 
     /// Runs until every call has resolved, every channel is empty and no bucket is moving.
@@ -167,7 +192,11 @@ impl World {
     fn read_final_state(&mut self) -> Result<(), String> {
         let buckets = (0..USED_BUCKET_COUNT).map(BucketId).chain([self.network.genesis.registrar.bucket()]);
         let accounts = buckets.map(|bucket| Query::Accounts { bucket, after: None, limit: 100 });
-        let tickets = (0..ACCOUNT_COUNT).map(|index| Query::Tickets { holder: get_account_id(index), after: None, limit: 100 });
+        let tickets = (0..ACCOUNT_COUNT).map(|index| Query::Tickets {
+            holder: get_account_id(index),
+            after: None,
+            limit: 100,
+        });
         accounts.chain(tickets).for_each(|query| self.clients[0].read(query, &mut self.agenda));
         self.run_until("the final reads", Self::is_settled)?;
         for shard in self.network.shards() {
@@ -197,7 +226,10 @@ impl World {
 
     fn describe_stall(&self, goal: &str) -> String {
         let elapsed_ms = (self.agenda.now - START_TIME) / 1000;
-        let mut lines = vec![format!("still waiting for {goal} after {elapsed_ms} ms and {} events", self.agenda.scheduled_count)];
+        let mut lines = vec![format!(
+            "still waiting for {goal} after {elapsed_ms} ms and {} events",
+            self.agenda.scheduled_count
+        )];
         lines.extend(self.clients.iter().flat_map(ClientHost::describe_calls));
         lines.extend(self.control_view.iter().map(|view| format!("moves: {:?}", view.moves)));
         lines.extend(self.nodes.iter().filter_map(|node| {
@@ -235,7 +267,8 @@ impl World {
             Event::CompleteSync { node, incarnation } => self.nodes[node].complete_sync(incarnation, agenda),
             Event::RunJob { node, incarnation, queue } => {
                 if self.nodes[node].run_job(incarnation, queue, agenda) {
-                    agenda.schedule_after(self.rng.random_range(0..200_000), Event::Fault(Fault::Start(node)));
+                    agenda
+                        .schedule_after(self.rng.random_range(0..200_000), Event::Fault(Fault::Start(node)));
                 }
             }
             Event::Fault(fault) => {
@@ -246,9 +279,14 @@ impl World {
             }
             Event::SendRequest => {
                 let request = self.traffic.draw_request(&self.network, agenda.now);
-                self.clients[self.rng.random_range(0..CLIENT_COUNT)].submit(request, &mut self.records, agenda);
+                self.clients[self.rng.random_range(0..CLIENT_COUNT)].submit(
+                    request,
+                    &mut self.records,
+                    agenda,
+                );
                 if self.rng.random_bool(0.4) {
-                    self.clients[self.rng.random_range(0..CLIENT_COUNT)].read(self.traffic.draw_query(), agenda);
+                    self.clients[self.rng.random_range(0..CLIENT_COUNT)]
+                        .read(self.traffic.draw_query(), agenda);
                 }
             }
             Event::ReadControlState if !self.is_healed => self.clients[0].read(Query::Control, agenda),
@@ -269,7 +307,10 @@ impl World {
                 if let Some(plan) = self.planning.draw_plan(&self.network, &view) {
                     host.submit_plan(plan, &mut self.agenda);
                 }
-                self.agenda.schedule_after(self.rng.random_range(0..self.scenario.fault_duration / 4), Event::ReadControlState);
+                self.agenda.schedule_after(
+                    self.rng.random_range(0..self.scenario.fault_duration / 4),
+                    Event::ReadControlState,
+                );
             }
             self.control_view = Some(view);
         }
@@ -279,7 +320,10 @@ impl World {
         for (to, frame) in frames {
             for node in self.list_recipients(to, client) {
                 for delay in self.links.draw_deliveries() {
-                    self.agenda.schedule_after(delay, Event::DeliverToNode(node, Input::Client(client, frame.clone())));
+                    self.agenda.schedule_after(
+                        delay,
+                        Event::DeliverToNode(node, Input::Client(client, frame.clone())),
+                    );
                 }
             }
         }
@@ -291,7 +335,11 @@ impl World {
         let nodes = self.nodes.iter().filter(|node| node.id() == to).map(|node| node.index);
         let excluded_twin = (sender as u64 + self.scenario.seed / 3 + self.agenda.now / 400_000) % 4;
         let has_twin = self.scenario.get_role(to) == Some(Role::Twins);
-        nodes.enumerate().filter(|(twin, _)| !has_twin || *twin as u64 != excluded_twin).map(|(_, index)| index).collect()
+        nodes
+            .enumerate()
+            .filter(|(twin, _)| !has_twin || *twin as u64 != excluded_twin)
+            .map(|(_, index)| index)
+            .collect()
     }
 
     fn carry_out(&mut self, node: NodeIndex, effect: Effect) -> Result<(), String> {
@@ -307,8 +355,15 @@ impl World {
                 }
                 for index in to.iter() {
                     for recipient in self.list_recipients(ValidatorId { shard, index }, node) {
-                        for delay in self.links.draw_deliveries().filter(|_| !self.links.blocked.contains(&(node, recipient))) {
-                            self.agenda.schedule_after(delay, Event::DeliverToNode(recipient, Input::Peer(from, frame.clone())));
+                        for delay in self
+                            .links
+                            .draw_deliveries()
+                            .filter(|_| !self.links.blocked.contains(&(node, recipient)))
+                        {
+                            self.agenda.schedule_after(
+                                delay,
+                                Event::DeliverToNode(recipient, Input::Peer(from, frame.clone())),
+                            );
                         }
                     }
                 }
@@ -316,7 +371,10 @@ impl World {
             Effect::SendClient { to, message } => {
                 let frame = Rc::new(encode(&message));
                 for delay in self.links.draw_deliveries() {
-                    self.agenda.schedule_after(delay, Event::DeliverToClient { client: to.0 as usize, from, frame: frame.clone() });
+                    self.agenda.schedule_after(
+                        delay,
+                        Event::DeliverToClient { client: to.0 as usize, from, frame: frame.clone() },
+                    );
                 }
             }
             Effect::Halt { reason } => return Err(format!("validator {from} halted: {reason}")),
