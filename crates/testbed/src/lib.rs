@@ -10,7 +10,7 @@ pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use bench::{Bench, BenchOptions, LiveSecond, ObservedMove, Recording};
+pub use bench::{Bench, BenchOptions, ClusterBench, LiveSecond, LoadPart, ObservedMove, Recording};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
 pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, bind_lifetime_to_launcher};

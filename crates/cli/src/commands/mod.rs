@@ -20,6 +20,7 @@ macro_rules! define_commands {
 
 // Local networks.
 mod bench;
+mod cluster_bench;
 mod localnet;
 mod replay;
 
@@ -36,6 +37,7 @@ define_commands! {
     // Local networks.
     Localnet => localnet,
     Bench => bench,
+    ClusterBench => cluster_bench,
     Replay => replay,
 
     // Clients.

@@ -15,8 +15,8 @@ use borsh::BorshDeserialize;
 use mojave_checker::BlockLog;
 use mojave_network::{Clock, Endpoint, EndpointConfig, Event, Limits, Peer};
 use mojave_types::{
-    ClientMessage, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
-    decode, encode,
+    CertifiedBlock, ClientMessage, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId,
+    ValidatorIndex, ValidatorSet, decode, encode,
 };
 
 use super::chain::{BlockPrefix, Chain};
@@ -55,6 +55,7 @@ struct Shared {
     chain: Mutex<Chain>,
     /// Per shard, the validators that may be asked. No set is empty.
     sources: Mutex<Vec<ValidatorSet>>,
+    should_verify: bool,
     should_stop: AtomicBool,
 }
 
@@ -64,10 +65,18 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn start(network: &Arc<Network>, clock: Clock, path: &Path, cpus: &[usize]) -> Result<Self> {
+    /// `should_verify` is for a network whose Byzantine validators are unknown.
+    pub fn start(
+        network: &Arc<Network>,
+        clock: Clock,
+        path: &Path,
+        cpus: &[usize],
+        should_verify: bool,
+    ) -> Result<Self> {
         let shared = Arc::new(Shared {
             chain: Mutex::new(Chain::new(network.shard_count())),
             sources: Mutex::new(vec![network.committee_size.members(); network.shard_count()]),
+            should_verify,
             should_stop: AtomicBool::new(false),
         });
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
@@ -114,6 +123,12 @@ struct Cursor {
     asked_at: Option<Micros>,
 }
 
+fn is_valid_block(network: &Network, shard: ShardId, bytes: &[u8]) -> bool {
+    decode::<CertifiedBlock>(bytes).is_ok_and(|block| {
+        block.certificate.header.shard == shard && block.verify(network, &mut rand::rng()).is_ok()
+    })
+}
+
 fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file: File) -> Result<()> {
     let mut endpoint = open_observer_endpoint(network)?;
     let mut cursors = vec![Cursor::default(); network.shard_count()];
@@ -147,6 +162,9 @@ fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file
             }
             let mut chain = lock(&shared.chain);
             for block in blocks {
+                if shared.should_verify && !is_valid_block(network, from.shard, &block) {
+                    break;
+                }
                 let prefix = BlockPrefix::deserialize(&mut block.as_slice())
                     .with_context(|| format!("validator {from} sent a block that does not decode"))?;
                 if prefix.certificate.header.height == chain.shards[from.shard.index()].get_height() + 1 {

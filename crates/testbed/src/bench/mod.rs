@@ -1,40 +1,36 @@
 //! Runs a workload on a local network, and records everything that the report and the checker need.
 
 pub(crate) mod chain;
+mod cluster;
 pub(crate) mod faults;
 mod final_state;
 mod follower;
-pub(crate) mod monitor;
+mod monitor;
 mod operator;
+pub(crate) mod recording;
+mod run;
 mod supervisor;
 
-use std::fs::{self, File};
-use std::io::BufReader;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
+use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::HumanBytes;
-use mojave_checker::{BlockLog, CheckOptions, CheckReport, History};
-use mojave_network::Clock;
-use mojave_types::{Micros, Network};
+use mojave_types::Micros;
 
 pub use self::chain::ObservedMove;
-use self::follower::Follower;
+pub use self::cluster::{ClusterBench, LoadPart};
+pub use self::recording::Recording;
+use self::run::Run;
 pub use self::supervisor::LiveSecond;
-use self::supervisor::Supervisor;
-use crate::load::{Load, LoadOptions, LoadResult, TrafficModel};
-use crate::local::host::{self, CpuTime};
+use crate::load::LoadOptions;
+use crate::local::host;
 use crate::report::Report;
 use crate::workload::Workload;
 use crate::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 
 /// Blocks are copied as they appear, so validators need to keep them only briefly.
 const ARCHIVE_RETENTION_S: u64 = 30;
-/// The time from the last connection to the first arrival, in which every thread learns the start.
-const START_DELAY: Micros = 200_000;
-const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The history and the blocks of one request.
 const RECORDED_BYTES_PER_REQUEST: f64 = 650.0;
 /// The log, archive and records of one request on one replica, kept for about `STORED_TIME_S`.
@@ -52,30 +48,6 @@ pub struct BenchOptions {
     /// Where the temporary directory is created.
     pub parent_directory: Option<PathBuf>,
     pub generator_thread_count: Option<usize>,
-}
-
-/// Figures from the operating system.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ResourceUsage {
-    /// From the start to the end of the schedule.
-    pub shard_cpu: Vec<CpuTime>,
-    /// Until the last request ended.
-    pub cpu_with_drain_s: f64,
-    pub max_rss_bytes: u64,
-    pub max_disk_growth_bytes: u64,
-    pub genesis_s: f64,
-    pub cpu_count: usize,
-    pub cpus_per_shard: usize,
-}
-
-/// Everything measured in a run. The history and the blocks are in files.
-pub struct Recording {
-    pub(crate) started_at: Micros,
-    pub(crate) load: LoadResult,
-    pub(crate) chain: chain::Chain,
-    pub(crate) faults: Vec<faults::FaultRecord>,
-    pub(crate) measurements: monitor::Measurements,
-    pub(crate) usage: ResourceUsage,
 }
 
 /// A running network that was made for one workload.
@@ -158,71 +130,37 @@ impl Bench {
 
     /// Runs the load and the faults, drains, and reads the final state. The network keeps running.
     pub fn run(&mut self, console: Console, on_second: &mut dyn FnMut(&LiveSecond)) -> Result<Recording> {
-        let result = self.record(console, on_second);
-        self.keep_logs_on_error(result, console)
-    }
-
-    fn record(&mut self, console: Console, on_second: &mut dyn FnMut(&LiveSecond)) -> Result<Recording> {
-        console.progress.show_stage("Connecting the clients");
-        let (workload, local) = (&self.workload, &mut self.local);
-        let (network, cpus, clock) = (local.get_network().clone(), local.get_cpus().clone(), Clock::new());
-        let mut model = TrafficModel::new(workload);
-        model.cache_keys(workload.estimate_request_count());
-        let model = Arc::new(model);
-        let output_directory = local.directory.get_recording_path();
-        fs::create_dir_all(&output_directory)?;
-        faults::back_up_disks(&workload.faults, local)?;
-        if workload.planner.enabled && network.shard_count() > 1 {
-            local.start_planner()?;
-        }
-        let follower =
-            Follower::start(&network, clock, &output_directory.join("0.blocks"), cpus.get_launcher_cpus())?;
-        let load_options = LoadOptions {
-            thread_count: self.generator_thread_count,
-            part_index: 0,
-            part_count: 1,
-            cpus: cpus.get_launcher_cpus().to_vec(),
-            has_emulation: true,
-            output_directory: output_directory.clone(),
+        let cpus = self.local.get_cpus().clone();
+        let run = Run {
+            workload: &self.workload,
+            network: self.local.get_network().clone(),
+            operator_key: self.local.directory.load_role_key("operator")?.secret_key,
+            load: LoadOptions {
+                thread_count: self.generator_thread_count,
+                part_index: 0,
+                part_count: 1,
+                cpus: cpus.get_launcher_cpus().to_vec(),
+                emulation: self.workload.get_emulation(),
+                clock_error: 0,
+                output_directory: self.local.directory.get_recording_path(),
+            },
+            start_at: None,
+            console,
         };
-        let mut load = Load::connect(&network, &model, clock, &load_options)?;
-        while !load.is_connected() {
-            console.interrupt.require_unset()?;
-            load.poll_finished()?;
-            std::thread::sleep(CONNECT_POLL_INTERVAL);
+        let result = run.record(Some(&mut self.local), on_second);
+        let mut recording = self.keep_logs_on_error(result, console)?;
+        if let Some(usage) = &mut recording.usage {
+            usage.genesis_s = self.genesis_s;
+            (usage.cpu_count, usage.cpus_per_shard) = (cpus.get_all_cpus().len(), cpus.cpus_per_shard);
         }
-        let client = local.connect_client()?;
-        let started_at = clock.now() + START_DELAY;
-        load.start_at(started_at);
-        console.progress.show_stage(&format!(
-            "Running {} for {} s",
-            workload.name,
-            workload.get_duration_s()
-        ));
-        let mut supervisor = Supervisor::new(local, &model, follower, clock, started_at, console)?;
-        supervisor.run_load(&mut load, on_second)?;
-        supervisor.drain()?;
-        let load = load.take_result();
-        let (mut history, heights) =
-            final_state::read_final_state(&client, &model, &load.ticket_holders, clock, console)?;
-        history.drain_to(&mut File::create(output_directory.join("final.history"))?)?;
-        supervisor.finish_following(&heights)?;
-        let usage = ResourceUsage {
-            genesis_s: self.genesis_s,
-            cpu_count: cpus.get_all_cpus().len(),
-            cpus_per_shard: cpus.cpus_per_shard,
-            ..supervisor.usage
-        };
-        let chain = supervisor.follower.lock_chain().clone();
-        let (faults, measurements) = (supervisor.injector.records, supervisor.monitor.measurements);
-        Ok(Recording { started_at, load, chain, faults, measurements, usage })
+        Ok(recording)
     }
 
     /// Stops the network and checks the recording. The directory is kept if the check fails.
     pub fn finish(mut self, recording: &Recording, console: Console) -> Result<Report> {
         self.local.stop();
         let network = self.local.get_network().clone();
-        let check = check_files(&network, &[self.local.directory.get_recording_path()], console);
+        let check = recording::check_files(&network, &[self.local.directory.get_recording_path()], console);
         let check = self.keep_logs_on_error(check, console)?;
         let mut report = Report::new(&self.workload, &network, recording, check);
         if !report.check.passed {
@@ -231,48 +169,4 @@ impl Bench {
         }
         Ok(report)
     }
-}
-
-/// Iterates over the files in `directories` whose extension is `extension`, in sorted order.
-pub(crate) fn list_files(directories: &[PathBuf], extension: &str) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for directory in directories {
-        for entry in
-            fs::read_dir(directory).with_context(|| format!("cannot read {}", directory.display()))?
-        {
-            paths.push(entry?.path());
-        }
-    }
-    paths.retain(|path| path.extension().is_some_and(|actual| actual == extension));
-    paths.sort();
-    Ok(paths)
-}
-
-fn read_file(path: &Path, load: impl FnOnce(BufReader<File>) -> std::io::Result<()>) -> Result<()> {
-    File::open(path)
-        .map(BufReader::new)
-        .and_then(load)
-        .with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Checks the histories and blocks in `directories`.
-pub(crate) fn check_files(
-    network: &Arc<Network>,
-    directories: &[PathBuf],
-    console: Console,
-) -> Result<CheckReport> {
-    console.progress.show_stage("Checking the history");
-    let (history_paths, block_paths) =
-        (list_files(directories, "history")?, list_files(directories, "blocks")?);
-    let network = network.clone();
-    let check = move || {
-        let (mut history, mut blocks) = (History::default(), BlockLog::default());
-        let (history_result, block_result) = rayon::join(
-            || history_paths.iter().try_for_each(|path| read_file(path, |reader| history.load(reader))),
-            || block_paths.iter().try_for_each(|path| read_file(path, |reader| blocks.load(reader))),
-        );
-        history_result.and(block_result)?;
-        Ok(mojave_checker::check_history(&network, &history, &blocks, CheckOptions::default()))
-    };
-    console.run_interruptibly(check, || ())?
 }

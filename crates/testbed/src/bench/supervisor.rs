@@ -1,6 +1,6 @@
 //! The main thread of a run: it keeps the schedule of faults and moves, takes samples and waits for the drain.
 
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,8 +13,10 @@ use super::faults::{FaultContext, FaultInjector};
 use super::follower::Follower;
 use super::monitor::Monitor;
 use super::operator::Operator;
-use super::{ResourceUsage, to_micros};
-use crate::load::{LiveCounts, Load, TrafficModel};
+use super::recording::{Recording, ResourceUsage};
+use super::run::Run;
+use super::to_micros;
+use crate::load::{LiveCounts, Load, LoadResult, TrafficModel};
 use crate::local::host::{self, CpuTime};
 use crate::report::Percentiles;
 use crate::workload::{FaultKind, OperatorMove};
@@ -24,6 +26,8 @@ const TICK: Duration = Duration::from_millis(10);
 const SECOND: Micros = 1_000_000;
 /// The network is drained once no block has had an entry for this long, and nothing is in flight.
 const QUIET_TIME: Micros = 500_000;
+/// The same when generators on other machines may still be retrying.
+const SHARED_QUIET_TIME: Micros = 5 * SECOND;
 const DRAIN_TIMEOUT: Micros = 120 * SECOND;
 const FOLLOW_TIMEOUT: Micros = 30 * SECOND;
 /// A run stops before it fills the disk.
@@ -60,8 +64,9 @@ impl std::fmt::Display for LiveSecond {
 }
 
 pub struct Supervisor<'a> {
-    local: &'a mut LocalNetwork,
-    model: &'a Arc<TrafficModel>,
+    local: Option<&'a mut LocalNetwork>,
+    output_directory: &'a Path,
+    model: &'a TrafficModel,
     console: Console<'a>,
     clock: Clock,
     started_at: Micros,
@@ -72,50 +77,63 @@ pub struct Supervisor<'a> {
     initial_cpu: Vec<CpuTime>,
     sampled_cpu_s: f64,
     initial_free_bytes: u64,
-    pub follower: Follower,
-    pub monitor: Monitor,
-    pub injector: FaultInjector,
-    pub usage: ResourceUsage,
+    quiet_time: Micros,
+    follower: Follower,
+    monitor: Monitor,
+    injector: FaultInjector,
+    usage: ResourceUsage,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn new(
-        local: &'a mut LocalNetwork,
-        model: &'a Arc<TrafficModel>,
+        run: &'a Run,
+        local: Option<&'a mut LocalNetwork>,
+        model: &'a TrafficModel,
         follower: Follower,
+        operator: Operator,
         clock: Clock,
         started_at: Micros,
-        console: Console<'a>,
     ) -> Result<Self> {
-        let mut pending_moves = model.workload.moves.clone();
+        let mut pending_moves = run.workload.moves.clone();
         pending_moves.sort_by(|left, right| right.at_s.total_cmp(&left.at_s));
         Ok(Self {
-            operator: Operator::new(
-                local.connect_client()?,
-                local.directory.load_role_key("operator")?.secret_key,
-            ),
-            monitor: Monitor::new(local.get_network(), clock, started_at)?,
-            injector: FaultInjector::new(&model.workload.faults, started_at),
-            initial_free_bytes: host::get_free_bytes(local.directory.get_root())?,
+            monitor: Monitor::new(&run.network, clock, started_at)?,
+            injector: FaultInjector::new(&run.workload.faults, started_at),
+            initial_free_bytes: host::get_free_bytes(&run.load.output_directory)?,
             initial_cpu: Vec::new(),
             sampled_cpu_s: 0.0,
+            quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
             usage: ResourceUsage::default(),
+            output_directory: &run.load.output_directory,
+            console: run.console,
             pending_moves,
             local,
             model,
-            console,
+            operator,
             clock,
             started_at,
             follower,
         })
     }
 
+    pub fn into_recording(mut self, load: LoadResult) -> Result<Recording> {
+        self.follower.stop()?;
+        let chain = self.follower.lock_chain().clone();
+        Ok(Recording {
+            measurements: self.monitor.measurements,
+            faults: self.injector.records,
+            usage: self.local.map(|_| self.usage),
+            ..Recording::new(self.started_at, load, chain)
+        })
+    }
+
     /// Returns the CPU time of each shard since the start of the load, and the largest resident size.
     fn measure_validators(&mut self) -> (Vec<CpuTime>, u64) {
-        let network = self.local.get_network();
+        let Some(local) = &self.local else { return (Vec::new(), 0) };
+        let network = local.get_network();
         let (mut shard_cpu, mut max_rss_bytes) = (vec![CpuTime::default(); network.shard_count()], 0);
         for id in network.validators() {
-            let usage = self.local.read_usage(id);
+            let usage = local.read_usage(id);
             shard_cpu[id.shard.index()] = shard_cpu[id.shard.index()].plus(usage.cpu);
             max_rss_bytes = max_rss_bytes.max(usage.rss_bytes);
             self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(usage.peak_rss_bytes);
@@ -133,6 +151,7 @@ impl<'a> Supervisor<'a> {
     pub fn run_load(&mut self, load: &mut Load, on_second: &mut dyn FnMut(&LiveSecond)) -> Result<()> {
         self.monitor.request_all_statuses();
         while self.clock.now() < self.started_at {
+            self.console.interrupt.require_unset()?;
             self.monitor.poll(TICK)?;
         }
         self.measure_validators();
@@ -142,7 +161,7 @@ impl<'a> Supervisor<'a> {
             let now = self.clock.now();
             if now >= ends_at && self.usage.shard_cpu.is_empty() {
                 self.usage.shard_cpu = self.measure_validators().0;
-                self.local.stop_planner();
+                self.local.iter_mut().for_each(|local| local.stop_planner());
             }
             self.start_due_moves(now);
             let is_finished = now >= ends_at && load.poll_finished()?;
@@ -169,14 +188,15 @@ impl<'a> Supervisor<'a> {
 
     fn tick(&mut self, is_drained: bool) -> Result<()> {
         self.console.interrupt.require_unset()?;
-        self.local.require_running()?;
         self.follower.require_running()?;
         self.monitor.poll(TICK)?;
         for error in self.operator.take_errors() {
             self.console.progress.show_warning(&format!("{error:#}"));
         }
+        let Some(local) = &mut self.local else { return Ok(()) };
+        local.require_running()?;
         let mut context = FaultContext {
-            local: self.local,
+            local,
             monitor: &mut self.monitor,
             operator: &mut self.operator,
             follower: &self.follower,
@@ -191,7 +211,7 @@ impl<'a> Supervisor<'a> {
         let validator_cpu_s = cpu_s - std::mem::replace(&mut self.sampled_cpu_s, cpu_s);
         self.monitor.add_second(max_rss_bytes, validator_cpu_s);
         self.monitor.request_all_statuses();
-        let root = self.local.directory.get_root();
+        let root = self.output_directory;
         let free_bytes = host::get_free_bytes(root)?;
         ensure!(free_bytes >= MIN_FREE_BYTES, "{} has only {} free", root.display(), HumanBytes(free_bytes));
         self.usage.max_disk_growth_bytes =
@@ -225,9 +245,11 @@ impl<'a> Supervisor<'a> {
             Some("moves and receipts in flight")
         } else if self.injector.is_recovering() {
             Some("validators that are recovering from a fault")
-        } else if views.any(|(id, view)| view.status.certified_height > get_height(id.shard.index())) {
+        } else if self.local.is_some()
+            && views.any(|(id, view)| view.status.certified_height > get_height(id.shard.index()))
+        {
             Some("blocks that have not been copied")
-        } else if self.clock.now() < chain.last_entry_at.max(since) + QUIET_TIME {
+        } else if self.clock.now() < chain.last_entry_at.max(since) + self.quiet_time {
             Some("requests that are still executing")
         } else {
             None
@@ -270,6 +292,6 @@ impl<'a> Supervisor<'a> {
                 self.tick(true)?;
             }
         }
-        self.follower.stop()
+        Ok(())
     }
 }

@@ -124,6 +124,11 @@ impl<'a> Generator<'a> {
         (self.now, self.core_now) = (self.shared.clock.now(), self.driver.now());
     }
 
+    /// Returns a time that is not after the present on any generator's clock.
+    fn get_call_start(&self) -> Micros {
+        self.now.saturating_sub(self.shared.clock_error)
+    }
+
     fn write_history(&mut self) -> Result<()> {
         self.history.drain_to(&mut self.history_file).context("cannot write the history")
     }
@@ -185,8 +190,10 @@ impl<'a> Generator<'a> {
                 let sample_index = self.add_sample(scheduled_at, RequestKind::Read, account, None);
                 let call = self.driver.core.read(Query::Account(account), self.core_now)?;
                 // The history needs the real start: a read that was sent late must reflect more.
-                self.calls
-                    .insert(call, Call::Read { sample_index, scheduled_at, started_at: self.now, account });
+                self.calls.insert(
+                    call,
+                    Call::Read { sample_index, scheduled_at, started_at: self.get_call_start(), account },
+                );
                 Ok(())
             }
         }
@@ -235,7 +242,7 @@ impl<'a> Generator<'a> {
         let (effect, counterparty) = (write.effect, write.operation.get_counterparty());
         let request = self.sign(write, id);
         let sample_index = self.add_sample(scheduled_at, kind, request.request.key.account, counterparty);
-        let tag = self.history.record_request(self.now, &request);
+        let tag = self.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());
         let call = self.driver.core.submit(request, self.core_now)?;
         self.calls.insert(call, Call::Write { sample_index, scheduled_at, tag, effect });
@@ -285,7 +292,7 @@ impl<'a> Generator<'a> {
             request.request.expires_at_ms = Some(u64::MAX);
         }
         if variant < 3 {
-            self.history.record_request(self.now, &request);
+            self.history.record_request(self.get_call_start(), &request);
         }
         let mut frame = encode(&ClientMessage::Submit(request));
         if variant == 3 {

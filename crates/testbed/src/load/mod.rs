@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use mojave_client::{ClientConfig, ClientEvent, Driver};
-use mojave_network::Clock;
+use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
 
 use self::generator::Generator;
@@ -47,7 +47,9 @@ pub struct LoadOptions {
     pub part_index: usize,
     pub part_count: usize,
     pub cpus: Vec<usize>,
-    pub has_emulation: bool,
+    pub emulation: Option<LinkEmulation>,
+    /// The history shows each call as starting this much earlier, to allow for the clocks of other machines.
+    pub clock_error: Micros,
     /// Each thread writes its history to a file in this directory.
     pub output_directory: PathBuf,
 }
@@ -56,6 +58,7 @@ struct SharedLoad {
     network: Arc<Network>,
     model: Arc<TrafficModel>,
     clock: Clock,
+    clock_error: Micros,
     connected_count: AtomicUsize,
     started_at: OnceLock<Micros>,
     is_cancelled: AtomicBool,
@@ -123,6 +126,7 @@ impl Load {
             network: network.clone(),
             model: model.clone(),
             clock,
+            clock_error: options.clock_error,
             connected_count: AtomicUsize::new(0),
             started_at: OnceLock::new(),
             is_cancelled: AtomicBool::new(false),
@@ -132,7 +136,7 @@ impl Load {
         // The generator bounds its calls itself.
         let config =
             ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
-        let emulation = model.workload.get_emulation().filter(|_| options.has_emulation);
+        let emulation = options.emulation;
         let share = 1.0 / (thread_count * options.part_count) as f64;
         for thread_index in 0..thread_count {
             let name = format!("{}-{thread_index}", options.part_index);

@@ -21,11 +21,15 @@ pub struct Report {
     pub peak_settled_per_s: f64,
     pub max_rate_with_p99_under_1s: f64,
     pub latency_ms: Latencies,
-    pub validator_cpu_s: f64,
-    pub max_validator_rss_bytes: u64,
+    /// This, the next and `resources` are `None` if the validators ran on other machines.
+    pub validator_cpu_s: Option<f64>,
+    pub max_validator_rss_bytes: Option<u64>,
     pub max_commit_gap_ms: u32,
-    pub resources: Resources,
+    pub resources: Option<Resources>,
     pub check: CheckReport,
+    /// Why the recording is incomplete. The check then fails.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
     /// Where the logs and data were kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub directory: Option<PathBuf>,
@@ -112,7 +116,7 @@ pub struct ShardReport {
     pub shard: ShardId,
     pub blocks: u64,
     pub entries: u64,
-    pub cpu_s: f64,
+    pub cpu_s: Option<f64>,
     pub max_commit_gap_ms: u32,
 }
 

@@ -17,6 +17,7 @@ pub use self::latency::{Distribution, Latency, Percentiles};
 use crate::bench::Recording;
 use crate::bench::chain::{ObservedMove, ShardChain};
 use crate::bench::faults::FaultRecord;
+use crate::bench::recording::ResourceUsage;
 use crate::load::{RequestKind, Resolution, Sample};
 use crate::workload::Workload;
 
@@ -39,7 +40,7 @@ impl Report {
         recording: &Recording,
         check: CheckReport,
     ) -> Self {
-        let duration_s = workload.get_duration_s();
+        let (duration_s, usage) = (workload.get_duration_s(), recording.usage.as_ref());
         let disruptions = Disruptions::new(network, recording);
         let requests = count_requests(recording);
         let timeline = build_timeline(recording, duration_s);
@@ -65,14 +66,14 @@ impl Report {
                 .filter(|window| window.p99_ms < TARGET_P99)
                 .fold(0.0, |best, window| window.offered_per_s.max(best)),
             latency_ms,
-            validator_cpu_s: round_to_thousandths(
-                recording.usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum(),
-            ),
-            max_validator_rss_bytes: recording.usage.max_rss_bytes,
+            validator_cpu_s: usage
+                .map(|usage| round_to_thousandths(usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum())),
+            max_validator_rss_bytes: usage.map(|usage| usage.max_rss_bytes),
             max_commit_gap_ms: gaps_ms.iter().copied().max().unwrap_or(0),
-            resources: describe_resources(recording, &requests),
+            resources: usage.map(|usage| describe_resources(recording, usage, &requests)),
             requests,
-            check,
+            check: CheckReport { passed: check.passed && recording.error.is_none(), ..check },
+            error: recording.error.clone(),
             directory: None,
             faults: list_faults(recording),
             plans,
@@ -183,8 +184,7 @@ fn build_windows(timeline: &[Second], latencies: &Latencies, duration_s: f64) ->
     timeline[..duration_s.ceil() as usize].chunks(WINDOW_S).enumerate().map(build_window).collect()
 }
 
-fn describe_resources(recording: &Recording, requests: &RequestCounts) -> Resources {
-    let usage = &recording.usage;
+fn describe_resources(recording: &Recording, usage: &ResourceUsage, requests: &RequestCounts) -> Resources {
     let answered_count = (requests.settled + requests.rejected + requests.reads).max(1);
     Resources {
         cpu_count: usage.cpu_count,
@@ -241,9 +241,8 @@ fn list_shards(network: &Network, recording: &Recording, gaps_ms: &[u32]) -> Vec
         entries: chain.count_entries(0, Micros::MAX),
         cpu_s: recording
             .usage
-            .shard_cpu
-            .get(shard.index())
-            .map_or(0.0, |cpu| round_to_thousandths(cpu.get_total_s())),
+            .as_ref()
+            .map(|usage| round_to_thousandths(usage.shard_cpu[shard.index()].get_total_s())),
         max_commit_gap_ms: gaps_ms[shard.index()],
     };
     network.shards().zip(&recording.chain.shards).map(describe_shard).collect()

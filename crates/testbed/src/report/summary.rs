@@ -59,15 +59,15 @@ impl Report {
     }
 
     fn write_resources(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let resources = &self.resources;
+        let Some(resources) = &self.resources else { return Ok(()) };
         writeln!(
             out,
             "validators  {:.1} cores ({:.1} in the kernel), {:.0} us per request, at most {} resident, \
              longest commit gap {} ms",
-            self.validator_cpu_s / self.duration_s,
+            self.validator_cpu_s.unwrap_or(0.0) / self.duration_s,
             resources.validator_system_cpu_s / self.duration_s,
             resources.validator_cpu_us_per_request,
-            HumanBytes(self.max_validator_rss_bytes),
+            HumanBytes(self.max_validator_rss_bytes.unwrap_or(0)),
             self.max_commit_gap_ms
         )?;
         writeln!(
@@ -162,6 +162,9 @@ impl fmt::Display for Report {
         self.write_latencies(out)?;
         self.write_resources(out)?;
         self.write_moves_and_faults(out)?;
+        if let Some(error) = &self.error {
+            writeln!(out, "error       {error}")?;
+        }
         write!(out, "check       {}", self.check)
     }
 }

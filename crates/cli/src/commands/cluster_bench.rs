@@ -1,0 +1,124 @@
+//! `mojave cluster-bench`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use mojave_network::LinkEmulation;
+use mojave_node::deployment::HostsFile;
+use mojave_testbed::{ClusterBench, LoadPart, Progress};
+
+use super::bench::{ReportArguments, WorkloadArguments};
+use crate::terminal::Terminal;
+
+/// Run a workload on several machines: prepare each, generate load from some, then check on one
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Args)]
+struct CommonArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// This machine's network directory, which `prepare` creates
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Derive genesis, and the keys and initial state of this machine's validators
+    Prepare {
+        #[command(flatten)]
+        common: CommonArguments,
+        /// The hosts file. Its name is the seed of all keys
+        #[arg(long, value_name = "FILE")]
+        hosts: PathBuf,
+        /// This machine's entry in the hosts file. Omit it on a machine without validators
+        #[arg(long, value_name = "NAME")]
+        host: Option<String>,
+    },
+    /// Generate one part of the load against the running network
+    Load {
+        #[command(flatten)]
+        common: CommonArguments,
+        #[command(flatten)]
+        part: PartArguments,
+    },
+    /// Merge the output of all parts, check it and report
+    Check {
+        #[command(flatten)]
+        common: CommonArguments,
+        /// The output directories of `load`
+        #[arg(long, value_name = "DIR", required = true, num_args = 1..)]
+        parts: Vec<PathBuf>,
+        #[command(flatten)]
+        output: ReportArguments,
+    },
+}
+
+#[derive(clap::Args)]
+struct PartArguments {
+    /// This machine's part, from 0. Part 0 also copies all blocks and reads the final state
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    part: u16,
+    /// The number of machines that generate load
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    part_count: u16,
+    /// When the load starts, the same on all machines
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start_at: u32,
+    /// Write the history and the measurements to this directory
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// The most by which the clocks of two generators differ. The check allows for it
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    clock_error_ms: u32,
+    /// Load generator threads [default: one per 20,000 requests/s]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    generator_threads: Option<u16>,
+    /// Delay what the clients send. The workload's [wan] is not applied
+    #[arg(long, value_name = "RTT,JITTER,LOSS")]
+    emulate_link: Option<LinkEmulation>,
+}
+
+impl From<PartArguments> for LoadPart {
+    fn from(arguments: PartArguments) -> Self {
+        Self {
+            index: arguments.part.into(),
+            count: arguments.part_count.into(),
+            start_at: u64::from(arguments.start_at) * 1_000_000,
+            clock_error: u64::from(arguments.clock_error_ms) * 1000,
+            thread_count: arguments.generator_threads.map(usize::from),
+            emulation: arguments.emulate_link,
+            output_directory: arguments.output,
+        }
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (Step::Prepare { common, .. } | Step::Load { common, .. } | Step::Check { common, .. }) =
+        &arguments.step;
+    let (workload, directory, terminal) =
+        (common.workload.load()?, common.directory.clone(), Terminal::open()?);
+    let bench = ClusterBench { workload: &workload, directory: &directory, console: terminal.get_console() };
+    match arguments.step {
+        Step::Prepare { hosts, host, .. } => {
+            let (network_id, validators) = bench.prepare(HostsFile::load(&hosts)?, host.as_deref())?;
+            terminal.clear();
+            println!("prepared {} validators in {}", validators.len(), directory.display());
+            println!("network id: {network_id}");
+            Ok(())
+        }
+        Step::Load { part, .. } => {
+            bench.generate_load(part.into(), &mut |second| terminal.show_detail(&second.to_string()))
+        }
+        Step::Check { parts, output, .. } => {
+            output.require_writable()?;
+            let report = bench.check_parts(&parts)?;
+            terminal.clear();
+            output.publish(&report)
+        }
+    }
+}
