@@ -130,7 +130,7 @@ impl Chain {
                 }
             }
             ShardEvent::BucketActivated { id, size_bytes, .. } => {
-                drop(self.activations.insert(id, (now, size_bytes)))
+                self.activations.insert(id, (now, size_bytes));
             }
         }
     }

@@ -338,3 +338,50 @@ impl<'a> Traffic<'a> {
 fn create_transfer(sender: Actor, to: AccountId, amount: Amount) -> Write {
     Write { sender, operation: Operation::Transfer { to, amount }, effect: TicketEffect::None }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_model() -> TrafficModel {
+        TrafficModel::new(&Workload::parse(include_str!("../../../../workloads/fault-storm.toml")).unwrap())
+    }
+
+    #[test]
+    fn operations_follow_the_mixes_once_tickets_have_settled() {
+        let model = create_model();
+        let mut traffic = Traffic::new(&model, 1);
+        // Reads, transfers, primary purchases, listings and resale purchases, ticket transfers, redemptions.
+        let mut counts = [0.0_f64; 6];
+        for _ in 0..100_000 {
+            let Action::Write(write) = traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0)) else {
+                counts[0] += 1.0;
+                continue;
+            };
+            traffic.apply_effect(write.effect);
+            counts[match write.operation {
+                Operation::Transfer { .. } => 1,
+                Operation::Purchase { max_total: 5000, .. } => 2,
+                Operation::Purchase { max_total: 6000, .. } | Operation::ListTicket { price: 6000, .. } => 3,
+                Operation::TransferTicket { .. } => 4,
+                Operation::RedeemTicket { .. } => 5,
+                other => panic!("unexpected {other:?}"),
+            }] += 1.0;
+        }
+        for (count, expected) in counts.into_iter().zip([12_000.0_f64, 56_000.0, 22_000.0, 3000.0, 3000.0, 4000.0]) {
+            assert!((count - expected).abs() < 4.0 * expected.sqrt(), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn operations_without_a_settled_ticket_become_transfers() {
+        let model = create_model();
+        let mut traffic = Traffic::new(&model, 1);
+        for _ in 0..10_000 {
+            if let Action::Write(write) = traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0)) {
+                assert!(matches!(write.operation, Operation::Transfer { .. } | Operation::Purchase { .. }));
+            }
+        }
+        assert!((880..1120).contains(&traffic.substitution_count), "{}", traffic.substitution_count);
+    }
+}

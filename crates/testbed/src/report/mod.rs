@@ -247,3 +247,6 @@ fn list_shards(network: &Network, recording: &Recording, gaps_ms: &[u32]) -> Vec
     };
     network.shards().zip(&recording.chain.shards).map(describe_shard).collect()
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,142 @@
+//! `mojave bench`.
+
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::*;
+
+const ON_SALE_SMALL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/on-sale-small.toml");
+
+fn write_workload(directory: &Path, duration_s: u32, faults: &[(f64, f64, &str, &str)]) {
+    let mut text = format!(
+        r#"
+        name = "test"
+        seed = 1
+        network = {{ shards = 2, validators_per_shard = 4 }}
+        population = {{ wallets = 2000, initial_balance = 1_000_000, zipf_exponent = 0.8 }}
+        promoters = [{{ name = "a", accounts = 4, tickets = 5000, placement = "one_shard", extra_state_bytes = 9_000_000 }}]
+        planner = {{ enabled = false }}
+        wan = {{ rtt_ms = 20, jitter_ms = 2, loss_percent = 0 }}
+        [[phases]]
+        duration_s = {duration_s}
+        rate_start = 300
+        rate_end = 300
+        promoter_share_start = {{ a = 0.4 }}
+        promoter_share_end = {{ a = 0.4 }}
+        promoter_mix = {{ purchase = 55, payment = 15, refund = 20, redeem = 10 }}
+        background_mix = {{ transfer = 70, resale = 5, ticket_transfer = 5, read = 20 }}
+        duplicate_fraction = 0.05
+        double_spend_fraction = 0.02
+        invalid_fraction = 0.02
+        "#
+    );
+    for (at_s, duration_s, shard, kind) in faults {
+        text += &format!(
+            "[[faults]]\nat_s = {at_s}\nduration_s = {duration_s}\nshard = '{shard}'\nvalidators = 1\nkind = '{kind}'\n"
+        );
+    }
+    std::fs::write(directory.join("workload.toml"), text).unwrap();
+}
+
+/// Returns the report of a run that passed with nothing unresolved and left only `report.json` behind.
+fn run_bench(directory: &Path, workload_path: &str) -> Value {
+    let _machine = lock_machine();
+    let file_count = directory.read_dir().unwrap().count();
+    let summary = expect_success(directory, &["bench", workload_path, "--report", "report.json"]);
+    let report: Value = serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["check"]["passed"], true, "{summary}");
+    assert_eq!(report["requests"]["unresolved"], 0, "{summary}");
+    assert_eq!(directory.read_dir().unwrap().count(), file_count + 1);
+    report
+}
+
+#[test]
+fn on_sale_small_passes_with_a_move_by_the_planner() {
+    let report = run_bench(tempfile::tempdir().unwrap().path(), ON_SALE_SMALL);
+    let get_count = |name: &str| report["requests"][name].as_u64().unwrap();
+    let parts = ["settled", "rejected", "invalid", "reads"].map(get_count);
+    assert!(parts.iter().all(|count| *count > 0), "{parts:?}");
+    assert_eq!(get_count("offered"), parts.iter().sum::<u64>());
+    assert!((49_000..51_500).contains(&get_count("offered")));
+    assert!(report["check"]["requests_checked"].as_u64().unwrap() >= get_count("settled"));
+    let timeline = report["timeline"].as_array().unwrap();
+    assert_eq!(timeline.iter().map(|row| row["settled"].as_u64().unwrap()).sum::<u64>(), get_count("settled"));
+    for kind in ["all", "commit", "saved", "transfer", "purchase", "read"] {
+        // No answer is faster than the emulated round trip.
+        assert!(report["latency_ms"][kind]["p50"].as_f64().unwrap() >= 50.0, "{kind}");
+    }
+    assert!(report["moves"].as_array().unwrap().iter().any(|moved| moved["initiator"] == "planner"));
+}
+
+#[test]
+fn every_fault_kind_is_exercised_and_recovered_from() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = [
+        (0.5, 2.0, "all", "equivocate"),
+        (3.0, 7.0, "migration_source", "corrupt_snapshot"),
+        (3.0, 5.0, "migration_destination", "kill"),
+        (11.0, 1.0, "all", "pause"),
+        (13.0, 1.0, "hot", "wipe_disk"),
+        (13.0, 1.0, "control", "restore_old_disk"),
+        (18.0, 1.0, "1", "partition"),
+        (20.0, 2.0, "all", "withhold"),
+    ];
+    write_workload(directory.path(), 23, &faults);
+    let report = run_bench(directory.path(), "workload.toml");
+    for (index, (.., kind)) in faults.into_iter().enumerate() {
+        let fault = &report["faults"][index];
+        assert!(fault["kind"] == kind && fault["exercised"] == true && fault["recovery_ms"].is_u64(), "{fault}");
+    }
+    assert_eq!(report["moves"][0]["initiator"], "operator");
+}
+
+/// Returns a running bench and its 8 validators, of which 2 are paused.
+fn start_with_paused_validators(directory: &Path) -> (Background, Vec<u32>) {
+    write_workload(directory, 600, &[(0.0, 600.0, "all", "pause")]);
+    let mut bench = Background::start(directory, &["bench", "workload.toml"]);
+    bench.read_until("Running test");
+    let children = bench.list_children();
+    assert_eq!(children.len(), 8);
+    wait_until("2 are paused", || children.iter().filter(|pid| read_process_state(**pid) == Some('T')).count() == 2);
+    (bench, children)
+}
+
+#[test]
+fn ctrl_c_leaves_no_child_and_no_data() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let (mut bench, children) = start_with_paused_validators(directory.path());
+    send_signal(bench.child.id(), Signal::INT);
+    let (has_succeeded, output) = bench.wait();
+    assert!(!has_succeeded && output.contains("interrupted"), "{output}");
+    assert!(children.iter().all(|pid| read_process_state(*pid).is_none()));
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn children_die_with_a_killed_launcher() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let (bench, children) = start_with_paused_validators(directory.path());
+    send_signal(bench.child.id(), Signal::KILL);
+    wait_until("all children have exited", || children.iter().all(|pid| read_process_state(*pid).is_none()));
+}
+
+#[test]
+fn an_unexpected_exit_fails_the_run_and_keeps_the_logs() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let (mut bench, children) = start_with_paused_validators(directory.path());
+    send_signal(children[0], Signal::KILL);
+    let (has_succeeded, output) = bench.wait();
+    assert!(!has_succeeded && output.contains("exited unexpectedly (signal: 9"), "{output}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+}
+
+#[test]
+fn bad_arguments_fail_before_the_network_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_failure(directory.path(), &["bench", "absent.toml"], "cannot read the workload absent.toml");
+    expect_failure(directory.path(), &["bench", ON_SALE_SMALL, "--rate-scale", "0"], "must be above 0, got 0");
+    expect_failure(directory.path(), &["bench", ON_SALE_SMALL, "--report", "a/b.json"], "cannot write a/b.json");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}

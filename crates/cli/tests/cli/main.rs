@@ -1,0 +1,8 @@
+//! Runs the `mojave` binary as a user does, on real processes, sockets and disks.
+
+#![allow(clippy::unwrap_used)]
+
+mod bench;
+mod localnet;
+mod replay;
+mod support;

@@ -1,0 +1,121 @@
+//! Helpers for tests that run the binary.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal};
+
+/// It only ends a test that would otherwise hang.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Runs one network at a time, also across test processes, so that a small machine is not overloaded.
+pub fn lock_machine() -> File {
+    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("network.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+/// Returns `mojave ARGUMENTS` with `directory` as its working and temporary directory.
+pub fn create_command(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_mojave"));
+    command.args(arguments).current_dir(directory).env("TMPDIR", directory).env_remove("MOJAVE_NETWORK");
+    command
+}
+
+fn describe_output(output: &Output) -> String {
+    format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr))
+}
+
+/// Returns the standard output.
+#[track_caller]
+pub fn expect_success(directory: &Path, arguments: &[&str]) -> String {
+    let output = create_command(directory, arguments).output().unwrap();
+    assert!(output.status.success(), "mojave {arguments:?}: {}\n{}", output.status, describe_output(&output));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+pub fn expect_failure(directory: &Path, arguments: &[&str], expected_message: &str) {
+    let output = create_command(directory, arguments).output().unwrap();
+    let text = describe_output(&output);
+    assert!(!output.status.success() && text.contains(expected_message), "mojave {arguments:?}:\n{text}");
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_done() {
+        assert!(started.elapsed() < WAIT_TIMEOUT, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns the state letter of a process that has not exited.
+pub fn read_process_state(pid: u32) -> Option<char> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.chars().next().filter(|state| *state != 'Z')
+}
+
+/// A command in the background, with both of its outputs on one pipe. Dropping it kills it.
+pub struct Background {
+    pub child: Child,
+    output: BufReader<std::io::PipeReader>,
+}
+
+impl Background {
+    pub fn start(directory: &Path, arguments: &[&str]) -> Self {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let mut command = create_command(directory, arguments);
+        command.stdin(Stdio::null()).stdout(writer.try_clone().unwrap()).stderr(writer);
+        Self { child: command.spawn().unwrap(), output: BufReader::new(reader) }
+    }
+
+    /// Starts `mojave localnet ARGUMENTS` and waits until it is ready.
+    pub fn start_localnet(directory: &Path, arguments: &[&str]) -> Self {
+        let mut localnet = Self::start(directory, &[&["localnet"], arguments].concat());
+        localnet.read_until("Ready.");
+        localnet
+    }
+
+    /// Returns the output up to the line that contains `marker`.
+    #[track_caller]
+    pub fn read_until(&mut self, marker: &str) -> String {
+        let mut text = String::new();
+        while !text.contains(marker) {
+            assert!(self.output.read_line(&mut text).unwrap() > 0, "the output ended before {marker:?}:\n{text}");
+        }
+        text
+    }
+
+    /// Returns whether the command succeeded, and the rest of its output.
+    pub fn wait(&mut self) -> (bool, String) {
+        let mut text = String::new();
+        self.output.read_to_string(&mut text).unwrap();
+        (self.child.wait().unwrap().success(), text)
+    }
+
+    pub fn list_children(&self) -> Vec<u32> {
+        let is_child = |pid: &u32| {
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+            status.is_ok_and(|status| status.contains(&format!("\nPPid:\t{}\n", self.child.id())))
+        };
+        let names = std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
+        let mut pids: Vec<u32> = names.filter_map(|name| name.to_str()?.parse().ok()).filter(is_child).collect();
+        pids.sort_unstable();
+        pids
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
