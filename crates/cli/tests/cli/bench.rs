@@ -45,7 +45,8 @@ fn run_bench(directory: &Path, workload_path: &str) -> Value {
     let _machine = lock_machine();
     let file_count = directory.read_dir().unwrap().count();
     let summary = expect_success(directory, &["bench", workload_path, "--report", "report.json"]);
-    let report: Value = serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
     assert_eq!(report["check"]["passed"], true, "{summary}");
     assert_eq!(report["requests"]["unresolved"], 0, "{summary}");
     assert_eq!(directory.read_dir().unwrap().count(), file_count + 1);
@@ -62,7 +63,10 @@ fn on_sale_small_passes_with_a_move_by_the_planner() {
     assert!((49_000..51_500).contains(&get_count("offered")));
     assert!(report["check"]["requests_checked"].as_u64().unwrap() >= get_count("settled"));
     let timeline = report["timeline"].as_array().unwrap();
-    assert_eq!(timeline.iter().map(|row| row["settled"].as_u64().unwrap()).sum::<u64>(), get_count("settled"));
+    assert_eq!(
+        timeline.iter().map(|row| row["settled"].as_u64().unwrap()).sum::<u64>(),
+        get_count("settled")
+    );
     for kind in ["all", "commit", "saved", "transfer", "purchase", "read"] {
         // No answer is faster than the emulated round trip.
         assert!(report["latency_ms"][kind]["p50"].as_f64().unwrap() >= 50.0, "{kind}");
@@ -87,7 +91,10 @@ fn every_fault_kind_is_exercised_and_recovered_from() {
     let report = run_bench(directory.path(), "workload.toml");
     for (index, (.., kind)) in faults.into_iter().enumerate() {
         let fault = &report["faults"][index];
-        assert!(fault["kind"] == kind && fault["exercised"] == true && fault["recovery_ms"].is_u64(), "{fault}");
+        assert!(
+            fault["kind"] == kind && fault["exercised"] == true && fault["recovery_ms"].is_u64(),
+            "{fault}"
+        );
     }
     assert_eq!(report["moves"][0]["initiator"], "operator");
 }
@@ -99,7 +106,9 @@ fn start_with_paused_validators(directory: &Path) -> (Background, Vec<u32>) {
     bench.read_until("Running test");
     let children = bench.list_children();
     assert_eq!(children.len(), 8);
-    wait_until("2 are paused", || children.iter().filter(|pid| read_process_state(**pid) == Some('T')).count() == 2);
+    wait_until("2 are paused", || {
+        children.iter().filter(|pid| read_process_state(**pid) == Some('T')).count() == 2
+    });
     (bench, children)
 }
 
@@ -136,7 +145,15 @@ fn an_unexpected_exit_fails_the_run_and_keeps_the_logs() {
 fn bad_arguments_fail_before_the_network_starts() {
     let directory = tempfile::tempdir().unwrap();
     expect_failure(directory.path(), &["bench", "absent.toml"], "cannot read the workload absent.toml");
-    expect_failure(directory.path(), &["bench", ON_SALE_SMALL, "--rate-scale", "0"], "must be above 0, got 0");
-    expect_failure(directory.path(), &["bench", ON_SALE_SMALL, "--report", "a/b.json"], "cannot write a/b.json");
+    expect_failure(
+        directory.path(),
+        &["bench", ON_SALE_SMALL, "--rate-scale", "0"],
+        "must be above 0, got 0",
+    );
+    expect_failure(
+        directory.path(),
+        &["bench", ON_SALE_SMALL, "--report", "a/b.json"],
+        "cannot write a/b.json",
+    );
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }

@@ -24,7 +24,8 @@ fn two_networks_run_at_once_and_one_resumes_after_ctrl_c() {
     let client = connect_client(&first_directory);
     let treasury = KeyFile::load(first_directory.join("keys/treasury.key")).unwrap();
     let to = client.network().genesis.registrar;
-    let request = client.sign(treasury.account.unwrap(), &treasury.secret_key, Operation::Transfer { to, amount: 7 });
+    let request =
+        client.sign(treasury.account.unwrap(), &treasury.secret_key, Operation::Transfer { to, amount: 7 });
     assert_eq!(client.submit(request).wait().unwrap().status(), Status::Settled);
 
     let children = first.list_children();

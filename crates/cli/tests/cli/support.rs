@@ -89,7 +89,10 @@ impl Background {
     pub fn read_until(&mut self, marker: &str) -> String {
         let mut text = String::new();
         while !text.contains(marker) {
-            assert!(self.output.read_line(&mut text).unwrap() > 0, "the output ended before {marker:?}:\n{text}");
+            assert!(
+                self.output.read_line(&mut text).unwrap() > 0,
+                "the output ended before {marker:?}:\n{text}"
+            );
         }
         text
     }
@@ -107,7 +110,8 @@ impl Background {
             status.is_ok_and(|status| status.contains(&format!("\nPPid:\t{}\n", self.child.id())))
         };
         let names = std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
-        let mut pids: Vec<u32> = names.filter_map(|name| name.to_str()?.parse().ok()).filter(is_child).collect();
+        let mut pids: Vec<u32> =
+            names.filter_map(|name| name.to_str()?.parse().ok()).filter(is_child).collect();
         pids.sort_unstable();
         pids
     }

@@ -354,7 +354,8 @@ mod tests {
         // Reads, transfers, primary purchases, listings and resale purchases, ticket transfers, redemptions.
         let mut counts = [0.0_f64; 6];
         for _ in 0..100_000 {
-            let Action::Write(write) = traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0)) else {
+            let Action::Write(write) = traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0))
+            else {
                 counts[0] += 1.0;
                 continue;
             };
@@ -368,7 +369,9 @@ mod tests {
                 other => panic!("unexpected {other:?}"),
             }] += 1.0;
         }
-        for (count, expected) in counts.into_iter().zip([12_000.0_f64, 56_000.0, 22_000.0, 3000.0, 3000.0, 4000.0]) {
+        for (count, expected) in
+            counts.into_iter().zip([12_000.0_f64, 56_000.0, 22_000.0, 3000.0, 3000.0, 4000.0])
+        {
             assert!((count - expected).abs() < 4.0 * expected.sqrt(), "{counts:?}");
         }
     }

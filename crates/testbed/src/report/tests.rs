@@ -22,7 +22,7 @@ faults = [{ at_s = 5, duration_s = 3, shard = 0, validators = 2, kind = "partiti
 
 /// Returns 100 transfers per second on shard 0 that each take `latency_ms`, and a block every 50 ms.
 fn create_recording(latency_ms: u32) -> Recording {
-    let create_sample = |index| Sample {
+    let create_sample = |index: u32| Sample {
         scheduled_ms: index * 10,
         saved_us: latency_ms * 1000,
         final_us: latency_ms * 1000,
@@ -32,15 +32,21 @@ fn create_recording(latency_ms: u32) -> Recording {
     };
     let load = LoadResult { samples: (0..2000).map(create_sample).collect(), ..LoadResult::default() };
     let mut chain = Chain::new(2);
-    let create_block = |index| ObservedBlock { received_at: STARTED_AT + index * 50_000, entry_count: 5 };
+    let create_block = |index: u64| ObservedBlock { received_at: STARTED_AT + index * 50_000, entry_count: 5 };
     chain.shards[0].blocks = (0..800).map(create_block).collect();
     Recording::new(STARTED_AT, load, chain)
 }
 
 fn build_report(recording: &Recording) -> Value {
     let network = NetworkSpec::for_loopback("test", 2, 4).unwrap().derive_network().unwrap().0.network;
-    let check = mojave_checker::check_history(&network, &History::default(), &BlockLog::default(), CheckOptions::default());
-    serde_json::to_value(Report::new(&Workload::parse(WORKLOAD).unwrap(), &network, recording, check)).unwrap()
+    let check = mojave_checker::check_history(
+        &network,
+        &History::default(),
+        &BlockLog::default(),
+        CheckOptions::default(),
+    );
+    serde_json::to_value(Report::new(&Workload::parse(WORKLOAD).unwrap(), &network, recording, check))
+        .unwrap()
 }
 
 #[test]
@@ -53,7 +59,10 @@ fn unresolved_requests_are_infinite_in_their_window() {
     assert_eq!(report["requests"]["unresolved"], 11);
     let all = &report["latency_ms"]["all"];
     assert_eq!((&all["p99"], all.get("worst_window_p99")), (&json!(200.0), Some(&Value::Null)));
-    assert_eq!((&report["timeline"][14]["p99_ms"], &report["timeline"][15]["p99_ms"]), (&json!(200.0), &Value::Null));
+    assert_eq!(
+        (&report["timeline"][14]["p99_ms"], &report["timeline"][15]["p99_ms"]),
+        (&json!(200.0), &Value::Null)
+    );
     assert_eq!(report["latency_ms"]["purchase"], json!({}));
 }
 
@@ -76,8 +85,10 @@ fn commit_gaps_need_waiting_requests_and_a_quorum() {
     assert_eq!(report["max_commit_gap_ms"], 3500);
     assert_eq!(report["shards"][1]["max_commit_gap_ms"], 0);
 
-    let mut record = FaultInjector::new(&Workload::parse(WORKLOAD).unwrap().faults, STARTED_AT).records.remove(0);
-    record.validators = [2, 3].map(|index| ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) }).to_vec();
+    let mut record =
+        FaultInjector::new(&Workload::parse(WORKLOAD).unwrap().faults, STARTED_AT).records.remove(0);
+    record.validators =
+        [2, 3].map(|index| ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) }).to_vec();
     (record.started_at, record.ended_at) = (Some(STARTED_AT + 5_000_000), Some(STARTED_AT + 8_000_000));
     recording.faults = vec![record];
     assert_eq!(build_report(&recording)["max_commit_gap_ms"], 500);
@@ -87,7 +98,8 @@ fn commit_gaps_need_waiting_requests_and_a_quorum() {
 
 #[test]
 fn commit_percentiles_use_the_nearest_rank() {
-    let histograms = [BTreeMap::from([(100, 98), (150, 1), (900, 1)]), BTreeMap::from([(120, 90), (400, 10)])];
+    let histograms =
+        [BTreeMap::from([(100, 98), (150, 1), (900, 1)]), BTreeMap::from([(120, 90), (400, 10)])];
     let distribution = Distribution::from_histograms(&histograms, 2);
     assert_eq!(distribution.windows[0].unwrap().p99.us, 150_000);
     assert_eq!(distribution.worst_window_p99.unwrap().us, 400_000);

@@ -80,7 +80,11 @@ fn errors_name_the_key_and_the_value() {
         ("name = \"b\"", "name = \"a\"", "the promoter name \"a\" is repeated"),
         ("shard = 3", "shard = 4", "faults[0]: shard must be below network.shards (4), got 4"),
         ("shard = 3", "shard = \"cold\"", "shard must be a shard number"),
-        ("validators = 2", "validators = 8", "validators must be at most network.validators_per_shard (7), got 8"),
+        (
+            "validators = 2",
+            "validators = 8",
+            "validators must be at most network.validators_per_shard (7), got 8",
+        ),
         ("wipe_disk", "melt", "unknown variant `melt`"),
         ("seed = 5", "seed = 5\nparameters = { fee = 1 }", "invalid [parameters]"),
     ];
