@@ -21,7 +21,7 @@ impl NetworkSpec {
             format!("name = ''\nshards = {shard_count}\nvalidators_per_shard = {validators_per_shard}\n");
         // Placement needs a host per committee member. The launcher replaces the addresses.
         for index in 0..validators_per_shard.clamp(1, MAX_COMMITTEE_SIZE) {
-            text += &format!("[[hosts]]\naddress = 'localhost'\nname = '{index}'\nsite = '{index}'\n");
+            text += &format!("[[hosts]]\naddress = '127.0.1.{index}'\nsite = '{index}'\n");
         }
         let hosts = HostsFile {
             name: format!("{name}-{:016x}", rand::random::<u64>()),

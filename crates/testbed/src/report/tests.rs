@@ -32,7 +32,8 @@ fn create_recording(latency_ms: u32) -> Recording {
     };
     let load = LoadResult { samples: (0..2000).map(create_sample).collect(), ..LoadResult::default() };
     let mut chain = Chain::new(2);
-    let create_block = |index: u64| ObservedBlock { received_at: STARTED_AT + index * 50_000, entry_count: 5 };
+    let create_block =
+        |index: u64| ObservedBlock { received_at: STARTED_AT + index * 50_000, entry_count: 5 };
     chain.shards[0].blocks = (0..800).map(create_block).collect();
     Recording::new(STARTED_AT, load, chain)
 }
