@@ -1,0 +1,50 @@
+//! The genesis and the keys of one test committee.
+
+use std::sync::Arc;
+
+use mojave_consensus::Signer;
+use mojave_crypto::SecretKey;
+use mojave_crypto::coin::{CoinSecret, deal};
+use mojave_types::{
+    AccountId, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount, Network, ValidatorIndex,
+    ValidatorInfo,
+};
+use rand::{CryptoRng, RngExt};
+
+pub struct Keys {
+    pub network: Arc<Network>,
+    pub secret_keys: Vec<SecretKey>,
+    pub coin_secrets: Vec<CoinSecret>,
+}
+
+impl Keys {
+    pub fn generate(validator_count: usize, rng: &mut impl CryptoRng) -> Self {
+        let secret_keys: Vec<_> = (0..validator_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
+        let coin_secrets = deal(validator_count, CommitteeSize(validator_count).quorum(), rng);
+        let validators = secret_keys.iter().zip(&coin_secrets).map(|(key, coin_secret)| ValidatorInfo {
+            address: String::new(),
+            public_key: key.public_key(),
+            coin_key: coin_secret.public_key(),
+        });
+        let (key, id) = (secret_keys[0].public_key(), AccountId::default());
+        let genesis = Genesis {
+            format_version: FORMAT_VERSION,
+            name: "test".to_owned(),
+            is_test_network: true,
+            created_at_ms: 0,
+            parameters: Default::default(),
+            committees: vec![Committee { validators: validators.collect() }],
+            planner_key: key,
+            operator_key: key,
+            registrar: id,
+            fee_account: id,
+            accounts: vec![GenesisAccount { id, key, recovery_key: None, balance: 0 }],
+            population: None,
+        };
+        Self { network: Arc::new(Network::new(genesis).unwrap()), secret_keys, coin_secrets }
+    }
+
+    pub fn create_signer(&self, index: usize) -> Signer {
+        Signer::new(&self.network, ValidatorIndex(index as u8), self.secret_keys[index].clone())
+    }
+}

@@ -1,0 +1,94 @@
+//! Commit latency in simulated time, from the arrival of a request to its durable commit on that validator.
+
+use mojave_consensus::Timing;
+use mojave_types::Micros;
+
+use crate::byzantine::create_withholding_interceptor;
+use crate::cluster::{Cluster, MILLISECOND, SECOND};
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Scenario {
+    crashed_count: usize,
+    withholder_count: usize,
+    packet_loss: f64,
+    /// Per validator. 400 bytes per millisecond are 25,000 transfers per second for the committee.
+    bytes_per_millisecond: usize,
+}
+
+#[derive(Debug)]
+struct Measurement {
+    p50_ms: u64,
+    p99_ms: u64,
+    /// Per running validator and round.
+    sync_count: f64,
+    message_count: f64,
+    sent_kilobytes: f64,
+}
+
+fn measure_latency(scenario: Scenario, timing: Timing, duration: Micros) -> Measurement {
+    const REQUEST_INTERVAL_MS: usize = 5;
+    let mut cluster = Cluster::create_stopped(10, 1);
+    cluster.timing = timing;
+    cluster.links.packet_loss = scenario.packet_loss;
+    cluster.request_bytes = (scenario.bytes_per_millisecond * REQUEST_INTERVAL_MS).max(8);
+    cluster.snapshot_interval = 100;
+    cluster.interceptor = create_withholding_interceptor(&cluster, scenario.withholder_count);
+    (scenario.crashed_count..10).for_each(|index| cluster.start_validator(index));
+    let honest: Vec<_> = (scenario.crashed_count + scenario.withholder_count..10).collect();
+    cluster.run_load(&honest, REQUEST_INTERVAL_MS as u64 * MILLISECOND, duration);
+    cluster.assert_progress(&honest, 20 * SECOND);
+
+    let steady = &cluster.requests[2000 / REQUEST_INTERVAL_MS * honest.len()..];
+    let mut latencies: Vec<_> = steady
+        .iter()
+        .map(|request| request.commit_time.unwrap_or(cluster.now) - request.submit_time)
+        .collect();
+    latencies.sort_unstable();
+    let divisor = cluster.get_status(9).round as f64 * cluster.list_running().len() as f64;
+    Measurement {
+        p50_ms: latencies[latencies.len() / 2] / MILLISECOND,
+        p99_ms: latencies[latencies.len() * 99 / 100] / MILLISECOND,
+        sync_count: cluster.sync_count as f64 / divisor,
+        message_count: cluster.message_count as f64 / divisor,
+        sent_kilobytes: cluster.sent_bytes as f64 / 1000.0 / divisor,
+    }
+}
+
+#[test]
+fn commit_takes_under_six_one_way_delays_without_loss() {
+    let clean = Scenario::default();
+    for scenario in [clean, Scenario { crashed_count: 3, ..clean }, Scenario { withholder_count: 2, ..clean }]
+    {
+        let measurement = measure_latency(scenario, Timing::default(), 6 * SECOND);
+        assert!(measurement.p99_ms <= 150 && measurement.sync_count < 2.5, "{scenario:?}: {measurement:?}");
+    }
+}
+
+#[test]
+#[ignore = "prints the table in journal/consensus-latency.md"]
+fn print_latency_table() {
+    let mut scenarios = Vec::new();
+    for (crashed_count, withholder_count) in [(0, 0), (0, 2), (3, 0)] {
+        for (packet_loss, bytes_per_millisecond) in [(0.0, 400), (0.005, 100), (0.005, 400)] {
+            scenarios.push(Scenario { crashed_count, withholder_count, packet_loss, bytes_per_millisecond });
+        }
+    }
+    let mut timing = Timing::default();
+    if let Ok(value) = std::env::var("GRACE") {
+        timing.grace_percent = value.parse().unwrap();
+    }
+    std::thread::scope(|scope| {
+        let timing = &timing;
+        let threads: Vec<_> = scenarios
+            .iter()
+            .map(|scenario| scope.spawn(move || measure_latency(*scenario, timing.clone(), 40 * SECOND)))
+            .collect();
+        for (scenario, thread) in scenarios.iter().zip(threads) {
+            let Measurement { p50_ms, p99_ms, sync_count, message_count, sent_kilobytes } =
+                thread.join().unwrap();
+            println!(
+                "{scenario:?}: {p50_ms} / {p99_ms} ms, {sync_count:.2} syncs, {message_count:.1} messages, {sent_kilobytes:.0} kB"
+            );
+        }
+    });
+}
