@@ -1,14 +1,8 @@
 //! Faults that a supervisor injects into a validator of a test network.
 
+use mojave_byzantine::Behavior;
 use mojave_types::ValidatorId;
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Behavior {
-    Withhold,
-    Equivocate,
-    CorruptSnapshot,
-}
 
 /// One line of JSON on the standard input of a supervised validator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

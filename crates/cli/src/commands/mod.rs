@@ -29,7 +29,9 @@ mod replay;
 // Operators.
 mod ceremony;
 mod genesis;
+mod host;
 mod keygen;
+mod validator;
 
 // Simulation.
 
@@ -46,6 +48,8 @@ define_commands! {
     Keygen => keygen,
     Ceremony => ceremony,
     Genesis => genesis,
+    Host => host,
+    Validator => validator,
 
     // Simulation.
 }

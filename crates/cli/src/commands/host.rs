@@ -1,0 +1,101 @@
+//! `mojave host`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use mojave_node::deployment::HostDirectory;
+use mojave_node::{
+    ValidatorKeys, build_missing_genesis_store, initialize_data_directory, load_network, supervise_processes,
+};
+use mojave_types::ValidatorId;
+
+use super::validator::{Settings, parse_behavior};
+
+/// Runs all validators of this host, each as a process, and restarts those that exit.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory with genesis.json and validators/SHARD-INDEX/validator.key.
+    #[arg(long)]
+    directory: PathBuf,
+    /// Creates the data directories and exits. Use it once, before the network's first start, and never to replace
+    /// a lost disk: it tells each validator that it has not voted before.
+    #[arg(long)]
+    initialize: bool,
+    /// Serves /metrics, /health and /ready for each validator, on consecutive ports from this one.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// Gives this Byzantine behavior, such as withhold, to some validators. Test networks only.
+    #[arg(long, requires = "byzantine_count", value_parser = |text: &str| parse_behavior(text).map(|_| text.to_owned()))]
+    behavior: Option<String>,
+    /// In each committee, the validators with an index below this get --behavior.
+    #[arg(long, value_name = "COUNT", requires = "behavior")]
+    byzantine_count: Option<u8>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    arguments.settings.initialize_logging();
+    let directory = HostDirectory(arguments.directory.clone());
+    let network = load_network(directory.get_genesis_path())?;
+    ensure!(
+        network.genesis.is_test_network
+            || (arguments.behavior.is_none() && !arguments.settings.is_link_emulated()),
+        "--behavior and --emulate-link require a test network, but {:?} is a real one",
+        network.genesis.name
+    );
+    let validators = directory.list_validators()?;
+    for id in &validators {
+        let key_path = directory.get_key_path(*id);
+        let (owner, _) = ValidatorKeys::load_for_network(&key_path, &network)?;
+        ensure!(owner == *id, "{} holds the keys of validator {owner}", key_path.display());
+        build_missing_genesis_store(&network, id.shard, &directory.get_genesis_store(id.shard))?;
+    }
+    if arguments.initialize {
+        let is_new = |id: &ValidatorId| !directory.get_data_directory(*id).exists();
+        if let Some(id) = validators.iter().find(|id| !is_new(id)) {
+            anyhow::bail!(
+                "{} exists; --initialize is for a first start only",
+                directory.get_data_directory(*id).display()
+            );
+        }
+        for id in validators {
+            let genesis_store = directory.get_genesis_store(id.shard);
+            initialize_data_directory(&network, id, &directory.get_data_directory(id), &genesis_store)?;
+            println!("initialized validator {id}");
+        }
+        return Ok(());
+    }
+    let commands = validators
+        .iter()
+        .enumerate()
+        .map(|(ordinal, id)| Ok((id.to_string(), build_command(&arguments, &directory, *id, ordinal)?)));
+    supervise_processes(commands.collect::<Result<_>>()?)
+}
+
+fn build_command(
+    arguments: &Arguments,
+    directory: &HostDirectory,
+    id: ValidatorId,
+    ordinal: usize,
+) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["validator", "--stop-at-eof"]).args(arguments.settings.to_arguments());
+    command.arg("--genesis").arg(directory.get_genesis_path());
+    command.arg("--key").arg(directory.get_key_path(id));
+    command.arg("--data-directory").arg(directory.get_data_directory(id));
+    command.arg("--genesis-store").arg(directory.get_genesis_store(id.shard));
+    if let Some(first_address) = arguments.metrics_listen {
+        let port = u16::try_from(usize::from(first_address.port()) + ordinal)
+            .with_context(|| format!("--metrics-listen {first_address} leaves no port for validator {id}"))?;
+        command.arg(format!("--metrics-listen={}", SocketAddr::new(first_address.ip(), port)));
+    }
+    if let Some(behavior) =
+        arguments.behavior.as_ref().filter(|_| Some(id.index.0) < arguments.byzantine_count)
+    {
+        command.arg(format!("--behavior={behavior}"));
+    }
+    Ok(command)
+}

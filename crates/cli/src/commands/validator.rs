@@ -1,0 +1,144 @@
+//! `mojave validator`.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use mojave_network::{Limits, LinkEmulation};
+use mojave_node::{
+    Behavior, HALT_EXIT_CODE, ProcessOptions, StandardInput, StopReason, Tuning, load_network, run_validator,
+};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Runs one validator until SIGTERM or SIGINT.
+///
+/// It exits with code 3 if its state differs from its committee's. RUST_LOG sets the log level.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The validator's key file, which determines its shard and index.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// An empty or missing directory counts as a lost disk. `mojave host --initialize` prepares a first start.
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// The shard's initial state. It is built if it is missing.
+    #[arg(long, value_name = "DIRECTORY")]
+    genesis_store: PathBuf,
+    /// Where to accept validators and clients [default: the port in genesis, on all interfaces].
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Serves /metrics, /health and /ready over HTTP, without authentication.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// Stops when standard input closes.
+    #[arg(long)]
+    stop_at_eof: bool,
+    /// Reads fault commands from standard input, and stops when it closes. Test networks only.
+    #[arg(long)]
+    supervised: bool,
+    /// Starts with a Byzantine behavior, such as withhold. Test networks only.
+    #[arg(long, value_parser = parse_behavior)]
+    behavior: Option<Behavior>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// The options that `mojave host` passes on to each validator.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Delays what the validator sends. Test networks on one machine only.
+    #[arg(long, value_name = "RTT_MS,JITTER_MS,LOSS_PERCENT")]
+    emulate_link: Option<LinkEmulation>,
+    /// How long certified blocks are kept for indexers and auditors.
+    #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().archive_retention_ms / 1000)]
+    archive_retention_s: u64,
+    /// The most client connections.
+    #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
+    max_clients: usize,
+    /// The shortest time between wake-ups for messages. It saves CPU when validators share cores, and adds latency.
+    #[arg(long, value_name = "MICROSECONDS", env = "MOJAVE_MIN_TURN_INTERVAL_US", default_value_t = 0)]
+    min_turn_interval_us: u32,
+    /// Writes logs to standard error as JSON lines.
+    #[arg(long)]
+    log_json: bool,
+}
+
+impl Settings {
+    pub fn to_arguments(&self) -> Vec<String> {
+        let mut arguments = vec![
+            format!("--archive-retention-s={}", self.archive_retention_s),
+            format!("--max-clients={}", self.max_clients),
+            format!("--min-turn-interval-us={}", self.min_turn_interval_us),
+        ];
+        arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
+        arguments.extend(self.log_json.then(|| "--log-json".to_owned()));
+        arguments
+    }
+
+    pub fn is_link_emulated(&self) -> bool {
+        self.emulate_link.is_some()
+    }
+
+    pub fn initialize_logging(&self) {
+        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        if self.log_json {
+            builder.json().flatten_event(true).with_span_list(false).init();
+        } else {
+            builder.with_ansi(std::io::stderr().is_terminal()).init();
+        }
+    }
+}
+
+pub fn parse_behavior(text: &str) -> Result<Behavior, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let settings = arguments.settings;
+    settings.initialize_logging();
+    let standard_input = match (arguments.supervised, arguments.stop_at_eof) {
+        (true, _) => StandardInput::FaultCommands,
+        (false, true) => StandardInput::StopAtEnd,
+        (false, false) => StandardInput::Ignored,
+    };
+    let options = ProcessOptions {
+        network: load_network(arguments.genesis)?,
+        key_path: arguments.key,
+        data_directory: arguments.data_directory,
+        genesis_store: arguments.genesis_store,
+        listen_address: arguments.listen,
+        metrics_address: arguments.metrics_listen,
+        standard_input,
+        emulation: settings.emulate_link,
+        behavior: arguments.behavior,
+        tuning: Tuning {
+            archive_retention_ms: settings.archive_retention_s.saturating_mul(1000),
+            ..Tuning::default()
+        },
+        limits: Limits {
+            max_clients: settings.max_clients,
+            min_turn_interval: Duration::from_micros(settings.min_turn_interval_us.into()),
+            ..Limits::default()
+        },
+    };
+    abort_on_panic();
+    match run_validator(options)? {
+        StopReason::Requested => Ok(()),
+        StopReason::Halted(_) => std::process::exit(HALT_EXIT_CODE),
+    }
+}
+
+/// In a build that unwinds, a validator would otherwise keep running without one of its threads.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,59 @@
+//! One thread per job queue.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::thread::JoinHandle;
+
+use anyhow::Result;
+use mojave_types::storage::Job;
+use mojave_validator::{Completion, JobQueue};
+
+use super::input::{Input, InputSender};
+
+const THREAD_NAMES: [(JobQueue, &str); 3] =
+    [(JobQueue::Compute, "compute"), (JobQueue::Flush, "flush"), (JobQueue::Bulk, "bulk")];
+
+/// Dropping it waits for the running jobs and discards the queued ones, which a restart repeats.
+#[derive(Default)]
+pub(super) struct JobThreads {
+    queues: BTreeMap<JobQueue, Sender<Job<Completion>>>,
+    threads: Vec<JoinHandle<()>>,
+    is_stopping: Arc<AtomicBool>,
+}
+
+impl JobThreads {
+    pub fn spawn(inputs: &InputSender) -> Result<Self> {
+        let mut jobs = Self::default();
+        for (queue, name) in THREAD_NAMES {
+            let (sender, receiver) = mpsc::channel::<Job<Completion>>();
+            let (inputs, is_stopping, span) =
+                (inputs.clone(), jobs.is_stopping.clone(), tracing::Span::current());
+            let run_jobs = move || {
+                let _span = span.entered();
+                for job in receiver.iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
+                    inputs.send(Input::Completion(job()));
+                }
+            };
+            jobs.threads.push(std::thread::Builder::new().name(name.to_owned()).spawn(run_jobs)?);
+            jobs.queues.insert(queue, sender);
+        }
+        Ok(jobs)
+    }
+
+    pub fn submit_job(&self, queue: JobQueue, job: Job<Completion>) {
+        assert!(self.queues[&queue].send(job).is_ok(), "the thread of queue {queue:?} has panicked");
+    }
+}
+
+impl Drop for JobThreads {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.queues.clear();
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has already printed why.
+            thread.join().ok();
+        }
+    }
+}
