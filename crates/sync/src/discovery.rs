@@ -20,7 +20,7 @@ pub struct Discovery {
     pub deadline: Micros,
     /// The newest reply of each peer.
     replies: BTreeMap<ValidatorId, Reply>,
-    /// A verified certificate for each height in `replies`.
+    /// The shortest verified certificate for each height in `replies`.
     certificates: BTreeMap<Height, Certificate>,
 }
 
@@ -41,7 +41,8 @@ impl Discovery {
         let mut manifests = Vec::new();
         for Offer { certificate, manifest } in offers.into_iter().take(MAX_OFFER_COUNT) {
             let height = certificate.header.height;
-            if !self.certificates.contains_key(&height) {
+            let descendant_count = certificate.descendants.len();
+            if self.certificates.get(&height).is_none_or(|known| descendant_count < known.descendants.len()) {
                 if certificate.header.shard != from.shard || certificate.verify(network, rng).is_err() {
                     continue;
                 }

@@ -1,0 +1,10 @@
+//! The storage interfaces on real files, and the crash model of the in-memory disk.
+
+#![allow(clippy::unwrap_used)]
+
+mod archive;
+mod directory;
+mod fixture;
+mod log;
+mod memory;
+mod store;

@@ -1,0 +1,121 @@
+//! The state store: ingestion, deletion, expiry, checkpoints and replacement.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use mojave_crypto::Digest;
+use mojave_sync::CheckpointId;
+use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
+
+use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
+
+const STAGED: Partition = Partition(5000);
+
+#[test]
+fn changes_survive_a_restart_and_leave_a_checkpoint_unchanged() {
+    let fixture = Fixture::new();
+    let [changed, deleted] = [0, 1].map(|number| create_key(Partition(0), 1, number));
+    let directory = fixture.open();
+    directory.store.create_checkpoint(CheckpointId(4), b"label");
+    directory
+        .store
+        .ingest(vec![Box::new(Changes(vec![(changed.clone(), Some(vec![9])), (deleted.clone(), None)]))]);
+    directory.store.delete_partitions(&[Partition(1), Partition(77)]);
+    drop(directory);
+
+    let store = fixture.open().store;
+    assert_eq!((store.get(&changed), store.get(&deleted)), (Some(vec![9]), None));
+    let row_counts =
+        [Partition(0), Partition(1), Partition::SHARD].map(|partition| count_rows(&*store, partition));
+    assert_eq!(row_counts, [GENESIS_ROW_COUNT - 1, 0, GENESIS_ROW_COUNT]);
+    assert_eq!(store.list_checkpoints(), [(CheckpointId(4), b"label".to_vec())]);
+    let checkpoint = store.open_checkpoint(CheckpointId(4)).unwrap();
+    assert_eq!(checkpoint.get(&changed), Some(vec![0; 40]));
+    assert_eq!(count_rows(&*checkpoint, Partition(1)), GENESIS_ROW_COUNT);
+    store.delete_checkpoint(CheckpointId(4));
+    assert!(store.list_checkpoints().is_empty() && store.open_checkpoint(CheckpointId(4)).is_none());
+}
+
+#[test]
+fn a_checkpoint_that_a_crash_left_without_a_label_is_removed() {
+    let fixture = Fixture::new();
+    fixture.open().store.create_checkpoint(CheckpointId(0), b"first");
+    fs::remove_file(fixture.get_path("data/state/checkpoints/0000000000000000/label")).unwrap();
+    let store = fixture.open().store;
+    assert!(store.list_checkpoints().is_empty());
+    store.create_checkpoint(CheckpointId(0), b"second");
+    assert_eq!(store.list_checkpoints(), [(CheckpointId(0), b"second".to_vec())]);
+}
+
+#[test]
+fn compaction_deletes_expired_rows_of_live_partitions_only() {
+    let fixture = Fixture::new();
+    let store = fixture.open().store;
+    let live = Partition(2);
+    store.allow_expiry(&[live], 600);
+    store.ingest(vec![create_run(&[Partition(0), live, STAGED], FIRST_EXPIRING_TABLE, 0..1000, 1)]);
+    for _ in 0..1000 {
+        if count_rows(&*store, live) < 1000 {
+            break;
+        }
+        store.ingest(vec![create_run(&[Partition(0), Partition::SHARD], 1, 0..1500, 2)]);
+    }
+    assert_eq!((count_rows(&*store, live), count_rows(&*store, STAGED)), (400, 1000));
+}
+
+#[test]
+fn staged_chunks_are_not_rewritten_even_after_a_full_compaction() {
+    let fixture = Fixture::new();
+    let store = fixture.open().store;
+    let genesis_table = fixture.list_files("genesis", "sst").remove(0);
+    for _ in 0..1000 {
+        if genesis_table.metadata().unwrap().nlink() == 1 {
+            break;
+        }
+        store.ingest(vec![create_run(
+            &[Partition(0), Partition(1), Partition::SHARD],
+            1,
+            0..GENESIS_ROW_COUNT,
+            2,
+        )]);
+    }
+    assert_eq!(genesis_table.metadata().unwrap().nlink(), 1);
+    store.ingest(vec![create_run(&[Partition(0), Partition::SHARD], 1, 0..10, 3)]);
+    drop(store);
+
+    let store = fixture.open().store;
+    for index in (0..100).map(|index| index * 37 % 100) {
+        store.ingest(vec![create_run(&[STAGED], 1, index * 100..index * 100 + 100, 4)]);
+    }
+    assert_eq!(count_rows(&*store, STAGED), 10_000);
+    assert!(fixture.list_files("data/state/databases/genesis", "sst").len() > 100);
+    store.delete_partitions(&[STAGED]);
+    assert_eq!(count_rows(&*store, STAGED), 0);
+    // A running compaction keeps the deleted tables until it ends.
+    wait_until(|| fixture.list_files("data/state/databases/genesis", "sst").len() < 30);
+}
+
+#[test]
+fn a_replacement_resumes_by_id_and_takes_effect_only_at_its_commit() {
+    let fixture = Fixture::new();
+    let (first_id, second_id) = (Digest([1; 32]), Digest([2; 32]));
+    fixture.open().store.open_replacement(&first_id).ingest(vec![create_run(&[STAGED], 1, 0..10, 1)]);
+    let store = fixture.open().store;
+    assert_eq!(count_rows(&*store.open_replacement(&first_id), STAGED), 10);
+    store.open_replacement(&second_id).ingest(vec![create_run(&[STAGED], 1, 0..3, 1)]);
+    store.create_checkpoint(CheckpointId(0), &[]);
+    assert_eq!(count_rows(&*store, STAGED), 0);
+
+    store.commit_replacement();
+    assert_eq!((count_rows(&*store, STAGED), count_rows(&*store, Partition(0))), (3, 0));
+    assert_eq!(count_rows(&*store.open_replacement(&first_id), STAGED), 0);
+    store.discard_replacement();
+    drop(store);
+    let store = fixture.open().store;
+    assert_eq!((count_rows(&*store, STAGED), count_rows(&*store, Partition(0))), (3, 0));
+    assert_eq!(
+        count_rows(&*store.open_checkpoint(CheckpointId(0)).unwrap(), Partition(0)),
+        GENESIS_ROW_COUNT
+    );
+    assert_eq!(fs::read_dir(fixture.get_path("data/state/databases")).unwrap().count(), 1);
+}

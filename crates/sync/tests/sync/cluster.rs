@@ -1,0 +1,282 @@
+//! Two committees, with random message and job delays. Each step runs one event, so a crash can fall anywhere.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use mojave_storage::memory::MemoryDisk;
+use mojave_sync::{Completion, Config, JobQueue, Message, Output, Part, StateStore, SyncService, Tuning};
+use mojave_types::storage::{Job, LogPosition, StateChanges};
+use mojave_types::testing::{build_genesis, certify_header};
+use mojave_types::{
+    Attestation, BlockHeader, Certificate, Height, Micros, MoveTask, Network, ShardId, ValidatorId,
+    ValidatorIndex,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rows::{Flush, Upserts, WATERMARK_MS};
+
+pub const SECOND: Micros = 1_000_000;
+pub const SOURCE: ShardId = ShardId(0);
+pub const DESTINATION: ShardId = ShardId(1);
+const MAX_STEP_COUNT: usize = 2_000_000;
+
+pub fn get_id(shard: ShardId, index: u8) -> ValidatorId {
+    ValidatorId { shard, index: ValidatorIndex(index) }
+}
+
+pub fn create_tuning() -> Tuning {
+    Tuning { chunk_bytes: 1000, ..Tuning::default() }
+}
+
+pub fn create_uniform_tuning(timer: Micros) -> Tuning {
+    Tuning {
+        request_timeout: timer,
+        retry_delay: timer,
+        stall_timeout: timer,
+        lease_timeout: timer,
+        max_lease_duration: timer,
+        max_log_lease_duration: timer,
+        min_retention: timer,
+        ..create_tuning()
+    }
+}
+
+enum Event {
+    Deliver { from: ValidatorId, message: Message },
+    Run(Job<Completion>),
+    Complete(Completion),
+}
+
+pub struct Node {
+    pub disk: MemoryDisk,
+    pub store: Arc<dyn StateStore>,
+    pub service: SyncService,
+    pub attestations: Vec<Attestation>,
+    pub flushed_height: Height,
+    pub released_before: u64,
+    pub replacement_count: usize,
+    /// The time of the last job of each queue.
+    queue_ends: [Micros; 2],
+}
+
+pub struct Cluster {
+    pub network: Arc<Network>,
+    pub now: Micros,
+    pub loss_probability: f64,
+    /// They alter all their data and offers alike.
+    pub corrupt_ids: BTreeSet<ValidatorId>,
+    pub silent_ids: BTreeSet<ValidatorId>,
+    /// The sender, the receiver and the part of every data message that was sent.
+    pub sent_parts: Vec<(ValidatorId, ValidatorId, Part)>,
+    pub nodes: BTreeMap<ValidatorId, Node>,
+    tuning: Tuning,
+    rng: ChaCha8Rng,
+    events: BTreeMap<(Micros, u64), (ValidatorId, Event)>,
+    event_count: u64,
+}
+
+impl Cluster {
+    pub fn new(committee_size: u8, tuning: Tuning, seed: u64) -> Self {
+        let mut cluster = Self {
+            network: Arc::new(Network::new(build_genesis(2, committee_size)).unwrap()),
+            now: 1000 * SECOND,
+            loss_probability: 0.0,
+            corrupt_ids: BTreeSet::new(),
+            silent_ids: BTreeSet::new(),
+            sent_parts: Vec::new(),
+            nodes: BTreeMap::new(),
+            tuning,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            events: BTreeMap::new(),
+            event_count: 0,
+        };
+        cluster.network.validators().for_each(|id| cluster.start_node(id, MemoryDisk::default()));
+        cluster
+    }
+
+    pub fn list_members(&self, shard: ShardId) -> Vec<ValidatorId> {
+        self.network.validators().filter(|id| id.shard == shard).collect()
+    }
+
+    pub fn get_node(&self, id: ValidatorId) -> &Node {
+        &self.nodes[&id]
+    }
+
+    fn start_node(&mut self, id: ValidatorId, disk: MemoryDisk) {
+        let store: Arc<dyn StateStore> = disk.open().store;
+        let config = Config {
+            network: self.network.clone(),
+            id,
+            tuning: self.tuning.clone(),
+            seed: self.rng.random(),
+        };
+        let service = SyncService::open(config, store.clone(), self.now);
+        let flushed_height = service.get_certificate().map_or(0, |certificate| certificate.header.height);
+        let node = Node {
+            disk,
+            store,
+            service,
+            attestations: Vec::new(),
+            flushed_height,
+            released_before: 0,
+            replacement_count: 0,
+            queue_ends: [0; 2],
+        };
+        self.nodes.insert(id, node);
+    }
+
+    /// Loses the node's queued jobs, completions and incoming messages.
+    pub fn restart_node(&mut self, id: ValidatorId) {
+        self.events.retain(|_, (target, _)| *target != id);
+        let mut disk = self.nodes.remove(&id).unwrap().disk;
+        disk.crash();
+        self.start_node(id, disk);
+    }
+
+    pub fn certify(&self, shard: ShardId, height: Height) -> Certificate {
+        certify_header(&self.network, BlockHeader { shard, height, ..BlockHeader::default() })
+    }
+
+    /// Calls the service of `id` and schedules its outputs.
+    pub fn call(&mut self, id: ValidatorId, action: impl FnOnce(&mut SyncService, Micros)) {
+        let service = &mut self.nodes.get_mut(&id).unwrap().service;
+        action(service, self.now);
+        service.poll(self.now);
+        assert!(service.next_deadline().is_none_or(|deadline| deadline > self.now), "a deadline is overdue");
+        for output in service.take_outputs() {
+            self.handle_output(id, output);
+        }
+    }
+
+    /// The log position of a flush is 100 times its height.
+    pub fn flush(&mut self, id: ValidatorId, flush: &Flush) {
+        let Flush { height, rows, live_partitions, dropped_partitions, pinned_heights } = flush.clone();
+        let changes = StateChanges {
+            height,
+            rows: Box::new(Upserts(rows)),
+            live_partitions,
+            dropped_partitions,
+            watermark_ms: WATERMARK_MS,
+        };
+        let certificate = self.certify(id.shard, height);
+        self.call(id, |service, _| {
+            service.flush(changes, certificate, LogPosition(100 * height), &pinned_heights, Box::new(|| {}))
+        });
+    }
+
+    pub fn flush_all(&mut self, ids: &[ValidatorId], flush: &Flush) {
+        ids.iter().for_each(|id| self.flush(*id, flush));
+        self.run_until(|cluster| ids.iter().all(|id| cluster.get_node(*id).flushed_height == flush.height));
+    }
+
+    pub fn set_tasks(&mut self, ids: &[ValidatorId], height: Height, tasks: &[MoveTask]) {
+        for id in ids {
+            self.call(*id, |service, now| service.set_move_tasks(height, tasks.to_vec(), now));
+        }
+    }
+
+    fn schedule(&mut self, time: Micros, id: ValidatorId, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), (id, event));
+    }
+
+    fn handle_output(&mut self, id: ValidatorId, output: Output) {
+        let node = self.nodes.get_mut(&id).unwrap();
+        match output {
+            Output::Send { to, message } => self.send(id, to, message),
+            Output::Run { queue, job } => {
+                let queue_end = &mut node.queue_ends[usize::from(queue == JobQueue::Bulk)];
+                *queue_end = self.now.max(*queue_end) + self.rng.random_range(200..3000);
+                let time = *queue_end;
+                self.schedule(time, id, Event::Run(job));
+            }
+            Output::Flushed { height } => node.flushed_height = height,
+            Output::ReleaseLog { before } => node.released_before = before.0,
+            Output::Attest(attestation) => node.attestations.push(attestation),
+            Output::StateReplaced => {
+                node.replacement_count += 1;
+                node.flushed_height = node.service.get_certificate().unwrap().header.height;
+            }
+        }
+    }
+
+    fn send(&mut self, from: ValidatorId, to: ValidatorId, mut message: Message) {
+        assert_ne!(from, to);
+        if self.silent_ids.contains(&from) || self.rng.random_bool(self.loss_probability) {
+            return;
+        }
+        let is_corrupt = self.corrupt_ids.contains(&from);
+        match &mut message {
+            Message::Data { part, bytes, .. } => {
+                self.sent_parts.push((from, to, *part));
+                *bytes.last_mut().unwrap() ^= u8::from(is_corrupt);
+            }
+            Message::Offers { offers, .. } => {
+                offers.iter_mut().for_each(|offer| offer.manifest.digest.0[0] ^= u8::from(is_corrupt))
+            }
+            _ => {}
+        }
+        // Corrupt replies arrive first.
+        let delay = if is_corrupt { 1000 } else { self.rng.random_range(20_000..30_000) };
+        self.schedule(self.now + delay, to, Event::Deliver { from, message });
+    }
+
+    /// Runs the next event or timer unless it is after `end`, and returns whether there was one.
+    pub fn step_before(&mut self, end: Micros) -> bool {
+        let timers = self.nodes.iter().filter_map(|(id, node)| Some((node.service.next_deadline()?, *id)));
+        let event_time = self.events.first_key_value().map_or(Micros::MAX, |((time, _), _)| *time);
+        if let Some((time, id)) = timers.min().filter(|(time, _)| *time < event_time.min(end)) {
+            self.now = self.now.max(time);
+            self.call(id, |_, _| {});
+            return true;
+        }
+        if event_time >= end {
+            return false;
+        }
+        let (_, (id, event)) = self.events.pop_first().unwrap();
+        self.now = event_time;
+        match event {
+            Event::Deliver { from, message } => {
+                self.call(id, |service, now| service.handle_message(from, message, now))
+            }
+            Event::Run(job) => self.schedule(self.now + 100, id, Event::Complete(job())),
+            Event::Complete(completion) => {
+                self.call(id, |service, now| service.handle_completion(completion, now))
+            }
+        }
+        true
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        assert!(
+            self.run_steps_until(MAX_STEP_COUNT, is_done),
+            "the condition fails after {MAX_STEP_COUNT} steps"
+        );
+    }
+
+    /// Returns whether `is_done` held within `step_count` steps.
+    pub fn run_steps_until(&mut self, step_count: usize, is_done: impl Fn(&Self) -> bool) -> bool {
+        for _ in 0..step_count {
+            if is_done(self) {
+                return true;
+            }
+            assert!(self.step_before(Micros::MAX), "the cluster is idle, but the condition fails");
+        }
+        false
+    }
+
+    pub fn run_for(&mut self, duration: Micros) {
+        let end = self.now + duration;
+        while self.step_before(end) {}
+        self.now = end;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.events.is_empty() && self.nodes.values().all(|node| node.service.next_deadline().is_none())
+    }
+
+    pub fn count_chunks_sent_to(&self, id: ValidatorId) -> usize {
+        self.sent_parts.iter().filter(|(_, to, part)| *to == id && *part != Part::Manifest).count()
+    }
+}

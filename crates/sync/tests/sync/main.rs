@@ -1,0 +1,10 @@
+//! Committees of sync services on simulated disks and a simulated network.
+
+#![allow(clippy::unwrap_used)]
+
+mod cluster;
+mod moves;
+mod retention;
+mod rows;
+mod serving;
+mod state_sync;

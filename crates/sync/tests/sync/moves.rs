@@ -1,0 +1,243 @@
+//! Exporting and staging buckets.
+
+use mojave_sync::Tuning;
+use mojave_types::storage::Partition;
+use mojave_types::{Attestation, ManifestId, MoveId, MoveTask, ValidatorId};
+
+use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, create_uniform_tuning, get_id};
+use crate::rows::{Flush, Rows, create_rows, read_partition};
+
+/// Buckets that the source has exported at height 1. Move i carries partition i.
+pub struct Exports(Vec<(ManifestId, Rows)>);
+
+impl Exports {
+    pub fn new(cluster: &mut Cluster, row_counts: &[u64]) -> Self {
+        let partitions: Vec<_> = (0..row_counts.len() as u32).map(Partition).collect();
+        let mut flush = Flush { pinned_heights: vec![1], ..Flush::new(1, &partitions, 0) };
+        flush.rows = partitions
+            .iter()
+            .zip(row_counts)
+            .flat_map(|(partition, count)| create_rows(*partition, *count, 1))
+            .collect();
+        let sources = cluster.list_members(SOURCE);
+        cluster.set_tasks(&sources, 1, &Self::list_export_tasks(row_counts.len(), true));
+        cluster.flush_all(&sources, &flush);
+        let store = cluster.get_node(sources[0]).store.clone();
+        let rows: Vec<_> = partitions.iter().map(|partition| read_partition(&*store, *partition)).collect();
+        // The source keeps changing the buckets.
+        cluster.flush_all(&sources, &Flush { pinned_heights: vec![1], ..Flush::new(2, &partitions, 15) });
+        cluster.run_until(Cluster::is_idle);
+
+        let sort_attestations = |id: &ValidatorId| {
+            let mut attestations = cluster.get_node(*id).attestations.clone();
+            attestations.sort();
+            attestations
+        };
+        let attestations = sort_attestations(&sources[0]);
+        assert_eq!(attestations.len(), row_counts.len());
+        assert!(sources.iter().all(|id| sort_attestations(id) == attestations));
+        let manifests = attestations.into_iter().map(|attestation| match attestation {
+            Attestation::Exported { manifest, .. } => manifest,
+            Attestation::Staged { .. } => panic!("a source attested to staging"),
+        });
+        Self(manifests.zip(rows).collect())
+    }
+
+    fn list_export_tasks(count: usize, needs_attestation: bool) -> Vec<MoveTask> {
+        let create_task = |index| MoveTask::Export {
+            id: MoveId(index),
+            destination: DESTINATION,
+            partition: Partition(index),
+            height: 1,
+            needs_attestation,
+        };
+        (0..count as u32).map(create_task).collect()
+    }
+
+    pub fn list_stage_tasks(&self, is_required: bool) -> Vec<MoveTask> {
+        let create_task = |(index, (manifest, _)): (u32, &(ManifestId, Rows))| MoveTask::Stage {
+            id: MoveId(index),
+            source: SOURCE,
+            manifest: *manifest,
+            needs_attestation: true,
+            is_required,
+        };
+        (0..).zip(&self.0).map(create_task).collect()
+    }
+
+    fn has_attested(&self, cluster: &Cluster, id: ValidatorId) -> bool {
+        cluster.get_node(id).attestations.len() >= self.0.len()
+    }
+
+    /// Runs until each of `ids` has attested, and checks its rows at that very step.
+    pub fn wait_for_staging(&self, cluster: &mut Cluster, ids: &[ValidatorId]) {
+        let mut waiting_ids = ids.to_vec();
+        while !waiting_ids.is_empty() {
+            cluster.run_until(|cluster| waiting_ids.iter().any(|id| self.has_attested(cluster, *id)));
+            for id in waiting_ids.extract_if(.., |id| self.has_attested(cluster, *id)) {
+                let node = cluster.get_node(id);
+                assert_eq!(node.attestations.len(), self.0.len());
+                assert!(!node.service.is_execution_blocked());
+                for (index, (_, rows)) in (0..).zip(&self.0) {
+                    assert_eq!(&read_partition(&*node.store, Partition::for_move(MoveId(index))), rows);
+                }
+            }
+        }
+    }
+
+    pub fn stage(&self, cluster: &mut Cluster, ids: &[ValidatorId]) {
+        cluster.set_tasks(ids, 5, &self.list_stage_tasks(false));
+        self.wait_for_staging(cluster, ids);
+    }
+}
+
+#[test]
+fn a_bucket_is_staged_as_it_was_exported_from_all_sources_and_then_the_cluster_is_idle() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let exports = Exports::new(&mut cluster, &[300, 0, 1]);
+    let destinations = cluster.list_members(DESTINATION);
+    exports.stage(&mut cluster, &destinations);
+    for source in cluster.list_members(SOURCE) {
+        assert!(cluster.sent_parts.iter().any(|(from, to, _)| (*from, *to) == (source, destinations[0])));
+    }
+    cluster.run_until(Cluster::is_idle);
+}
+
+#[test]
+fn staging_survives_loss_corruption_and_silence() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(7, create_tuning(), seed);
+        let exports = Exports::new(&mut cluster, &[200, 3, 3]);
+        cluster.loss_probability = 0.2;
+        cluster.corrupt_ids.extend([get_id(SOURCE, 0), get_id(SOURCE, 1)]);
+        cluster.silent_ids.extend([get_id(SOURCE, 2), get_id(SOURCE, 3)]);
+        let destinations = cluster.list_members(DESTINATION);
+        exports.stage(&mut cluster, &destinations);
+    }
+}
+
+#[test]
+fn a_corrupt_source_is_not_asked_again() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let exports = Exports::new(&mut cluster, &[3000]);
+    cluster.corrupt_ids.insert(get_id(SOURCE, 0));
+    exports.stage(&mut cluster, &[get_id(DESTINATION, 0)]);
+    let corrupt_count = cluster.sent_parts.iter().filter(|(from, ..)| *from == get_id(SOURCE, 0)).count();
+    assert!((1..=3).contains(&corrupt_count), "{corrupt_count} corrupt parts");
+}
+
+#[test]
+fn staging_completes_with_zero_and_huge_timers() {
+    for timer in [0, u64::MAX] {
+        let mut cluster = Cluster::new(4, create_uniform_tuning(timer), 1);
+        let exports = Exports::new(&mut cluster, &[200, 3]);
+        cluster.corrupt_ids.insert(get_id(SOURCE, 0));
+        let destinations = cluster.list_members(DESTINATION);
+        cluster.set_tasks(&destinations, 5, &exports.list_stage_tasks(true));
+        exports.wait_for_staging(&mut cluster, &destinations);
+    }
+}
+
+#[test]
+fn a_hundred_small_buckets_share_checkpoints_and_take_under_a_second() {
+    let mut cluster = Cluster::new(10, Tuning::default(), 1);
+    let exports = Exports::new(&mut cluster, &[20; 100]);
+    let (start, destinations) = (cluster.now, cluster.list_members(DESTINATION));
+    exports.stage(&mut cluster, &destinations);
+    assert!(cluster.now - start < SECOND, "{} simulated microseconds", cluster.now - start);
+    assert!(cluster.get_node(destinations[0]).store.list_checkpoints().len() < 100);
+}
+
+#[test]
+fn staging_resumes_after_a_crash_at_any_step() {
+    let id = get_id(DESTINATION, 0);
+    let mut chunk_count = None;
+    for step_count in [usize::MAX].into_iter().chain(1..) {
+        let mut cluster = Cluster::new(4, create_tuning(), 1);
+        let exports = Exports::new(&mut cluster, &[150, 2]);
+        cluster.set_tasks(&[id], 5, &exports.list_stage_tasks(true));
+        assert!(cluster.get_node(id).service.is_execution_blocked());
+        let has_finished = cluster.run_steps_until(step_count, |cluster| exports.has_attested(cluster, id));
+        cluster.restart_node(id);
+        cluster.set_tasks(&[id], 5, &exports.list_stage_tasks(true));
+        exports.wait_for_staging(&mut cluster, &[id]);
+        let sent_count = cluster.count_chunks_sent_to(id);
+        let expected_count = *chunk_count.get_or_insert(sent_count);
+        assert!(sent_count <= expected_count + 16, "{sent_count} chunks were sent for {expected_count}");
+        if has_finished && step_count != usize::MAX {
+            break;
+        }
+    }
+}
+
+#[test]
+fn restarted_sources_serve_the_pinned_snapshot() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let exports = Exports::new(&mut cluster, &[100]);
+    let sources = cluster.list_members(SOURCE);
+    for height in 3..7 {
+        cluster.flush_all(
+            &sources,
+            &Flush { pinned_heights: vec![1], ..Flush::new(height, &[Partition(0)], 50) },
+        );
+    }
+    sources.iter().for_each(|id| cluster.restart_node(*id));
+    cluster.set_tasks(&sources, 6, &Exports::list_export_tasks(1, false));
+    exports.stage(&mut cluster, &[get_id(DESTINATION, 0)]);
+    assert!(cluster.get_node(sources[0]).attestations.is_empty());
+}
+
+#[test]
+fn the_rate_limit_applies_until_the_bucket_is_required() {
+    let mut cluster = Cluster::new(4, Tuning { max_staging_bytes_per_s: 10_000, ..create_tuning() }, 1);
+    let exports = Exports::new(&mut cluster, &[1000]);
+    let id = get_id(DESTINATION, 0);
+    cluster.set_tasks(&[id], 5, &exports.list_stage_tasks(false));
+    cluster.run_for(5 * SECOND);
+    assert!((20..50).contains(&cluster.count_chunks_sent_to(id)));
+    assert!(!cluster.get_node(id).service.is_execution_blocked());
+    let start = cluster.now;
+    cluster.set_tasks(&[id], 6, &exports.list_stage_tasks(true));
+    exports.wait_for_staging(&mut cluster, &[id]);
+    assert!(cluster.now - start < 2 * SECOND);
+}
+
+#[test]
+fn a_laggard_gets_the_unmodified_bucket_from_its_restarted_committee() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let exports = Exports::new(&mut cluster, &[200]);
+    let members = cluster.list_members(DESTINATION);
+    let (laggard, others) = members.split_first().unwrap();
+    exports.stage(&mut cluster, others);
+    cluster.set_tasks(others, 6, &[]);
+    cluster.flush_all(others, &Flush::new(6, &[Partition::for_move(MoveId(0))], 100));
+    others.iter().for_each(|id| cluster.restart_node(*id));
+    cluster.silent_ids.extend(cluster.list_members(SOURCE));
+    cluster.corrupt_ids.insert(others[0]);
+
+    cluster.set_tasks(&[*laggard], 5, &exports.list_stage_tasks(true));
+    exports.wait_for_staging(&mut cluster, &[*laggard]);
+    assert_eq!(cluster.get_node(*laggard).replacement_count, 0);
+}
+
+#[test]
+fn a_laggard_syncs_past_a_bucket_that_nobody_serves() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let exports = Exports::new(&mut cluster, &[200]);
+    let members = cluster.list_members(DESTINATION);
+    let (laggard, others) = members.split_first().unwrap();
+    let partition = Partition::for_move(MoveId(0));
+    exports.stage(&mut cluster, others);
+    cluster.set_tasks(others, 6, &[]);
+    for height in 6..9 {
+        cluster.run_for(20 * SECOND);
+        cluster.flush_all(others, &Flush::new(height, &[partition], 100));
+    }
+    cluster.silent_ids.extend(cluster.list_members(SOURCE));
+
+    cluster.set_tasks(&[*laggard], 5, &exports.list_stage_tasks(true));
+    cluster.run_until(|cluster| cluster.get_node(*laggard).replacement_count == 1);
+    assert!(!cluster.get_node(*laggard).service.is_execution_blocked());
+    let read_bucket = |id: ValidatorId| read_partition(&*cluster.get_node(id).store, partition);
+    assert_eq!(read_bucket(*laggard), read_bucket(others[0]));
+}
