@@ -34,6 +34,7 @@ mod keygen;
 mod validator;
 
 // Simulation.
+mod simulate;
 
 define_commands! {
     // Local networks.
@@ -52,4 +53,5 @@ define_commands! {
     Validator => validator,
 
     // Simulation.
+    Simulate => simulate,
 }

@@ -1,0 +1,57 @@
+//! `mojave simulate`.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use indicatif::ProgressBar;
+use mojave_simulator::{RunSummary, Scenario, simulate_seed};
+use rayon::prelude::*;
+
+/// Run whole networks with faults under a seeded scheduler. Exits 1 on a violation.
+///
+/// A seed always gives the same run. To see its events, run it alone with RUST_LOG=info.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    seed_start: u64,
+    #[arg(long, default_value_t = 100)]
+    seed_count: u64,
+    /// Start no further seed after this many have failed.
+    #[arg(long, default_value_t = 10)]
+    max_failures: u64,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let filter = tracing_subscriber::EnvFilter::builder().with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
+    tracing_subscriber::fmt().without_time().with_writer(std::io::stderr).with_env_filter(filter.from_env_lossy()).init();
+    let progress = ProgressBar::new(arguments.seed_count);
+    let failure_count = AtomicU64::new(0);
+    let seeds = arguments.seed_start..arguments.seed_start.saturating_add(arguments.seed_count);
+    let summaries: Vec<RunSummary> = seeds
+        .take_while(|_| failure_count.load(Ordering::Relaxed) < arguments.max_failures)
+        .par_bridge()
+        .filter_map(|seed| {
+            let result = simulate_seed(seed);
+            progress.inc(1);
+            result
+                .inspect_err(|violation| {
+                    failure_count.fetch_add(1, Ordering::Relaxed);
+                    progress.suspend(|| println!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed)));
+                })
+                .ok()
+        })
+        .collect();
+    progress.finish_and_clear();
+
+    let sum = |get_count: fn(&RunSummary) -> u64| summaries.iter().map(get_count).sum::<u64>();
+    println!(
+        "{} seeds passed, with {} requests, {} blocks, {} moves and {} events",
+        summaries.len(),
+        sum(|summary| summary.request_count),
+        sum(|summary| summary.block_count),
+        sum(|summary| summary.move_count),
+        sum(|summary| summary.event_count),
+    );
+    let failure_count = failure_count.into_inner();
+    anyhow::ensure!(failure_count == 0, "{failure_count} seeds failed");
+    Ok(())
+}
