@@ -21,8 +21,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let filter = tracing_subscriber::EnvFilter::builder().with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
-    tracing_subscriber::fmt().without_time().with_writer(std::io::stderr).with_env_filter(filter.from_env_lossy()).init();
+    let filter = tracing_subscriber::EnvFilter::builder()
+        .with_default_directive(tracing_subscriber::filter::LevelFilter::OFF.into());
+    tracing_subscriber::fmt()
+        .without_time()
+        .with_writer(std::io::stderr)
+        .with_env_filter(filter.from_env_lossy())
+        .init();
     let progress = ProgressBar::new(arguments.seed_count);
     let failure_count = AtomicU64::new(0);
     let seeds = arguments.seed_start..arguments.seed_start.saturating_add(arguments.seed_count);
@@ -35,7 +40,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             result
                 .inspect_err(|violation| {
                     failure_count.fetch_add(1, Ordering::Relaxed);
-                    progress.suspend(|| println!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed)));
+                    progress.suspend(|| {
+                        println!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed))
+                    });
                 })
                 .ok()
         })
