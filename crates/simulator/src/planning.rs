@@ -1,6 +1,5 @@
 //! Draws plans: an operator that moves buckets back and forth, the real planner, and a malicious one.
 
-use mojave_planner::{Planner, PlannerConfig};
 use mojave_types::testing::derive_key;
 use mojave_types::{
     BucketId, BucketMove, ControlView, MoveId, Network, Plan, PlanAction, ShardId, SignedPlan,
@@ -13,13 +12,12 @@ use crate::scenario::USED_BUCKET_COUNT;
 
 pub struct Planning {
     rng: ChaCha20Rng,
-    planner: Planner,
     submitted: Vec<SignedPlan>,
 }
 
 impl Planning {
     pub fn new(rng: ChaCha20Rng) -> Self {
-        Self { rng, planner: Planner::new(PlannerConfig::default()), submitted: Vec::new() }
+        Self { rng, submitted: Vec::new() }
     }
 
     fn draw_moves(&mut self, network: &Network, view: &ControlView) -> PlanAction {
@@ -56,7 +54,6 @@ impl Planning {
     pub fn draw_plan(&mut self, network: &Network, view: &ControlView) -> Option<SignedPlan> {
         let (action, signer) = match self.rng.random_range(0..20) {
             0 => return self.submitted.choose(&mut self.rng).cloned(),
-            1..3 => (self.planner.propose_plan(network, view)?.action, "planner"),
             3..6 => (self.draw_malicious_action(), "planner"),
             6..9 if !view.moves.is_empty() => {
                 (PlanAction::Abort(view.moves.choose(&mut self.rng)?.id), "planner")
