@@ -1,0 +1,49 @@
+//! The errors of indexing and of queries.
+
+use std::error::Error;
+
+use mojave_client::ClientError;
+use mojave_crypto::Digest;
+use mojave_types::{FORMAT_VERSION, Height, ShardId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum IndexError {
+    #[error("database error: {0}")]
+    Database(String),
+    #[error("the database is damaged: {0}")]
+    Damaged(String),
+    #[error("the database has format version {0}, but this program reads version {FORMAT_VERSION}")]
+    WrongFormat(u16),
+    #[error("the database indexes network {actual}, but genesis is that of network {expected}")]
+    WrongNetwork { expected: Digest, actual: Digest },
+    #[error("another indexer writes to this database")]
+    ConcurrentWriter,
+    #[error("the cursor does not belong to this database")]
+    ForeignCursor,
+    #[error(
+        "gap in the log: the validators of shard {shard} no longer have block {height}; restore a newer copy of \
+         the database, or pass --skip-gaps to continue with incomplete history"
+    )]
+    Gap { shard: ShardId, height: Height },
+    #[error("cannot fetch blocks: {0}")]
+    Source(ClientError),
+}
+
+impl From<rusqlite::Error> for IndexError {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Database(error.to_string())
+    }
+}
+
+impl From<postgres::Error> for IndexError {
+    fn from(error: postgres::Error) -> Self {
+        // The message of a `postgres::Error` is only its category.
+        Self::Database(error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}")))
+    }
+}
+
+impl From<mojave_types::DecodeError> for IndexError {
+    fn from(error: mojave_types::DecodeError) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}

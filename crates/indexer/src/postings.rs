@@ -1,0 +1,252 @@
+//! The index from an account or ticket to its entries: sorted runs of postings, packed into rows.
+//!
+//! A B-tree index on the account would dirty one random page per entry (`journal/indexer-storage.md`). Here each
+//! commit appends one sorted run, and runs of similar size are merged a key range at a time. Every merge step is
+//! part of a commit, so a reader's snapshot has each posting in at least one listed run.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{
+    AccountId, Entry, Operation, ReceiptBody, RejectCode, Status, Step, TicketId, hash_value,
+};
+
+use crate::IndexError;
+use crate::database::{Connection, Parameter};
+
+const KEY_BYTES: usize = 17;
+const POSTING_BYTES: usize = KEY_BYTES + 8;
+/// Two pages fit in a PostgreSQL block, and four in a SQLite page.
+const POSTINGS_PER_PAGE: usize = 158;
+/// The number of runs of one size class that are merged into one.
+const MERGE_FAN_IN: usize = 8;
+/// The most pages that one merge step reads from each input.
+const MAX_PAGES_PER_STEP: usize = 64;
+
+/// The key, then the complement of the sequence number in big-endian order, so that newer entries sort first.
+pub(crate) type Posting = [u8; POSTING_BYTES];
+
+/// A kind byte, then an account id or the first 16 bytes of a ticket id's hash.
+#[derive(Clone, Copy)]
+pub(crate) struct PostingKey([u8; KEY_BYTES]);
+
+impl PostingKey {
+    fn new(kind: u8, id: &[u8]) -> Self {
+        let mut key = [kind; KEY_BYTES];
+        key[1..].copy_from_slice(&id[..KEY_BYTES - 1]);
+        Self(key)
+    }
+
+    pub fn for_account(account: AccountId) -> Self {
+        Self::new(1, &account.0)
+    }
+
+    pub fn for_ticket(ticket: TicketId) -> Self {
+        Self::new(2, &hash_value("mojave/ticket:", &ticket).0)
+    }
+
+    pub fn build_posting(self, sequence: u64) -> Posting {
+        let mut posting = [0; POSTING_BYTES];
+        posting[..KEY_BYTES].copy_from_slice(&self.0);
+        posting[KEY_BYTES..].copy_from_slice(&(!sequence).to_be_bytes());
+        posting
+    }
+}
+
+fn get_sequence(posting: &Posting) -> u64 {
+    !u64::from_be_bytes(std::array::from_fn(|index| posting[KEY_BYTES + index]))
+}
+
+/// Returns the tickets that `entry` names, carries or sells.
+pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
+    match &entry.step {
+        Step::Request {
+            operation:
+                Operation::ListTicket { ticket, .. }
+                | Operation::CancelListing { ticket }
+                | Operation::TransferTicket { ticket, .. }
+                | Operation::RedeemTicket { ticket }
+                | Operation::RefundTicket { ticket },
+            ..
+        } => vec![*ticket],
+        Step::Receipt(ReceiptBody::Order { event, .. }) => {
+            entry.seats.iter().map(|seat| TicketId { event: *event, seat: *seat }).collect()
+        }
+        Step::Receipt(body) => body.list_tickets(),
+        Step::Request { .. } | Step::Replay => Vec::new(),
+    }
+}
+
+/// Returns the keys under which `entry` is found.
+pub(crate) fn list_posting_keys(entry: &Entry) -> impl Iterator<Item = PostingKey> {
+    // Any account can send a rejected request about any ticket. A second scan comes from the holder.
+    let is_noise = matches!(entry.step, Step::Request { .. })
+        && matches!(entry.status, Status::Rejected(code) if code != RejectCode::TicketRedeemed);
+    let tickets = if is_noise { Vec::new() } else { list_entry_tickets(entry) };
+    tickets.into_iter().map(PostingKey::for_ticket).chain([PostingKey::for_account(entry.account)])
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Run {
+    id: u64,
+    posting_count: u64,
+}
+
+impl Run {
+    fn get_size_class(&self) -> u32 {
+        self.posting_count.div_ceil(POSTINGS_PER_PAGE as u64).max(1).ilog(MERGE_FAN_IN as u64)
+    }
+
+    fn write_pages(&self, connection: &mut Connection, postings: &[Posting]) -> Result<(), IndexError> {
+        let rows = postings.chunks(POSTINGS_PER_PAGE).map(|page| {
+            let last_posting = &page[page.len() - 1];
+            [
+                Parameter::from_unsigned(self.id),
+                Parameter::Bytes(last_posting),
+                Parameter::Bytes(page.as_flattened()),
+            ]
+        });
+        connection.insert_rows("posting_pages", rows)
+    }
+
+    /// Reads up to `page_count` pages and returns, for each, its postings above `after`.
+    fn read_pages(
+        &self,
+        connection: &mut Connection,
+        after: &Posting,
+        page_count: usize,
+    ) -> Result<Vec<Vec<Posting>>, IndexError> {
+        connection.query_rows(
+            "SELECT postings FROM posting_pages WHERE run = $1 AND last_posting > $2 ORDER BY last_posting LIMIT $3",
+            &[Parameter::from_unsigned(self.id), Parameter::Bytes(after), Parameter::Integer(page_count as i64)],
+            |row| match row.get_bytes(0)?.as_chunks::<POSTING_BYTES>() {
+                (page, []) if page.last() > Some(after) => {
+                    Ok(page[page.partition_point(|posting| posting <= after)..].to_vec())
+                }
+                _ => Err(IndexError::Damaged(format!("run {} has an invalid page", self.id))),
+            },
+        )
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Merge {
+    inputs: Vec<Run>,
+    output: Run,
+    /// The output has all postings up to this one. The first page of each input may still repeat some of them.
+    boundary: Posting,
+    is_finished: bool,
+}
+
+impl Merge {
+    /// Moves the next key range from the inputs to the output, and returns the number of postings moved.
+    fn run_step(&mut self, connection: &mut Connection, page_count: usize) -> Result<usize, IndexError> {
+        let mut postings = Vec::new();
+        let mut boundary = [u8::MAX; POSTING_BYTES];
+        self.is_finished = true;
+        for input in &self.inputs {
+            let pages = input.read_pages(connection, &self.boundary, page_count)?;
+            if let Some(last_posting) = pages.get(page_count - 1).and_then(|page| page.last()) {
+                boundary = boundary.min(*last_posting);
+                self.is_finished = false;
+            }
+            postings.extend(pages.into_iter().flatten());
+        }
+        postings.retain(|posting| *posting <= boundary);
+        postings.sort();
+        for input in &self.inputs {
+            connection.execute_statement(
+                "DELETE FROM posting_pages WHERE run = $1 AND last_posting > $2 AND last_posting <= $3",
+                &[
+                    Parameter::from_unsigned(input.id),
+                    Parameter::Bytes(&self.boundary),
+                    Parameter::Bytes(&boundary),
+                ],
+            )?;
+        }
+        self.output.write_pages(connection, &postings)?;
+        self.boundary = boundary;
+        Ok(postings.len())
+    }
+
+    fn advance(&mut self, connection: &mut Connection, posting_budget: usize) -> Result<(), IndexError> {
+        let page_count = (posting_budget / POSTINGS_PER_PAGE / MERGE_FAN_IN).clamp(2, MAX_PAGES_PER_STEP);
+        let mut moved_count = 0;
+        while !self.is_finished && moved_count < posting_budget {
+            moved_count += self.run_step(connection, page_count)?;
+        }
+        Ok(())
+    }
+}
+
+/// The list of runs. Their pages are in table `posting_pages`.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PostingIndex {
+    next_run_id: u64,
+    /// The runs that are not part of a merge.
+    runs: Vec<Run>,
+    merges: Vec<Merge>,
+}
+
+impl PostingIndex {
+    fn create_run(&mut self, posting_count: u64) -> Run {
+        self.next_run_id += 1;
+        Run { id: self.next_run_id, posting_count }
+    }
+
+    /// Adds `postings` as one run, and advances each merge by twice as many, so that merges outpace insertion.
+    pub fn insert_postings(
+        &mut self,
+        connection: &mut Connection,
+        mut postings: Vec<Posting>,
+    ) -> Result<(), IndexError> {
+        if postings.is_empty() {
+            return Ok(());
+        }
+        postings.sort_unstable();
+        let run = self.create_run(postings.len() as u64);
+        run.write_pages(connection, &postings)?;
+        self.runs.push(run);
+        self.start_merges();
+        for merge in &mut self.merges {
+            merge.advance(connection, 2 * postings.len())?;
+        }
+        self.runs.extend(self.merges.extract_if(.., |merge| merge.is_finished).map(|merge| merge.output));
+        Ok(())
+    }
+
+    fn start_merges(&mut self) {
+        self.runs.sort_by_key(|run| run.posting_count);
+        let is_one_class = |runs: &[Run]| runs[0].get_size_class() == runs[MERGE_FAN_IN - 1].get_size_class();
+        while let Some(start) = self.runs.windows(MERGE_FAN_IN).position(is_one_class) {
+            let inputs: Vec<_> = self.runs.drain(start..start + MERGE_FAN_IN).collect();
+            let output = self.create_run(inputs.iter().map(|run| run.posting_count).sum());
+            self.merges.push(Merge { inputs, output, boundary: [0; POSTING_BYTES], is_finished: false });
+        }
+    }
+
+    /// Returns the `limit` highest sequence numbers of `key` below `end_sequence`, in descending order.
+    pub fn find_sequences(
+        &self,
+        connection: &mut Connection,
+        key: PostingKey,
+        end_sequence: u64,
+        limit: usize,
+    ) -> Result<Vec<u64>, IndexError> {
+        let merging_runs = self.merges.iter().flat_map(|merge| merge.inputs.iter().chain([&merge.output]));
+        let mut sequences = BTreeSet::new();
+        for run in self.runs.iter().chain(merging_runs) {
+            let mut after = key.build_posting(end_sequence);
+            let mut found_count = 0;
+            while found_count < limit && after.starts_with(&key.0) {
+                let Some(page) = run.read_pages(connection, &after, 1)?.pop() else { break };
+                for posting in page.iter().take_while(|posting| posting.starts_with(&key.0)) {
+                    sequences.insert(get_sequence(posting));
+                    found_count += 1;
+                }
+                after = page[page.len() - 1];
+            }
+        }
+        Ok(sequences.into_iter().rev().take(limit).collect())
+    }
+}

@@ -1,0 +1,7 @@
+//! The indexer on SQLite, fed with generated logs. `scripts/test-sdks` runs it on PostgreSQL and a real network.
+
+#![allow(clippy::unwrap_used)]
+
+mod following;
+mod harness;
+mod queries;

@@ -1,0 +1,111 @@
+//! Statements, ticket histories and cursors.
+
+use mojave_indexer::*;
+use mojave_types::*;
+use rand::{RngExt, SeedableRng};
+
+use crate::harness::*;
+
+fn list_statement(reader: &IndexReader, account: u64, limit: usize) -> Vec<u64> {
+    let (mut sequences, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = reader.list_account_entries(build_account(account), cursor, limit).unwrap();
+        assert!(page.entries.len() == limit || page.next_cursor.is_none());
+        sequences.extend(page.entries.iter().map(|indexed| indexed.sequence));
+        cursor = page.next_cursor;
+        if cursor.is_none() {
+            return sequences;
+        }
+    }
+}
+
+/// Large commits start merges that the small ones after them leave unfinished, so reads see partial merges.
+#[test]
+fn statements_are_complete_at_every_stage_of_a_merge() {
+    let harness = Harness::new(1);
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    let mut accounts = Vec::new();
+    for height in 1..=40 {
+        let indexer = harness.start_indexer(FollowerOptions::default());
+        let entry_count =
+            if height % 2 == 0 { rng.random_range(1..200) } else { rng.random_range(1500..2500) };
+        let first_sequence = accounts.len();
+        accounts.extend(
+            (0..entry_count).map(|_| if rng.random_bool(0.2) { 7 } else { rng.random_range(0..300) }),
+        );
+        let build = |account: &u64| build_request(1, *account, Operation::FreezeAccount, Status::Settled);
+        harness.append_block(0, vec![], accounts[first_sequence..].iter().map(build).collect());
+        harness.wait_for_heights(&[height]);
+        drop(indexer);
+
+        let reader = harness.open_reader();
+        let sample = (0..300).filter(|account| height == 40 || account % 30 == height % 30);
+        for account in sample.chain([7, 300]) {
+            let expected: Vec<_> =
+                (0..accounts.len() as u64).rev().filter(|i| accounts[*i as usize] == account).collect();
+            let limit = if account == 7 { 700 } else { 37 };
+            assert_eq!(
+                list_statement(&reader, account, limit),
+                expected,
+                "account {account}, height {height}"
+            );
+        }
+    }
+}
+
+#[test]
+fn ticket_history_has_sales_and_scans_but_no_requests_of_strangers() {
+    let harness = Harness::new(1);
+    let event = EventId { issuer: build_account(9), number: 1 };
+    let ticket = TicketId { event, seat: 4 };
+    let seats = SeatChoice::Any(2);
+    let sold = [4, 5].map(|number| Seat { number, terms: DERIVED_TICKET_TERMS }).to_vec();
+    let order = Step::Receipt(ReceiptBody::Order { event, seats: seats.clone(), payment: 1 });
+    let scan = |number, status| build_request(number, 0, Operation::RedeemTicket { ticket }, status);
+    let entries = vec![
+        build_request(
+            1,
+            0,
+            Operation::Purchase { seller: event.issuer, event, seats, max_total: 1 },
+            Status::Saved,
+        ),
+        Entry { seats: vec![4, 5], ..build_entry(1, 9, order, Status::Saved) },
+        build_entry(
+            1,
+            0,
+            Step::Receipt(ReceiptBody::Delivery { event, seats: sold, change: 0 }),
+            Status::Settled,
+        ),
+        scan(2, Status::Rejected(RejectCode::TicketNotHeld)),
+        scan(3, Status::Settled),
+        scan(4, Status::Rejected(RejectCode::TicketRedeemed)),
+    ];
+    harness.append_block(0, vec![], entries);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let list_history = |seat| -> Vec<_> {
+        let page = harness.open_reader().list_ticket_entries(TicketId { event, seat }, None, 10).unwrap();
+        page.entries.iter().map(|indexed| indexed.sequence).collect()
+    };
+    assert_eq!([list_history(4), list_history(5), list_history(6)], [vec![5, 4, 2, 1], vec![2, 1], vec![]]);
+}
+
+#[test]
+fn feed_cursor_continues_and_is_refused_by_another_database() {
+    let harnesses = [Harness::new(1), Harness::new(1)];
+    let _indexers = harnesses.each_ref().map(|harness| {
+        let build = |number| build_request(number, 0, Operation::FreezeAccount, Status::Settled);
+        harness.append_block(0, vec![], (0..3).map(build).collect());
+        let indexer = harness.start_indexer(FollowerOptions::default());
+        harness.wait_for_heights(&[1]);
+        indexer
+    });
+    let [reader, other_reader] = harnesses.each_ref().map(Harness::open_reader);
+    let cursor = reader.list_changes(None, 2).unwrap().next_cursor;
+    let page = reader.list_changes(cursor, 2).unwrap();
+    assert_eq!(page.entries.iter().map(|indexed| indexed.sequence).collect::<Vec<_>>(), [2]);
+    assert_eq!(reader.list_changes(page.next_cursor, 2).unwrap().next_cursor, page.next_cursor);
+    assert!(matches!(other_reader.list_changes(cursor, 2), Err(IndexError::ForeignCursor)));
+    let past_end = cursor.map(|cursor| Cursor { sequence: 4, ..cursor });
+    assert!(matches!(reader.list_changes(past_end, 2), Err(IndexError::ForeignCursor)));
+}
