@@ -13,6 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use bench::{Bench, BenchOptions, ClusterBench, LiveSecond, LoadPart, ObservedMove, Recording};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
+pub use local::host::raise_file_limit;
 pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, bind_lifetime_to_launcher};
 pub use replay::{Replay, ReplayedTransfer};
 

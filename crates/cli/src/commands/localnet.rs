@@ -4,10 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use mojave_indexer::{DatabaseLocation, FollowerOptions};
 use mojave_network::LinkEmulation;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 
+use super::gateway::{ANY_LOOPBACK_PORT, start_gateway};
+use super::indexer::{DEFAULT_DATABASE_NAME, start_indexer};
 use crate::terminal::Terminal;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,6 +34,12 @@ pub struct Arguments {
     /// Make the first f validators of each committee Byzantine
     #[arg(long, value_name = "BEHAVIOR")]
     byzantine: Option<ByzantineBehavior>,
+    /// The address of the gateway and its dashboard; port 0 selects a free one
+    #[arg(long, value_name = "HOST:PORT", default_value = ANY_LOOPBACK_PORT)]
+    listen: String,
+    /// Do not start the indexer, which serves statements and the change feed
+    #[arg(long)]
+    no_indexer: bool,
 }
 
 #[derive(clap::Args)]
@@ -94,13 +103,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
             network.validators().filter(|id| id.index.index() < network.committee_size.max_faulty());
         faulty.try_for_each(|id| local.send_fault_command(id, &command))?;
     }
+    let database = DatabaseLocation::Sqlite(local.directory.get_root().join(DEFAULT_DATABASE_NAME));
+    let database = (!arguments.no_indexer).then_some(database);
+    // An earlier run may have had no indexer. The index's status lists any gap.
+    let start =
+        |database| start_indexer(local.connect_client()?, database, FollowerOptions { skip_gaps: true });
+    let mut indexer = database.as_ref().map(start).transpose()?;
+    let gateway = start_gateway(local.connect_client()?, &arguments.listen, Vec::new(), database)?;
     terminal.clear();
     println!("network   {}", local.directory.get_root().display());
     println!("shards    {} of {} validators", network.shard_count(), network.committee_size.0);
+    println!("id        {}", network.id);
+    println!("gateway   {}", gateway.get_url());
     println!("treasury  {}", network.genesis.fee_account);
     println!("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
     while !terminal.interrupt.is_set() {
         local.require_running()?;
+        indexer.iter_mut().try_for_each(|indexer| indexer.require_running())?;
         std::thread::sleep(WATCH_INTERVAL);
     }
     Ok(())

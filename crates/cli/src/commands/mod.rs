@@ -25,6 +25,8 @@ mod localnet;
 mod replay;
 
 // Clients.
+mod gateway;
+mod indexer;
 
 // Operators.
 mod ceremony;
@@ -44,6 +46,8 @@ define_commands! {
     Replay => replay,
 
     // Clients.
+    Gateway => gateway,
+    Indexer => indexer,
 
     // Operators.
     Keygen => keygen,

@@ -1,0 +1,50 @@
+//! `mojave indexer`.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use mojave_client::Client;
+use mojave_indexer::{DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
+
+use super::gateway::ServerArguments;
+
+pub const DEFAULT_DATABASE_NAME: &str = "index.sqlite";
+
+/// Follow the certified logs into a database, and serve statements, ticket histories and a change feed
+///
+/// It serves the whole API of `mojave gateway`. A restart continues where the database ends.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    server: ServerArguments,
+    /// The address to listen on; port 0 selects a free one
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8641")]
+    listen: String,
+    /// A SQLite file or a postgresql:// URL [default: index.sqlite in the network directory]
+    #[arg(long, value_name = "FILE|URL", env = "MOJAVE_DATABASE", hide_env_values = true)]
+    database: Option<String>,
+    /// Continue after blocks that no validator has any more; statements will lack their entries
+    #[arg(long)]
+    skip_gaps: bool,
+}
+
+/// `client` should serve nothing else: its thread verifies every block.
+pub fn start_indexer(
+    client: Client,
+    database: &DatabaseLocation,
+    options: FollowerOptions,
+) -> Result<Indexer> {
+    let writer =
+        IndexWriter::open(database, client.network()).with_context(|| format!("cannot open {database}"))?;
+    Ok(Indexer::start(Arc::new(client), writer, options))
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let database = match &arguments.database {
+        Some(text) => text.parse()?,
+        None => DatabaseLocation::Sqlite(arguments.server.network.join(DEFAULT_DATABASE_NAME)),
+    };
+    let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
+    let mut indexer = start_indexer(arguments.server.connect_client()?, &database, options)?;
+    arguments.server.serve_api(&arguments.listen, Some(database), || Ok(indexer.require_running()?))
+}

@@ -1,0 +1,286 @@
+//! Statements, ticket histories and the change feed, from the indexer's database.
+
+use std::time::Duration;
+
+use axum::Json;
+use mojave_indexer::{Cursor, IndexError, IndexReader, IndexedEntry, list_entry_tickets};
+use mojave_types::{Operation, ReceiptBody, Step};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use utoipa::{IntoParams, ToSchema};
+
+use super::requests::RequestState;
+use super::tickets::{TicketId, TicketPath};
+use super::{ApiResult, Services, State};
+use crate::error::{ApiError, Code, ErrorResponses};
+use crate::extract::{Path, Query};
+use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId, require_range};
+
+const MAX_WAIT_MS: u64 = 30_000;
+/// How often a waiting call checks the database, which another process may write.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type TextCursor = OpaqueCursor<Cursor>;
+
+/// An operation, on the sender's account, or from `open` on, a receipt that it caused.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum EntryKind {
+    OpenAccount,
+    Transfer,
+    IssueTickets,
+    ListTicket,
+    CancelListing,
+    Purchase,
+    TransferTicket,
+    RedeemTicket,
+    CancelEvent,
+    RefundTicket,
+    RotateKey,
+    FreezeAccount,
+    UnfreezeAccount,
+    Open,
+    Credit,
+    Ticket,
+    Order,
+    Delivery,
+    RefundClaim,
+    Refund,
+    Return,
+    ReturnTicket,
+    Royalty,
+    Fee,
+}
+
+impl EntryKind {
+    /// Returns `None` for a replay, which is never indexed.
+    fn from_step(step: &Step) -> Option<Self> {
+        macro_rules! map_variants {
+            ($value:expr, $source:ident: $($name:ident)*) => {
+                match $value { $($source::$name { .. } => Self::$name,)* }
+            };
+        }
+        match step {
+            Step::Request { operation, .. } => Some(map_variants!(operation, Operation:
+                OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
+                CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount)),
+            Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
+                Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee)),
+            Step::Replay => None,
+        }
+    }
+}
+
+/// One hop of one request, on one account.
+#[derive(Serialize, ToSchema)]
+struct Entry {
+    /// The index in the change feed.
+    sequence: u64,
+    shard: u16,
+    height: u64,
+    ledger_time_ms: u64,
+    account: AccountId,
+    /// The account that sent the request.
+    sender: AccountId,
+    request_id: RequestId,
+    kind: EntryKind,
+    #[serde(flatten)]
+    state: RequestState,
+    /// The other account that the operation names, or for a receipt on another account, the sender.
+    counterparty: Option<AccountId>,
+    balance_change: Decimal,
+    /// After this hop.
+    balance: Decimal,
+    tickets: Vec<TicketId>,
+    /// The asking price of `list_ticket`.
+    price: Option<Decimal>,
+}
+
+fn convert_entry(
+    IndexedEntry { sequence, shard, height, ledger_time_ms, entry }: IndexedEntry,
+) -> Option<Entry> {
+    let (counterparty, price) = match &entry.step {
+        Step::Request { operation: Operation::ListTicket { price, .. }, .. } => (None, Some(*price)),
+        Step::Request { operation, .. } => (operation.get_counterparty(), None),
+        _ => (Some(entry.key.account).filter(|sender| *sender != entry.account), None),
+    };
+    Some(Entry {
+        sequence,
+        shard: shard.0,
+        height,
+        ledger_time_ms,
+        account: AccountId(entry.account),
+        sender: AccountId(entry.key.account),
+        request_id: RequestId(entry.key.id),
+        kind: EntryKind::from_step(&entry.step)?,
+        state: entry.status.into(),
+        counterparty: counterparty.map(AccountId),
+        balance_change: Decimal(entry.balance_change.into()),
+        balance: entry.balance.into(),
+        tickets: list_entry_tickets(&entry).into_iter().map(TicketId::from).collect(),
+        price: price.map(Decimal::from),
+    })
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct EntryPage {
+    items: Vec<Entry>,
+    /// Null on the last page of a history. The change feed always has one.
+    #[schema(value_type = Option<String>)]
+    next_cursor: Option<TextCursor>,
+}
+
+impl From<mojave_indexer::EntryPage> for EntryPage {
+    fn from(page: mojave_indexer::EntryPage) -> Self {
+        let items = page.entries.into_iter().filter_map(convert_entry).collect();
+        Self { items, next_cursor: page.next_cursor.map(OpaqueCursor) }
+    }
+}
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EntryPageQuery {
+    /// The `next_cursor` of the previous page.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{24}$")]
+    cursor: Option<TextCursor>,
+    #[serde(default)]
+    limit: PageLimit,
+}
+
+impl EntryPageQuery {
+    fn into_parts(self) -> (Option<Cursor>, usize) {
+        (self.cursor.map(|cursor| cursor.0), self.limit.0.into())
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// How long to wait for an entry if there is none after the cursor.
+    #[serde(default)]
+    #[param(maximum = 30000, default = 0)]
+    wait_ms: u64,
+}
+
+impl Services {
+    async fn query_index<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&IndexReader) -> Result<T, IndexError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let index = self.index.clone().ok_or_else(|| {
+            ApiError::new(
+                Code::IndexNotConfigured,
+                "history needs `mojave indexer` and the gateway's --database",
+            )
+        })?;
+        let result = tokio::task::spawn_blocking(move || query(&index)).await;
+        Ok(result.map_err(|error| ApiError::new(Code::Internal, error))??)
+    }
+}
+
+/// List an account's entries
+///
+/// Newest first. The index trails the ledger, so the newest entries may be missing.
+#[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "history",
+    params(("account" = AccountId, Path), EntryPageQuery),
+    responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
+pub async fn get_statement(
+    services: State,
+    Path(account): Path<AccountId>,
+    Query(page): Query<EntryPageQuery>,
+) -> ApiResult<EntryPage> {
+    let (cursor, limit) = page.into_parts();
+    Ok(Json(
+        services.query_index(move |index| index.list_account_entries(account.0, cursor, limit)).await?.into(),
+    ))
+}
+
+/// List a ticket's entries
+///
+/// Newest first, back to the primary sale.
+#[utoipa::path(get, path = "/v1/events/{issuer}/{number}/seats/{seat}/history", tag = "history",
+    params(TicketPath, EntryPageQuery),
+    responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
+pub async fn get_ticket_history(
+    services: State,
+    Path(path): Path<TicketPath>,
+    Query(page): Query<EntryPageQuery>,
+) -> ApiResult<EntryPage> {
+    let (cursor, limit) = page.into_parts();
+    Ok(Json(
+        services
+            .query_index(move |index| index.list_ticket_entries(path.into(), cursor, limit))
+            .await?
+            .into(),
+    ))
+}
+
+/// Follow all entries
+///
+/// Oldest first, each exactly once. A request's hops are in order, and so are an account's entries across moves.
+#[utoipa::path(get, path = "/v1/changes", tag = "history", params(EntryPageQuery, WaitQuery),
+    responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
+pub async fn list_changes(
+    services: State,
+    Query(page): Query<EntryPageQuery>,
+    Query(wait): Query<WaitQuery>,
+) -> ApiResult<EntryPage> {
+    let wait_ms = require_range(wait.wait_ms, 0, MAX_WAIT_MS)
+        .map_err(|error| ApiError::new(Code::InvalidParameter, format!("wait_ms {error}")))?;
+    let deadline = Instant::now() + Duration::from_millis(wait_ms);
+    let (cursor, limit) = page.into_parts();
+    loop {
+        let page = services.query_index(move |index| index.list_changes(cursor, limit)).await?;
+        if !page.entries.is_empty() || Instant::now() >= deadline {
+            return Ok(Json(page.into()));
+        }
+        tokio::time::sleep_until(deadline.min(Instant::now() + POLL_INTERVAL)).await;
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct IndexedShard {
+    height: u64,
+    ledger_time_ms: u64,
+}
+
+/// Blocks that are missing from the index, because it ran with `--skip-gaps`.
+#[derive(Serialize, ToSchema)]
+struct Gap {
+    shard: u16,
+    first_height: u64,
+    last_height: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct IndexStatus {
+    entry_count: u64,
+    /// Follows the change feed from now on.
+    #[schema(value_type = String)]
+    end_cursor: TextCursor,
+    /// The newest indexed block of each shard.
+    shards: Vec<IndexedShard>,
+    gaps: Vec<Gap>,
+}
+
+/// Read the indexer's progress
+#[utoipa::path(get, path = "/v1/index", tag = "history",
+    responses((status = OK, description = "The progress", body = IndexStatus), ErrorResponses))]
+pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
+    let status = services.query_index(IndexReader::get_status).await?;
+    let shards = status
+        .shards
+        .iter()
+        .map(|shard| IndexedShard { height: shard.height, ledger_time_ms: shard.ledger_time_ms });
+    let gaps = status.gaps.iter().map(|gap| Gap {
+        shard: gap.shard.0,
+        first_height: gap.first_height,
+        last_height: gap.last_height,
+    });
+    Ok(Json(IndexStatus {
+        entry_count: status.end_cursor.sequence,
+        end_cursor: OpaqueCursor(status.end_cursor),
+        shards: shards.collect(),
+        gaps: gaps.collect(),
+    }))
+}

@@ -1,0 +1,48 @@
+//! The network's identity and its health.
+
+use axum::Json;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::State;
+use crate::error::ErrorResponses;
+use crate::overview::Overview;
+use crate::text::{AccountId, Digest, Encoded};
+
+#[derive(Serialize, ToSchema)]
+pub struct Network {
+    /// The hash of `genesis`. Compare it with an id that you got from somewhere else.
+    network_id: Digest,
+    name: String,
+    registrar: AccountId,
+    fee_account: AccountId,
+    fee_bps: u16,
+    genesis: Encoded,
+}
+
+/// Read the network's identity
+///
+/// It needs no validator, so it also serves as the gateway's health check.
+#[utoipa::path(get, path = "/v1/network", tag = "network",
+    responses((status = OK, description = "The network", body = Network), ErrorResponses))]
+pub async fn get_network(services: State) -> Json<Network> {
+    let network = services.client.network();
+    let genesis = &network.genesis;
+    Json(Network {
+        network_id: Digest(network.id),
+        name: genesis.name.clone(),
+        registrar: AccountId(genesis.registrar),
+        fee_account: AccountId(genesis.fee_account),
+        fee_bps: genesis.parameters.fee_bps,
+        genesis: Encoded::new(genesis),
+    })
+}
+
+/// Read what the dashboard shows
+///
+/// All callers share one sample per second. Rates and latencies cover the time since the previous sample.
+#[utoipa::path(get, path = "/v1/overview", tag = "network",
+    responses((status = OK, description = "The newest sample", body = Overview), ErrorResponses))]
+pub async fn get_overview(services: State) -> Json<Overview> {
+    Json(services.overview.get_overview(&services.client).await)
+}
