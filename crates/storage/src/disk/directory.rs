@@ -74,7 +74,7 @@ pub fn open(
     let on_durable = Arc::new(on_durable);
     let open_once = || {
         let on_durable = on_durable.clone();
-        open_intact(path, &expected, lock.try_clone().context("lock", path)?, Box::new(move || on_durable()))
+        open_intact(path, &expected, lock.clone(), Box::new(move || on_durable()))
     };
     match open_once() {
         Err(error @ StorageError::Damaged { .. }) => {
@@ -86,12 +86,22 @@ pub fn open(
     }
 }
 
-fn lock_directory(path: &Path) -> Result<File> {
+/// Keeps other processes out of a data directory.
+pub struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child process shares the lock between its fork and its exec.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+fn lock_directory(path: &Path) -> Result<Arc<DirectoryLock>> {
     files::create_directory(path)?;
     let lock_path = path.join(LOCK_NAME);
     let file = File::create(&lock_path).context("create", &lock_path)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(Arc::new(DirectoryLock(file))),
         Err(TryLockError::WouldBlock) => Err(StorageError::Locked(path.to_owned())),
         Err(TryLockError::Error(error)) => Err(error).context("lock", &lock_path),
     }
@@ -100,7 +110,7 @@ fn lock_directory(path: &Path) -> Result<File> {
 fn open_intact(
     path: &Path,
     expected: &Identity,
-    lock: File,
+    lock: Arc<DirectoryLock>,
     on_durable: Box<dyn Fn() + Send + Sync>,
 ) -> Result<DataDirectory> {
     let identity_path = path.join(IDENTITY_NAME);

@@ -1,10 +1,11 @@
 //! The write-ahead log on disk.
 
-use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
 use mojave_types::storage::{Log, LogPosition};
 
+use super::directory::DirectoryLock;
 use super::error::{OrStop, Result};
 use super::records::{Profile, RecordSequence};
 
@@ -19,13 +20,13 @@ const PROFILE: Profile = Profile {
 pub struct DiskLog {
     records: RecordSequence,
     /// The lock on the data directory. It is released after `records` has stopped writing.
-    _lock: File,
+    _lock: Arc<DirectoryLock>,
 }
 
 impl DiskLog {
     pub(super) fn open(
         directory: &Path,
-        lock: File,
+        lock: Arc<DirectoryLock>,
         on_durable: Box<dyn Fn() + Send + Sync>,
     ) -> Result<Self> {
         Ok(Self { records: RecordSequence::open(directory, &PROFILE, on_durable)?, _lock: lock })
