@@ -108,7 +108,7 @@ impl Executor {
     ) -> Option<Answer> {
         let (bucket, id_time_ms) = (account.bucket(), key.id.timestamp_ms());
         if id_time_ms < self.get_watermark_ms(bucket, ledger_time_ms) {
-            return Some(Answer::Record(None));
+            return Some(Answer::Refused(Refusal::OutcomeUnknown));
         }
         // The store may already have pruned a record that expired after `height`.
         let is_retained = id_time_ms >= self.get_watermark_ms(bucket, self.get_ledger_time_ms());

@@ -85,7 +85,8 @@ fn future_id_never_applies_twice() {
     }
     test.wait_for_snapshots();
     assert_eq!(test.submit(&signed), Err(Refusal::OutcomeUnknown));
-    assert_eq!(test.get_record(signed.request.key, sender), None);
+    let query = Query::Record { key: signed.request.key, account: sender };
+    assert_eq!(test.read(query), Answer::Refused(Refusal::OutcomeUnknown));
     assert_eq!(test.get_balance(to), INITIAL_BALANCE + 7);
     test.verify_history();
 }
