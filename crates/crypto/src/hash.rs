@@ -1,6 +1,8 @@
 //! Hash functions. Everything that a client verifies uses SHA-256; bulk data uses BLAKE3.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_cryptography::Hasher;
+use commonware_parallel::Sequential;
 use sha2::{Digest as _, Sha256};
 
 /// A 256-bit hash.
@@ -16,6 +18,13 @@ pub fn hash_parts(parts: &[&[u8]]) -> Digest {
         hasher.update(part);
     }
     Digest(hasher.finalize().into())
+}
+
+/// Returns SHA-256 of each message. With AVX-512, consecutive messages of equal length are hashed 16 at a time.
+pub(crate) fn hash_each(messages: &[impl AsRef<[u8]> + Sync]) -> impl Iterator<Item = Digest> + 'static {
+    commonware_cryptography::Sha256::hash_many(messages, &Sequential)
+        .into_iter()
+        .map(|digest| Digest(digest.0))
 }
 
 /// Returns BLAKE3 of `bytes`. It is the faster function for batches, chunks and write sets.

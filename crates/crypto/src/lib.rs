@@ -9,7 +9,7 @@ mod merkle;
 mod signature;
 
 pub use hash::{Digest, hash_bulk, hash_parts};
-pub use merkle::{MerklePath, MerkleTree, PathVerifier, hash_leaf};
+pub use merkle::{MerklePath, MerkleTree, PathVerifier, hash_leaf, hash_leaves};
 pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature};
 
 #[doc(hidden)]

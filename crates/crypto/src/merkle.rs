@@ -4,15 +4,57 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::hash::hash_each;
 use crate::{Digest, hash_parts};
+
+/// The number of leaves or nodes that are hashed together. Their bytes fit in the first-level cache.
+const HASH_BATCH_SIZE: usize = 256;
 
 /// Returns the leaf hash of `bytes`.
 pub fn hash_leaf(bytes: &[u8]) -> Digest {
     hash_parts(&[&[0], bytes])
 }
 
+/// Returns [`hash_leaf`] of each of `leaves`. It is faster when many have the same length.
+pub fn hash_leaves<'a>(mut leaves: impl ExactSizeIterator<Item = &'a [u8]>) -> Vec<Digest> {
+    let mut hashes = vec![Digest::default(); leaves.len()];
+    let (mut buffer, mut spans) = (Vec::new(), Vec::new());
+    for batch_hashes in hashes.chunks_mut(HASH_BATCH_SIZE) {
+        buffer.clear();
+        spans.clear();
+        for (index, leaf) in leaves.by_ref().take(HASH_BATCH_SIZE).enumerate() {
+            spans.push((1 + leaf.len(), buffer.len(), index));
+            buffer.push(0);
+            buffer.extend_from_slice(leaf);
+        }
+        spans.sort_unstable_by_key(|(length, ..)| *length);
+        let messages: Vec<&[u8]> =
+            spans.iter().map(|(length, offset, _)| &buffer[*offset..][..*length]).collect();
+        for ((.., index), hash) in spans.iter().zip(hash_each(&messages)) {
+            batch_hashes[*index] = hash;
+        }
+    }
+    hashes
+}
+
+fn encode_node(left: &Digest, right: &Digest) -> [u8; 65] {
+    let mut bytes = [1; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    bytes
+}
+
 fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    hash_parts(&[&[1], &left.0, &right.0])
+    hash_parts(&[&encode_node(left, right)])
+}
+
+fn hash_parents(level: &[Digest]) -> Vec<Digest> {
+    let mut parents = Vec::with_capacity(level.len().div_ceil(2));
+    for children in level.chunks(2 * HASH_BATCH_SIZE) {
+        let encode_pair = |pair: &[Digest]| encode_node(&pair[0], pair.get(1).unwrap_or(&Digest::default()));
+        parents.extend(hash_each(&children.chunks(2).map(encode_pair).collect::<Vec<_>>()));
+    }
+    parents
 }
 
 /// All levels of a tree, leaves first.
@@ -26,9 +68,7 @@ impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parents =
-                level.chunks(2).map(|pair| hash_node(&pair[0], pair.get(1).unwrap_or(&Digest::default())));
-            levels.push(parents.collect());
+            levels.push(hash_parents(level));
         }
         Self { levels }
     }
@@ -133,6 +173,16 @@ mod tests {
                 path.siblings[depth].0[0] ^= 1;
                 assert!(!verifier.verify(leaves[second], &path));
             }
+        }
+    }
+
+    #[test]
+    fn batched_hashing_equals_hashing_one_by_one() {
+        let leaves: Vec<Vec<u8>> = (0..1500_usize).map(|index| vec![index as u8; index % 5 * 41]).collect();
+        let hashes = hash_leaves(leaves.iter().map(Vec::as_slice));
+        let tree = MerkleTree::new(hashes);
+        for (index, leaf) in leaves.iter().enumerate() {
+            assert!(tree.build_path(index).verify(hash_leaf(leaf), &tree.root()));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The input and the output of `Executor::execute`.
 
-use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaf};
+use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaves};
 use mojave_types::storage::StateChanges;
 use mojave_types::{
     AccountId, BlockHeader, ChannelState, Entry, Item, Refusal, RequestId, RequestKey, SegmentRun,
@@ -90,7 +90,7 @@ impl EntryList {
     }
 
     pub(crate) fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new((0..self.len()).map(|index| hash_leaf(self.get_bytes(index))).collect())
+        MerkleTree::new(hash_leaves((0..self.len()).map(|index| self.get_bytes(index))))
     }
 }
 
