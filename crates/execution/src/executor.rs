@@ -107,13 +107,15 @@ impl Executor {
         }
     }
 
-    fn touch_accounts(&self, items: &[(ValidatorIndex, &VerifiedItem)]) {
+    fn touch_accounts(&mut self, items: &[(ValidatorIndex, &VerifiedItem)]) {
         let requests = items.iter().filter_map(|(_, item)| match &item.item {
             Item::Request(signed) => Some(&signed.request),
             _ => None,
         });
-        self.state.touch_accounts(requests.clone().map(|request| request.key.account));
-        self.state.touch_accounts(requests.filter_map(|request| request.operation.get_counterparty()));
+        let senders = requests.clone().map(|request| request.key.account);
+        self.state.touch_accounts(
+            senders.chain(requests.filter_map(|request| request.operation.get_counterparty())),
+        );
     }
 
     fn execute_item(&mut self, author: ValidatorIndex, item: &VerifiedItem) {

@@ -69,6 +69,8 @@ pub struct AccountCache {
     row_count: usize,
     max_row_count: usize,
     next_eviction_index: usize,
+    /// The working memory of `touch`.
+    touches: Vec<(BucketId, u64)>,
 }
 
 #[inline]
@@ -85,6 +87,7 @@ impl AccountCache {
             row_count: 0,
             max_row_count: max_bytes / BYTES_PER_ROW,
             next_eviction_index: 0,
+            touches: Vec::new(),
         }
     }
 
@@ -96,13 +99,20 @@ impl AccountCache {
         Some(AccountSlot { bucket, index: *index })
     }
 
-    /// Starts loading the row of `id` into the CPU cache. No branch depends on the row, so the cache misses of
-    /// consecutive calls overlap. The caller passes the result to `black_box`.
-    #[inline]
-    pub fn touch(&self, bucket: BucketId, id: AccountId) -> Amount {
-        let table = &self.tables[bucket.index()];
-        let index = table.index.find(hash_id(&self.hasher, id), |_| true);
-        index.map_or(0, |index| table.rows[*index as usize].balance)
+    /// Loads the cached rows of `ids` into the CPU cache. Each pass is a short loop of independent loads, so the
+    /// CPU overlaps their misses, which it cannot do across whole requests.
+    pub fn touch(&mut self, ids: impl Iterator<Item = AccountId>) {
+        self.touches.clear();
+        self.touches.extend(ids.map(|id| (id.bucket(), hash_id(&self.hasher, id))));
+        for (bucket, hash_or_index) in &mut self.touches {
+            let index = self.tables[bucket.index()].index.find(*hash_or_index, |_| true);
+            *hash_or_index = index.map_or(0, |index| u64::from(*index));
+        }
+        let rows = self
+            .touches
+            .iter()
+            .filter_map(|(bucket, index)| self.tables[bucket.index()].rows.get(*index as usize));
+        std::hint::black_box(rows.fold(0, |sum, row| sum ^ row.balance));
     }
 
     #[inline]

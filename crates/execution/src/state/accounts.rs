@@ -61,8 +61,8 @@ impl State {
     }
 
     /// Loads the cached rows of `ids` into the CPU cache, with overlapping memory accesses.
-    pub fn touch_accounts(&self, ids: impl Iterator<Item = AccountId>) {
-        std::hint::black_box(ids.fold(0, |sum, id| sum ^ self.accounts.touch(id.bucket(), id)));
+    pub fn touch_accounts(&mut self, ids: impl Iterator<Item = AccountId>) {
+        self.accounts.touch(ids);
     }
 
     #[inline]
