@@ -3,11 +3,10 @@
 //! New ids fall into the newest few slices, whose indexes stay in the CPU cache. Slices leave memory oldest first,
 //! so every record that this process wrote after one point in time is here, and a new id needs no disk read.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use hashbrown::{HashMap, HashTable};
 use mojave_types::storage::Partition;
 use mojave_types::{Height, RequestKey};
 
@@ -41,8 +40,20 @@ fn hash_key(hasher: &RandomState, partition: Partition, key: RequestKey) -> u64 
 }
 
 impl Slice {
+    /// Returns an empty slice with room for a little more than the contents of `model`.
+    fn with_capacity_of(model: &Self) -> Self {
+        let row_count = model.rows.len() / 8 * 9;
+        Self {
+            index: HashTable::with_capacity(row_count),
+            rows: Vec::with_capacity(row_count),
+            values: Vec::with_capacity(model.values.len() / 8 * 9),
+            written_height: 0,
+        }
+    }
+
     fn get_size_bytes(&self) -> usize {
-        size_of::<Self>() + self.index.capacity() * 6 + size_of_val(self.rows.as_slice()) + self.values.len()
+        let row_bytes = self.rows.capacity() * size_of::<RecordRow>();
+        size_of::<Self>() + self.index.allocation_size() + row_bytes + self.values.capacity()
     }
 
     fn get_value(&self, row: &RecordRow) -> &[u8] {
@@ -103,7 +114,7 @@ impl Slice {
 #[derive(Default)]
 pub struct RecordCache {
     /// Indexed by the id's time divided by `SLICE_MS`.
-    slices: BTreeMap<u64, Slice>,
+    slices: HashMap<u64, Slice>,
     hasher: RandomState,
     /// No record with this id time or a later one was evicted.
     complete_from_ms: u64,
@@ -128,7 +139,15 @@ impl RecordCache {
     ) {
         let row =
             RecordRow { key, partition, value_offset: 0, value_length: 0, created_height, written_height };
-        self.slices.entry(key.id.timestamp_ms() / SLICE_MS).or_default().write(&self.hasher, row, value);
+        let slice_index = key.id.timestamp_ms() / SLICE_MS;
+        if let Some(slice) = self.slices.get_mut(&slice_index) {
+            return slice.write(&self.hasher, row, value);
+        }
+        // The two slices before this one may still be filling.
+        let model = self.slices.get(&slice_index.wrapping_sub(3));
+        let mut slice = model.map_or_else(Slice::default, Slice::with_capacity_of);
+        slice.write(&self.hasher, row, value);
+        self.slices.insert(slice_index, slice);
     }
 
     pub fn get_complete_from_ms(&self) -> u64 {
@@ -145,21 +164,22 @@ impl RecordCache {
         max_bytes: usize,
     ) {
         let mut size_bytes: usize = self.slices.values().map(Slice::get_size_bytes).sum();
-        self.slices.retain(|slice_index, slice| {
+        let mut slices: Vec<_> = self.slices.iter_mut().collect();
+        slices.sort_unstable_by_key(|(slice_index, _)| **slice_index);
+        for (slice_index, slice) in slices {
             let end_ms = (slice_index + 1) * SLICE_MS;
             let age_ms = ledger_time_ms.saturating_sub(end_ms);
             let limit_bytes = if age_ms > MIN_AGE_MS { max_bytes } else { max_bytes.saturating_mul(2) };
             if age_ms <= max_age_ms && size_bytes <= limit_bytes {
-                return true;
+                break;
             }
-            if slice.rows.iter().all(|row| row.written_height > evictable_height) {
-                return true;
+            if slice.rows.iter().any(|row| row.written_height <= evictable_height) {
+                let remainder = slice.copy_newer_rows(&self.hasher, evictable_height);
+                size_bytes = size_bytes - slice.get_size_bytes() + remainder.get_size_bytes();
+                self.complete_from_ms = self.complete_from_ms.max(end_ms);
+                *slice = remainder;
             }
-            let remainder = slice.copy_newer_rows(&self.hasher, evictable_height);
-            size_bytes = size_bytes - slice.get_size_bytes() + remainder.get_size_bytes();
-            self.complete_from_ms = self.complete_from_ms.max(end_ms);
-            *slice = remainder;
-            !slice.rows.is_empty()
-        });
+        }
+        self.slices.retain(|_, slice| !slice.rows.is_empty());
     }
 }
