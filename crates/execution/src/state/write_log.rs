@@ -6,18 +6,22 @@
 use std::collections::BTreeSet;
 
 use borsh::BorshSerialize;
+use hashbrown::HashMap;
 use mojave_crypto::{Digest, hash_bulk};
 use mojave_types::encode_into;
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition};
 
 use super::keys::{RowKey, parse_partition, read_array};
+use crate::executor::TOUCH_BATCH_SIZE;
 
 /// A write is `key length (1) || value length (4) || key || value`.
 const HEADER_BYTES: usize = 5;
 /// The value length of a deletion.
 const DELETION: u32 = u32::MAX;
-/// The bytes of a key that its sort entry holds. They cover a whole account key.
+/// The size of a sort entry's prefix, which holds a whole account key and its length.
 const SORT_PREFIX_BYTES: usize = 24;
+/// The length in the prefix of a key that does not fit.
+const TRUNCATED: u8 = SORT_PREFIX_BYTES as u8;
 
 #[derive(Default)]
 pub struct WriteLog {
@@ -124,46 +128,79 @@ impl LoggedChanges {
         parse_write(&self.blocks[entry.block_index as usize], entry.offset as usize)
     }
 
-    fn list_sort_entries(&self) -> Vec<SortEntry> {
-        let mut entries = Vec::new();
+    /// Returns the writes of each partition that is not dropped, in ascending order of partition.
+    fn group_by_partition(&self) -> Vec<(Partition, Vec<SortEntry>)> {
+        let mut groups: HashMap<Partition, Vec<SortEntry>> = HashMap::new();
         for (block_index, block) in self.blocks.iter().enumerate() {
             let mut offset = 0;
             while offset < block.len() {
                 let Write { key, end_offset, .. } = parse_write(block, offset);
-                if !self.dropped_partitions.contains(&parse_partition(key)) {
-                    let mut padded = [0; SORT_PREFIX_BYTES];
-                    let length = key.len().min(SORT_PREFIX_BYTES);
-                    padded[..length].copy_from_slice(&key[..length]);
-                    let prefix = [0, 8, 16].map(|start| u64::from_be_bytes(read_array(&padded, start)));
-                    entries.push(SortEntry {
-                        prefix,
-                        block_index: block_index as u32,
-                        offset: offset as u32,
-                    });
-                }
+                let prefix = get_sort_prefix(key);
+                let entry = SortEntry { prefix, block_index: block_index as u32, offset: offset as u32 };
+                groups.entry(parse_partition(key)).or_default().push(entry);
                 offset = end_offset;
             }
         }
-        entries
+        let mut groups: Vec<_> = groups
+            .into_iter()
+            .filter(|(partition, _)| !self.dropped_partitions.contains(partition))
+            .collect();
+        groups.sort_unstable_by_key(|(partition, _)| *partition);
+        groups
     }
+
+    /// Sorts `entries` by key and keeps the last write of each.
+    fn sort_and_deduplicate(&self, entries: &mut Vec<SortEntry>) {
+        entries.sort_unstable();
+        let mut kept_count = 0;
+        let mut start = 0;
+        while start < entries.len() {
+            let prefix = entries[start].prefix;
+            let end = start + entries[start..].iter().take_while(|entry| entry.prefix == prefix).count();
+            let is_whole_key = prefix[2] as u8 != TRUNCATED;
+            if !is_whole_key {
+                entries[start..end].sort_by_key(|entry| self.get_write(entry).key);
+            }
+            for index in start..end {
+                let is_last = index + 1 == end
+                    || !is_whole_key
+                        && self.get_write(&entries[index]).key != self.get_write(&entries[index + 1]).key;
+                if is_last {
+                    entries[kept_count] = entries[index];
+                    kept_count += 1;
+                }
+            }
+            start = end;
+        }
+        entries.truncate(kept_count);
+    }
+}
+
+/// Returns the first 23 bytes of `key`, padded with zeros, then its length or `TRUNCATED`.
+#[inline]
+fn get_sort_prefix(key: &[u8]) -> [u64; 3] {
+    let mut bytes = [0; SORT_PREFIX_BYTES];
+    let length = key.len().min(SORT_PREFIX_BYTES);
+    bytes[..length].copy_from_slice(&key[..length]);
+    bytes[SORT_PREFIX_BYTES - 1] = length as u8;
+    [0, 8, 16].map(|start| u64::from_be_bytes(read_array(&bytes, start)))
 }
 
 impl ChangeSet for LoggedChanges {
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
-        let mut entries = self.list_sort_entries();
-        entries.sort_unstable();
-        for group in entries.chunk_by_mut(|left, right| left.prefix == right.prefix) {
-            // The keys of one table have one length, so short keys with equal prefixes are equal.
-            let last = self.get_write(&group[group.len() - 1]);
-            if group.len() == 1 || last.key.len() <= SORT_PREFIX_BYTES {
-                visit(last.key, last.value);
-                continue;
-            }
-            group.sort_by_key(|entry| self.get_write(entry).key);
-            for writes in group.chunk_by(|left, right| self.get_write(left).key == self.get_write(right).key)
-            {
-                let last = self.get_write(&writes[writes.len() - 1]);
-                visit(last.key, last.value);
+        for (_, mut entries) in self.group_by_partition() {
+            self.sort_and_deduplicate(&mut entries);
+            for batch in entries.chunks(TOUCH_BATCH_SIZE) {
+                // The writes are scattered over the log. Loading a batch first overlaps the cache misses.
+                let touch = |entry: &SortEntry| {
+                    let bytes = &self.blocks[entry.block_index as usize][entry.offset as usize..];
+                    bytes[0] ^ bytes[64.min(bytes.len() - 1)]
+                };
+                std::hint::black_box(batch.iter().fold(0, |sum, entry| sum ^ touch(entry)));
+                for entry in batch {
+                    let Write { key, value, .. } = self.get_write(entry);
+                    visit(key, value);
+                }
             }
         }
     }
