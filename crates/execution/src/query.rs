@@ -53,6 +53,7 @@ impl Executor {
     /// Answers `query` at `height`, exactly as every honest validator does. Returns `None` if that height is not
     /// executed yet or no longer readable.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
+        self.state.evict_loaded_rows();
         let index = height.checked_sub(self.state.undo.get_oldest_height())?;
         let version = self.versions.get(usize::try_from(index).ok()?)?;
         let ledger_time_ms = version.header.ledger_time_ms;

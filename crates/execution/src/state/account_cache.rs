@@ -13,6 +13,8 @@ use mojave_types::{Account, AccountId, Amount, BUCKET_COUNT, BucketId, Height};
 const BYTES_PER_ROW: usize = 74;
 /// One call of `evict` stops at the first table after this many rows.
 const MAX_EVICTION_SCAN_ROWS: usize = 200_000;
+/// How far reads and prefetches may take the cache over its budget.
+const MAX_SPARE_ROWS: usize = 100_000;
 
 const EXISTS: u64 = 1;
 const IS_FROZEN: u64 = 2;
@@ -168,6 +170,12 @@ impl AccountCache {
             self.set_account(slot, account);
         }
         slot
+    }
+
+    /// Returns whether rows that execution does not need yet may be added. Only commits evict, so without this
+    /// limit reads and prefetches could grow the cache of an idle shard for ever.
+    pub fn has_room(&self) -> bool {
+        self.row_count < self.max_row_count + MAX_SPARE_ROWS
     }
 
     pub fn is_complete(&self, bucket: BucketId) -> bool {

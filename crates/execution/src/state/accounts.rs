@@ -41,8 +41,15 @@ impl State {
         if self.accounts.is_complete(bucket) {
             return None;
         }
-        let value = self.store.get(RowKey::for_account(self.get_partition(bucket), id).as_bytes());
-        Some(self.accounts.insert(bucket, id, value.as_deref().map(decode_row).as_ref()))
+        let account = self.read_stored_account(bucket, id);
+        Some(self.accounts.insert(bucket, id, account.as_ref()))
+    }
+
+    fn read_stored_account(&self, bucket: BucketId, id: AccountId) -> Option<Account> {
+        self.store
+            .get(RowKey::for_account(self.get_partition(bucket), id).as_bytes())
+            .as_deref()
+            .map(decode_row)
     }
 
     /// Returns whether `load_account` would read the store.
@@ -53,9 +60,9 @@ impl State {
             && self.accounts.find(bucket, id).is_none()
     }
 
-    /// Caches an up-to-date row from the store unless it is cached already.
+    /// Caches an up-to-date row from the store unless it is cached already or the cache is full.
     pub fn insert_stored_account(&mut self, bucket: BucketId, id: AccountId, account: Option<&Account>) {
-        if self.needs_account_read(bucket, id) {
+        if self.accounts.has_room() && self.needs_account_read(bucket, id) {
             self.accounts.insert(bucket, id, account);
         }
     }
@@ -154,7 +161,11 @@ impl State {
     }
 
     pub fn get_account_at(&mut self, height: Height, id: AccountId) -> Option<Account> {
-        let slot = self.load_account(id.bucket(), id)?;
+        let bucket = id.bucket();
+        if !self.accounts.has_room() && self.needs_account_read(bucket, id) {
+            return self.read_stored_account(bucket, id);
+        }
+        let slot = self.load_account(bucket, id)?;
         self.resolve_account_at(height, slot)
     }
 

@@ -186,10 +186,16 @@ impl State {
         if height > previous_height {
             self.records.evict(height, ledger_time_ms, self.config.record_age_ms, self.config.record_bytes);
             self.new_accounts.retain(|_, written_height| *written_height > height);
-        }
-        if height > previous_height || self.rows.get_loaded_bytes() > self.config.row_bytes {
             self.rows.evict(height);
         }
+        self.evict_loaded_rows();
         self.accounts.evict(height);
+    }
+
+    /// Keeps the rows that `load_row` has cached within their budget. It must not run during a commit.
+    pub fn evict_loaded_rows(&mut self) {
+        if self.rows.get_loaded_bytes() > self.config.row_bytes {
+            self.rows.evict(self.evictable_height);
+        }
     }
 }

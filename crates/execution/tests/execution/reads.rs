@@ -94,3 +94,17 @@ fn stale_prefetched_account_is_discarded() {
     assert!(executor.plan_prefetch(items.iter()).is_empty());
     assert_eq!(test.get_balance(sender), INITIAL_BALANCE - 1);
 }
+
+#[test]
+fn reads_do_not_grow_the_cache_of_an_idle_shard_without_bound() {
+    let mut test = TestNetwork::new(1);
+    let [sender] = test.get_wallets();
+    let items = [Item::Request(test.sign(sender, Operation::FreezeAccount))];
+    let executor = &mut test.shards[0].secondary.executor;
+    for index in 0..110_000_u128 {
+        let query = Query::Account(AccountId(index.to_be_bytes()));
+        assert_eq!(executor.read(0, &query), Some(Answer::Account(None)));
+    }
+    assert!(matches!(executor.read(0, &Query::Account(sender)), Some(Answer::Account(Some(_)))));
+    assert!(!executor.plan_prefetch(items.iter()).is_empty(), "the full cache took another account");
+}
