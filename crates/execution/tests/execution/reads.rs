@@ -102,7 +102,7 @@ fn reads_do_not_grow_the_cache_of_an_idle_shard_without_bound() {
     let items = [Item::Request(test.sign(sender, Operation::FreezeAccount))];
     let executor = &mut test.shards[0].secondary.executor;
     for index in 0..110_000_u128 {
-        let query = Query::Account(AccountId(index.to_be_bytes()));
+        let query = Query::Account(AccountId((index << 12).to_be_bytes()).with_bucket(sender.bucket()));
         assert_eq!(executor.read(0, &query), Some(Answer::Account(None)));
     }
     assert!(matches!(executor.read(0, &Query::Account(sender)), Some(Answer::Account(Some(_)))));
