@@ -153,7 +153,8 @@ impl Context {
     pub fn compute_refusal_delay(&mut self, refusal: Refusal, earlier_count: u8) -> Micros {
         let backoff = compute_backoff(MIN_REFUSAL_DELAY, earlier_count, MAX_REFUSAL_DELAY);
         let delay = match refusal {
-            Refusal::Overloaded { retry_after_ms } => {
+            // One validator may be alone in being behind, so the first retry goes to another at once.
+            Refusal::Overloaded { retry_after_ms } if earlier_count > 0 => {
                 (Micros::from(retry_after_ms) * 1000).clamp(backoff, 2 * backoff)
             }
             Refusal::Migrating { retry_after_ms } => {

@@ -68,6 +68,12 @@ impl Leg {
         self.is_waiting() && self.current.validator == validator
     }
 
+    /// Returns whether `validator` got one of the last two attempts of a leg that is still in use.
+    pub fn was_sent_to(&self, validator: ValidatorId) -> bool {
+        let mut attempts = self.previous.iter().chain([&self.current]);
+        self.state != LegState::Idle && attempts.any(|attempt| attempt.validator == validator)
+    }
+
     pub fn start_attempt(&mut self, validator: ValidatorId, now: Micros) {
         self.previous = (self.state != LegState::Idle).then_some(self.current);
         self.current = Attempt { validator, sent_at: now, was_refused: false };

@@ -344,34 +344,36 @@ impl Submission {
 
     /// Updates the latency estimates and the health of validators with a verified entry of this key.
     pub fn record_answer(&self, from: ValidatorId, entry: &Entry, context: &mut Context) {
-        let now = context.now;
-        let is_replay = entry.step == Step::Replay;
-        if self.is_saved() && entry.status.is_final() && !is_replay && now > self.saved_at {
-            self.get_completion_latency(context).record(now - self.saved_at);
-        }
-        let role = if entry.account == self.key.account { Role::Sender } else { Role::Recipient };
-        let leg = &self.legs[role as usize];
+        let Some(role) = ROLES.into_iter().find(|role| self.legs[*role as usize].was_sent_to(from)) else {
+            return;
+        };
+        let (leg, now) = (&self.legs[role as usize], context.now);
         let state = &mut context.shards[from.shard.index()];
-        let previous = leg.previous.filter(|previous| previous.validator.shard == from.shard);
-        if leg.is_waiting_for(from) {
-            if self.is_submit(role) {
-                state.save_latency.record(now.saturating_sub(leg.current.sent_at));
+        // An answer this soon after the newest attempt was not ordered because of it.
+        let age = now.saturating_sub(leg.current.sent_at);
+        let is_prompt = state.save_latency.get_mean().is_none_or(|mean| age < mean * 3 / 4);
+        let is_replay = entry.step == Step::Replay;
+        let is_current = leg.current.validator == from;
+        match leg.previous {
+            _ if self.is_submit(role) && is_current => {
+                state.save_latency.record(age);
                 state.write_health.record_answer(from.index, leg.current.sent_at, now);
             }
-            // A replay shows that the previous validator could have answered the watch.
-            let is_missed = |was_refused| was_refused || (is_replay && !self.is_submit(role));
-            if let Some(previous) = previous.filter(|previous| is_missed(previous.was_refused)) {
-                state.write_health.record_miss(previous.validator.index, now);
-            }
-        } else if let Some(previous) =
-            previous.filter(|previous| previous.validator == from && self.is_submit(role))
-        {
-            // An answer this soon after the resend cannot result from it.
-            let resend_age = now.saturating_sub(leg.current.sent_at);
-            if state.save_latency.get_mean().is_none_or(|mean| resend_age < mean * 3 / 4) {
+            Some(previous) if self.is_submit(role) && is_prompt => {
                 state.save_latency.record(now.saturating_sub(previous.sent_at));
                 state.write_health.record_late_answer(from.index, now);
             }
+            _ => {}
+        }
+        // The previous validator refused what this one served, or had the watched entry and kept it.
+        let is_watch_missed = !self.is_submit(role) && (is_replay || is_prompt);
+        if let Some(previous) =
+            leg.previous.filter(|previous| is_current && previous.validator.shard == from.shard)
+            && (previous.was_refused || is_watch_missed)
+        {
+            state.write_health.record_miss(previous.validator.index, now);
+        } else if self.is_saved() && entry.status.is_final() && !is_replay {
+            self.get_completion_latency(context).record(now.saturating_sub(self.saved_at));
         }
     }
 

@@ -1,0 +1,27 @@
+//! The planner's thresholds. `journal/planner.md` has the measurements behind the defaults.
+
+#[derive(Clone, Debug)]
+pub struct PlannerConfig {
+    /// A shard is hot above this multiple of the mean load.
+    pub trigger_ratio: f64,
+    /// A plan brings a hot shard down to this multiple of the mean load.
+    pub target_ratio: f64,
+    /// A shard with a lower cost per second is never hot.
+    pub min_hot_cost_per_s: u64,
+    /// A move is stuck once it has copied for this long, plus the time that all moving bytes take at
+    /// `min_copy_bytes_per_s`.
+    pub stuck_timeout_ms: u64,
+    pub min_copy_bytes_per_s: u64,
+}
+
+impl Default for PlannerConfig {
+    fn default() -> Self {
+        Self {
+            trigger_ratio: 1.25,
+            target_ratio: 1.05,
+            min_hot_cost_per_s: 400,
+            stuck_timeout_ms: 20_000,
+            min_copy_bytes_per_s: 10 << 20,
+        }
+    }
+}

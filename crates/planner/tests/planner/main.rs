@@ -1,0 +1,145 @@
+//! The planner against a model of load and moves.
+
+#![allow(clippy::unwrap_used)]
+
+mod model;
+
+use std::collections::BTreeSet;
+
+use model::Model;
+use mojave_planner::spread_buckets;
+use mojave_types::{BucketId, ShardId};
+
+fn count_promoter_moves(model: &Model, bucket_count: usize) -> usize {
+    let buckets = model.list_promoter_buckets(bucket_count);
+    model.started.iter().filter(|route| buckets.contains(&route.bucket)).count()
+}
+
+#[test]
+fn even_load_causes_no_plan_at_any_rate() {
+    for (shard_count, total_cost) in [(4, 0.0), (4, 100.0), (4, 1600.0), (16, 7000.0), (16, 240_000.0)] {
+        let mut model = Model::new(shard_count, total_cost);
+        model.run(120_000);
+        assert_eq!(model.plan_count, 0, "{shard_count} shards, total cost {total_cost}");
+    }
+}
+
+#[test]
+fn burst_within_one_report_causes_no_plan() {
+    let mut model = Model::new(4, 8000.0);
+    model.run(5000);
+    model.add_promoter_cost(32, 8000.0);
+    model.run(1000);
+    model.add_promoter_cost(32, -8000.0);
+    model.run(10_000);
+    assert_eq!(model.plan_count, 0);
+}
+
+#[test]
+fn step_is_spread_within_five_seconds_and_then_left_alone() {
+    for (shard_count, background_cost, bucket_count, promoter_cost) in
+        [(4, 6900.0, 32, 1800.0), (16, 218_000.0, 128, 36_000.0)]
+    {
+        let mut model = Model::new(shard_count, background_cost);
+        model.run(10_000);
+        model.add_promoter_cost(bucket_count, promoter_cost);
+        let ratio_before = model.compute_peak_ratio();
+        model.run(5000);
+        let (ratio, move_count) = (model.compute_peak_ratio(), model.started.len());
+        println!("{shard_count} shards: peak {ratio_before:.2} to {ratio:.2} with {move_count} moves");
+        assert!(ratio < 1.25, "peak ratio {ratio}");
+        assert_eq!(count_promoter_moves(&model, bucket_count), move_count);
+
+        model.run(60_000);
+        model.add_promoter_cost(bucket_count, -promoter_cost);
+        model.run(60_000);
+        assert_eq!(model.started.len(), move_count);
+    }
+}
+
+#[test]
+fn ramp_moves_each_promoter_bucket_at_most_once() {
+    let mut model = Model::new(16, 230_000.0);
+    let mut worst_ratio: f64 = 0.0;
+    for _ in 0..120 {
+        model.add_promoter_cost(128, 300.0);
+        model.run(1000);
+        worst_ratio = worst_ratio.max(model.compute_peak_ratio());
+    }
+    let (move_count, promoter_count) = (model.started.len(), count_promoter_moves(&model, 128));
+    println!(
+        "{} plans, {move_count} moves, {promoter_count} of the promoter, peak {worst_ratio:.2}",
+        model.plan_count
+    );
+    assert!(worst_ratio < 1.4, "peak ratio {worst_ratio}");
+    assert!(promoter_count * 10 >= move_count * 9);
+    assert_eq!(model.started.iter().map(|route| route.bucket).collect::<BTreeSet<_>>().len(), move_count);
+}
+
+#[test]
+fn bucket_too_hot_to_move_stays_and_its_neighbors_move() {
+    let mut model = Model::new(16, 160_000.0);
+    model.add_promoter_cost(1, 25_000.0);
+    let ratio_before = model.compute_peak_ratio();
+    model.run(60_000);
+    assert_eq!(count_promoter_moves(&model, 1), 0);
+    assert!(model.compute_peak_ratio() < 0.8 * ratio_before);
+    assert!(model.started.iter().all(|route| route.source == ShardId(1)));
+}
+
+#[test]
+fn two_very_hot_buckets_are_separated() {
+    let mut model = Model::new(16, 160_000.0);
+    model.add_promoter_cost(2, 50_000.0);
+    model.run(60_000);
+    assert_eq!(count_promoter_moves(&model, 2), 1);
+}
+
+#[test]
+fn small_bucket_is_preferred_to_an_equally_hot_large_one() {
+    let mut model = Model::new(4, 8000.0);
+    model.add_promoter_cost(8, 4000.0);
+    model.sizes[1] = 3 << 30;
+    model.run(20_000);
+    assert!(model.compute_peak_ratio() < 1.25);
+    assert!(model.started.iter().all(|route| route.bucket != BucketId(1)));
+}
+
+#[test]
+fn shard_that_is_down_gets_no_buckets() {
+    let mut model = Model::new(4, 8000.0);
+    model.run(5000);
+    model.down_shard = Some(ShardId(2));
+    model.run(20_000);
+    assert_eq!(model.plan_count, 0);
+    model.add_promoter_cost(32, 4000.0);
+    model.run(10_000);
+    assert!(!model.started.is_empty() && model.started.iter().all(|route| route.destination != ShardId(2)));
+}
+
+#[test]
+fn stuck_moves_are_aborted_and_their_destination_is_avoided() {
+    let mut model = Model::new(4, 8000.0);
+    model.stuck_shard = Some(ShardId(2));
+    model.add_promoter_cost(32, 4000.0);
+    model.run(10_000);
+    let stuck_count = model.build_view().moves.len();
+    model.run(45_000);
+    assert!(stuck_count > 0);
+    assert_eq!((model.abort_count, model.build_view().moves.len()), (stuck_count, 0));
+}
+
+#[test]
+fn spread_evens_out_counts_and_leaves_pinned_buckets() {
+    let model = Model::new(4, 0.0);
+    let buckets = model.list_promoter_buckets(10);
+    let mut view = model.build_view();
+    view.pinned = buckets[8..].to_vec();
+    let routes = spread_buckets(&model.network, &view, &buckets);
+    assert_eq!(routes.len(), 7);
+    for route in routes {
+        assert!(!view.pinned.contains(&route.bucket));
+        view.ownership.owners[route.bucket.index()] = route.destination;
+    }
+    assert_eq!(spread_buckets(&model.network, &view, &buckets), []);
+}

@@ -1,0 +1,140 @@
+//! The real control state and planner, fed with Poisson load reports.
+
+use mojave_execution::control::{ControlEffect, ControlState, LoadReport};
+use mojave_planner::{Planner, PlannerConfig};
+use mojave_types::testing::{build_genesis, derive_key};
+use mojave_types::{
+    BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, MovePhase, Network, ShardEvent, ShardId,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const STEP_MS: u64 = 250;
+const MOVE_MS: u64 = 1500;
+const COST_PER_EVENT: f64 = 3.0;
+
+pub struct Model {
+    pub network: Network,
+    /// The expected cost per second of each bucket.
+    pub costs: Vec<f64>,
+    pub sizes: Vec<u64>,
+    /// A shard that neither reports nor completes moves.
+    pub down_shard: Option<ShardId>,
+    /// A shard that reports but never completes a move to it.
+    pub stuck_shard: Option<ShardId>,
+    pub started: Vec<BucketMove>,
+    pub abort_count: usize,
+    pub plan_count: usize,
+    state: ControlState,
+    planner: Planner,
+    now_ms: u64,
+    rng: ChaCha8Rng,
+}
+
+impl Model {
+    /// `total_cost` is spread evenly over all buckets.
+    pub fn new(shard_count: u16, total_cost: f64) -> Self {
+        let network = Network::new(build_genesis(shard_count, 4)).unwrap();
+        Self {
+            state: ControlState::new(&network),
+            network,
+            costs: vec![total_cost / BUCKET_COUNT as f64; BUCKET_COUNT],
+            sizes: vec![500_000; BUCKET_COUNT],
+            down_shard: None,
+            stuck_shard: None,
+            started: Vec::new(),
+            abort_count: 0,
+            plan_count: 0,
+            planner: Planner::new(PlannerConfig::default()),
+            now_ms: 1_000_000,
+            rng: ChaCha8Rng::seed_from_u64(1),
+        }
+    }
+
+    /// Returns the first `count` buckets that genesis gives to shard 1.
+    pub fn list_promoter_buckets(&self, count: usize) -> Vec<BucketId> {
+        (0..count).map(|index| BucketId((1 + index * self.network.shard_count()) as u16)).collect()
+    }
+
+    pub fn add_promoter_cost(&mut self, bucket_count: usize, total_cost: f64) {
+        for bucket in self.list_promoter_buckets(bucket_count) {
+            self.costs[bucket.index()] += total_cost / bucket_count as f64;
+        }
+    }
+
+    pub fn build_view(&self) -> ControlView {
+        self.state.build_view(self.now_ms)
+    }
+
+    /// Returns the highest expected load of a shard divided by the mean.
+    pub fn compute_peak_ratio(&self) -> f64 {
+        let mut loads = vec![0.0; self.network.shard_count()];
+        for (owner, cost) in self.build_view().ownership.owners.iter().zip(&self.costs) {
+            loads[owner.index()] += cost;
+        }
+        loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / loads.iter().sum::<f64>()
+    }
+
+    fn sample_cost(&mut self, bucket: usize) -> u32 {
+        let mut remaining = self.costs[bucket] / COST_PER_EVENT;
+        let mut event_count = 0.0;
+        loop {
+            remaining += (1.0 - self.rng.random::<f64>()).ln();
+            if remaining <= 0.0 {
+                return (event_count * COST_PER_EVENT) as u32;
+            }
+            event_count += 1.0;
+        }
+    }
+
+    pub fn run(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.now_ms += STEP_MS;
+            self.report_loads();
+            let mut effects = Vec::new();
+            for status in self.build_view().moves {
+                let is_blocked =
+                    [self.down_shard, self.stuck_shard].contains(&Some(status.route.destination));
+                match status.phase {
+                    MovePhase::Switched => self.state.apply_activated(status.id, self.now_ms),
+                    _ if is_blocked || self.now_ms < status.started_at_ms + MOVE_MS => {}
+                    _ => self.state.apply_caught_up(status.id),
+                }
+            }
+            self.state.end_block(self.now_ms, &mut effects);
+            let view = self.build_view();
+            if let Some(plan) = self.planner.propose_plan(&self.network, &view) {
+                let signed = plan.sign(&self.network, &derive_key("planner"));
+                self.state.apply_plan(&self.network, &signed, self.now_ms, &mut effects);
+            }
+            for effect in effects {
+                match effect {
+                    ControlEffect::Prepare { route, .. } => self.started.push(route),
+                    ControlEffect::Abort { .. } => self.abort_count += 1,
+                    ControlEffect::Event(ShardEvent::PlanDecided(verdict)) => {
+                        assert_eq!(verdict.rejection, None);
+                        self.plan_count += 1;
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Each shard reports once per second, at its own phase.
+    fn report_loads(&mut self) {
+        let owners = self.build_view().ownership.owners;
+        for shard in self.network.shards() {
+            if (self.now_ms / STEP_MS + u64::from(shard.0)) % 4 != 1 || Some(shard) == self.down_shard {
+                continue;
+            }
+            let buckets = (0..BUCKET_COUNT).filter(|bucket| owners[*bucket] == shard).map(|bucket| {
+                let load =
+                    BucketLoad { cost_per_s: self.sample_cost(bucket), size_bytes: self.sizes[bucket] };
+                (BucketId(bucket as u16), load)
+            });
+            let report = LoadReport { buckets: buckets.collect() };
+            self.state.apply_load_report(shard, report, self.now_ms);
+        }
+    }
+}
