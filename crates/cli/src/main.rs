@@ -4,6 +4,7 @@ mod amount_text;
 mod commands;
 mod csv_input;
 mod output_file;
+mod session;
 mod terminal;
 
 use std::process::ExitCode;

@@ -14,7 +14,8 @@ pub enum ClientError {
     /// Like `Timeout`, but the shard sent nothing at all during the call.
     #[error("no answer from shard {shard}; check that it runs at the addresses in genesis")]
     Unreachable { shard: ShardId },
-    /// f+1 validators agree on a refusal that a resend does not cure, or the client confirmed it itself.
+    /// The client itself confirms `BadSignature` and `Malformed`, so those bytes never execute. Any other refusal
+    /// came from f+1 validators and proves only that they have not executed the request so far.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// The outcome belongs to the other body.

@@ -3,6 +3,7 @@
 //! [`ClientCore`] is the protocol, without I/O. [`Driver`] connects it to sockets on the caller's thread, and
 //! [`Client`] runs a driver on a background thread.
 
+mod audit;
 mod client;
 mod config;
 mod driver;
@@ -12,6 +13,7 @@ mod key_file;
 mod pending;
 mod protocol;
 
+pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, InFlightRequest, ShardBalance, audit};
 pub use client::Client;
 pub use config::ClientConfig;
 pub use driver::Driver;

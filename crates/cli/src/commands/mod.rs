@@ -27,12 +27,21 @@ mod replay;
 // Clients.
 mod gateway;
 mod indexer;
+mod account;
+mod audit;
+mod request;
+mod ticket;
+mod transfer;
+mod verify;
 
 // Operators.
 mod ceremony;
 mod genesis;
 mod host;
 mod keygen;
+mod plan;
+mod planner;
+mod status;
 mod validator;
 
 // Simulation.
@@ -48,11 +57,20 @@ define_commands! {
     // Clients.
     Gateway => gateway,
     Indexer => indexer,
+    Account => account,
+    Transfer => transfer,
+    Ticket => ticket,
+    Request => request,
+    Verify => verify,
+    Audit => audit,
 
     // Operators.
+    Status => status,
+    Plan => plan,
     Keygen => keygen,
     Ceremony => ceremony,
     Genesis => genesis,
+    Planner => planner,
     Host => host,
     Validator => validator,
 

@@ -66,9 +66,13 @@ impl Client {
         self.connection.get_connection_error()
     }
 
+    pub fn create_request_id(&self) -> RequestId {
+        RequestId::new(Clock::new().now() / 1000, rand::random())
+    }
+
     /// Signs `operation` under a new id, without an expiry. To retry, submit the result again; never sign again.
     pub fn sign(&self, account: AccountId, secret_key: &SecretKey, operation: Operation) -> SignedRequest {
-        let key = RequestKey { account, id: RequestId::new(Clock::new().now() / 1000, rand::random()) };
+        let key = RequestKey { account, id: self.create_request_id() };
         Request { key, expires_at_ms: None, operation }.sign(&self.network, secret_key)
     }
 

@@ -10,6 +10,7 @@ mod health;
 mod latency;
 mod procedures;
 mod reads;
+mod reply;
 mod routing;
 mod submissions;
 mod timers;
@@ -20,9 +21,10 @@ use std::sync::Arc;
 pub use certificates::CertificateCache;
 use context::Context;
 use follower::Follower;
-use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, ShardId, ValidatorId, decode};
+use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, ShardId, ValidatorId};
 use procedures::{Continuation, Procedure};
 use reads::{Reads, Target};
+use reply::decode_reply;
 use submissions::Submissions;
 use timers::Timer;
 
@@ -89,10 +91,10 @@ impl ClientCore {
             return;
         }
         context.shards[from.shard.index()].last_heard_at = Some(context.now);
-        let Ok(message) = decode::<ServerMessage>(frame) else { return context.report_invalid_reply(from) };
+        let Some(message) = decode_reply(frame) else { return context.report_invalid_reply(from) };
         match message {
             ServerMessage::Entries { certificate, entries } => {
-                self.submissions.handle_entries(from, certificate, entries, context);
+                self.submissions.handle_entries(from, certificate, entries, frame.len(), context);
             }
             ServerMessage::Refused { key, account, refusal } => {
                 self.submissions.handle_refusal(from, key, account, refusal, context);

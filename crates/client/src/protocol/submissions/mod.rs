@@ -18,8 +18,8 @@ use super::certificates::verify_certificates;
 use super::context::Context;
 use crate::{CallId, ClientError, ClientEvent, Outcome};
 
-/// The most `Entries` messages that wait for the next poll to verify their certificates together.
-const MAX_UNVERIFIED_REPLIES: usize = 1024;
+/// The most bytes of `Entries` messages that wait for the next poll to verify their certificates together.
+const MAX_UNVERIFIED_BYTES: usize = 4 << 20;
 /// Rerouting visits every submission, so it runs at most once per this interval.
 const MIN_REROUTE_INTERVAL: Micros = 20_000;
 
@@ -36,6 +36,7 @@ pub struct Submissions {
     /// The newest call of each key. It is never iterated.
     by_key: HashMap<RequestKey, CallId>,
     unverified_replies: Vec<Reply>,
+    unverified_bytes: usize,
     have_routes_changed: bool,
     next_reroute_at: Micros,
     entry_bytes: Vec<u8>,
@@ -81,6 +82,7 @@ impl Submissions {
         from: ValidatorId,
         certificate: Certificate,
         entries: Vec<ProvenEntry>,
+        frame_bytes: usize,
         context: &mut Context,
     ) {
         if certificate.header.shard != from.shard {
@@ -90,8 +92,9 @@ impl Submissions {
         context.shards[from.shard.index()].write_health.finish_test(from.index, tokens, context.now);
         if entries.iter().any(|proven| self.by_key.contains_key(&proven.entry.key)) {
             self.unverified_replies.push(Reply { from, certificate, entries });
+            self.unverified_bytes += frame_bytes;
         }
-        if self.unverified_replies.len() >= MAX_UNVERIFIED_REPLIES {
+        if self.unverified_bytes >= MAX_UNVERIFIED_BYTES {
             self.verify_replies(context);
         }
     }
@@ -100,6 +103,7 @@ impl Submissions {
         if self.unverified_replies.is_empty() {
             return;
         }
+        self.unverified_bytes = 0;
         let replies = std::mem::take(&mut self.unverified_replies);
         let certificates: Vec<_> = replies.iter().map(|reply| &reply.certificate).collect();
         let certificates = verify_certificates(&certificates, context);

@@ -1,0 +1,131 @@
+//! `mojave account`.
+
+use anyhow::{Context, Result, ensure};
+use mojave_crypto::PublicKey;
+use mojave_types::{AccountId, Answer, Operation, Query};
+use serde_json::json;
+
+use crate::session::{NetworkArguments, Session, SignerArguments};
+
+/// Open, show, freeze and unfreeze accounts, and rotate their keys
+///
+/// A key is NAME for keys/NAME.key in the network directory, or the path of a key file. An account is its id
+/// or one of its keys.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a key and have the registrar open an account for it
+    Open {
+        /// The key to create
+        #[arg(value_name = "KEY")]
+        name: String,
+        /// Also create this recovery key, which can replace a lost or stolen key
+        #[arg(long, value_name = "KEY")]
+        recovery_key: Option<String>,
+        /// The registrar's key
+        #[arg(long, value_name = "KEY", default_value = "registrar")]
+        from: String,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// Show an account's balance and keys
+    Show { account: String },
+    /// Replace the account's key with a new one
+    RotateKey {
+        /// The key to create
+        #[arg(value_name = "KEY")]
+        new_key: String,
+        /// Also replace the recovery key with this new key
+        #[arg(long, value_name = "KEY")]
+        recovery_key: Option<String>,
+        /// The account's key or recovery key
+        #[arg(long, value_name = "KEY")]
+        from: String,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+    /// Stop the account from paying and selling; it still receives
+    Freeze(FreezeArguments),
+    /// Undo a freeze; this needs the recovery key if the account has one
+    Unfreeze(FreezeArguments),
+}
+
+#[derive(clap::Args)]
+struct FreezeArguments {
+    /// The account's key or recovery key
+    #[arg(long, value_name = "KEY")]
+    from: String,
+    #[command(flatten)]
+    signer: SignerArguments,
+}
+
+/// The keys are on disk before the request is sent, so an interruption cannot lose them.
+fn create_keys(
+    session: &Session,
+    account: AccountId,
+    name: &str,
+    recovery_name: Option<&str>,
+) -> Result<(PublicKey, Option<PublicKey>)> {
+    ensure!(recovery_name != Some(name), "--recovery-key must differ from the key {name:?}");
+    let create_key = |name| session.names.load_or_create_key(name, account).map(|key| key.public_key());
+    Ok((create_key(name)?, recovery_name.map(create_key).transpose()?))
+}
+
+fn show_account(session: &Session, text: &str) -> Result<()> {
+    let id = session.names.resolve_account(text)?;
+    let read = session.client.read(Query::Account(id)).wait()?;
+    let account = if let Answer::Account(account) = read.answer { account } else { None };
+    let account = account.with_context(|| format!("account {id} does not exist"))?;
+    let recovery_key = account.recovery_key.map_or("none".to_owned(), |key| key.to_string());
+    let text = format!(
+        "account   {id}\nbalance   {}\nfrozen    {}\nkey       {}\nrecovery  {recovery_key}\nbucket    {} on shard {}",
+        account.balance,
+        if account.is_frozen { "yes" } else { "no" },
+        account.key,
+        id.bucket(),
+        read.shard
+    );
+    let json = json!({
+        "account": id, "balance": account.balance.to_string(), "is_frozen": account.is_frozen, "key": account.key,
+        "recovery_key": account.recovery_key, "bucket": id.bucket(), "shard": read.shard, "height": read.height,
+    });
+    session.options.print(text, json)
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let session = arguments.network.connect()?;
+    match arguments.command {
+        Command::Open { name, recovery_key, from, signer } => {
+            session.names.load_signer(&from)?;
+            let is_resumed = session.names.get_key_path(&name).exists();
+            let account =
+                if is_resumed { session.names.load_signer(&name)?.0 } else { AccountId(rand::random()) };
+            ensure!(
+                !is_resumed || signer.id.is_some() || session.client.get_account(account).wait()?.is_none(),
+                "key {name:?} already belongs to account {account}; choose another name"
+            );
+            let (key, recovery_key) = create_keys(&session, account, &name, recovery_key.as_deref())?;
+            let outcome =
+                signer.submit(&session, &from, Operation::OpenAccount { account, key, recovery_key })?;
+            signer.report(&session, &outcome, Some(account))
+        }
+        Command::Show { account } => show_account(&session, &account),
+        Command::RotateKey { new_key, recovery_key, from, signer } => {
+            ensure!(new_key != from, "the new key must differ from --from {from:?}");
+            let (account, _) = session.names.load_signer(&from)?;
+            let (key, recovery_key) = create_keys(&session, account, &new_key, recovery_key.as_deref())?;
+            signer.execute(&session, &from, Operation::RotateKey { key, recovery_key })
+        }
+        Command::Freeze(freeze) => freeze.signer.execute(&session, &freeze.from, Operation::FreezeAccount),
+        Command::Unfreeze(freeze) => {
+            freeze.signer.execute(&session, &freeze.from, Operation::UnfreezeAccount)
+        }
+    }
+}

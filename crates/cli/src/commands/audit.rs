@@ -1,0 +1,27 @@
+//! `mojave audit`.
+
+use anyhow::{Result, ensure};
+use mojave_client::{AuditOptions, audit};
+
+use crate::session::NetworkArguments;
+
+/// Verify recent blocks and print a trial balance of the whole network
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Also add up every account; this needs a small or an idle network
+    #[arg(long)]
+    accounts: bool,
+    /// List every request in flight
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let session = arguments.network.connect()?;
+    let report = audit(&session.client, &AuditOptions { sums_accounts: arguments.accounts })?;
+    session.options.print(if arguments.all { format!("{report:#}") } else { report.to_string() }, &report)?;
+    ensure!(report.is_balanced(), "the audit failed: {}", report.list_discrepancies().join("; "));
+    Ok(())
+}

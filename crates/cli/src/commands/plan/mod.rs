@@ -1,0 +1,186 @@
+//! `mojave plan`.
+
+mod show;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use mojave_planner::{build_plan, spread_buckets};
+use mojave_types::{
+    BUCKET_COUNT, BucketId, BucketMove, ControlView, MoveId, PlanAction, PlanRejection, PlanVerdict, ShardId,
+};
+use serde_json::json;
+
+use crate::session::{NetworkArguments, Session};
+
+/// A plan is stale if another was accepted first, or if its view came from an idle network.
+const MAX_STALE_ATTEMPTS: usize = 5;
+const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Show, preview, submit and abort bucket moves, pin buckets and pause the planner
+///
+/// A BUCKET is a number from 0 to 4095, or an account (its id or one of its keys) for that account's bucket.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The operator's key: NAME for keys/NAME.key in the network directory, or a path
+    #[arg(long, global = true, value_name = "KEY", default_value = "operator")]
+    from: String,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the hottest buckets, the moves in progress, pins and recent verdicts
+    Show,
+    /// Check a move and show the resulting loads, without submitting it
+    Preview(MoveArguments),
+    /// Move buckets to a shard, and wait until they have arrived
+    Submit {
+        #[command(flatten)]
+        moves: MoveArguments,
+        /// Return as soon as the plan is accepted
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Distribute a promoter's buckets evenly over all shards, ahead of a sale
+    Spread {
+        #[arg(value_name = "BUCKET", required = true)]
+        buckets: Vec<String>,
+        /// Show the moves without submitting them
+        #[arg(long)]
+        preview: bool,
+    },
+    /// Abort a move that has not switched yet
+    Abort {
+        /// The id that `mojave plan show` prints
+        move_id: u32,
+    },
+    /// Keep a bucket on its shard
+    Pin { bucket: String },
+    /// Let a pinned bucket move again
+    Unpin { bucket: String },
+    /// Reject the planner's plans until `resume`
+    Pause,
+    /// Accept the planner's plans again
+    Resume,
+}
+
+#[derive(clap::Args)]
+struct MoveArguments {
+    #[arg(value_name = "BUCKET", required = true)]
+    buckets: Vec<String>,
+    /// The destination
+    #[arg(long, value_name = "SHARD")]
+    to: u16,
+}
+
+fn resolve_bucket(session: &Session, text: &str) -> Result<BucketId> {
+    match text.parse::<u32>() {
+        Ok(number) if text.len() < 32 => {
+            ensure!((number as usize) < BUCKET_COUNT, "a bucket must be below {BUCKET_COUNT}, got {number}");
+            Ok(BucketId(number as u16))
+        }
+        _ => Ok(session.names.resolve_account(text)?.bucket()),
+    }
+}
+
+fn resolve_buckets(session: &Session, texts: &[String]) -> Result<Vec<BucketId>> {
+    let buckets = texts.iter().map(|text| resolve_bucket(session, text));
+    Ok(buckets.collect::<Result<std::collections::BTreeSet<_>>>()?.into_iter().collect())
+}
+
+/// Leaves out the buckets that the destination owns already.
+fn build_routes(session: &Session, view: &ControlView, moves: &MoveArguments) -> Result<Vec<BucketMove>> {
+    let (destination, shard_count) = (ShardId(moves.to), session.client.network().shard_count());
+    ensure!(destination.index() < shard_count, "--to must be below {shard_count}, got {destination}");
+    let to_route = |bucket| BucketMove { bucket, source: view.ownership.get_owner(bucket), destination };
+    let routes = resolve_buckets(session, &moves.buckets)?.into_iter().map(to_route);
+    Ok(routes.filter(|route| route.source != destination).collect())
+}
+
+/// Returns the verdict of the accepted plan.
+fn submit_action(session: &Session, signer: &str, action: PlanAction) -> Result<PlanVerdict> {
+    let secret_key = session.names.load_key(signer)?.secret_key;
+    let mut attempt_count = 0;
+    loop {
+        let plan = build_plan(&session.client.get_control_view().wait()?, action.clone());
+        let verdict = (session.client.submit_plan(plan.sign(session.client.network(), &secret_key)).wait())
+            .context("the plan has no verdict")?;
+        attempt_count += 1;
+        match verdict.rejection {
+            None => return Ok(verdict),
+            Some(PlanRejection::Stale) if attempt_count < MAX_STALE_ATTEMPTS => {}
+            Some(rejection) => bail!("the plan was rejected as {}: {rejection}", json!(rejection)),
+        }
+    }
+}
+
+fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
+    eprintln!("moving {} buckets; Ctrl-C stops waiting, not the moves", routes.len());
+    let progress = indicatif::ProgressBar::new(routes.len() as u64);
+    loop {
+        let view = session.client.get_control_view().wait()?;
+        let moving_count = view.moves.iter().filter(|status| routes.contains(&status.route)).count();
+        progress.set_position(routes.len().saturating_sub(moving_count) as u64);
+        if moving_count == 0 {
+            progress.finish_and_clear();
+            let aborted =
+                routes.iter().filter(|route| view.ownership.get_owner(route.bucket) == route.source);
+            let aborted: Vec<u16> = aborted.map(|route| route.bucket.0).collect();
+            ensure!(aborted.is_empty(), "the moves of buckets {aborted:?} were aborted");
+            return Ok(());
+        }
+        std::thread::sleep(MOVE_POLL_INTERVAL);
+    }
+}
+
+/// Submits `routes` in as many consecutive plans as the limit on concurrent moves requires.
+fn move_buckets(session: &Session, signer: &str, routes: &[BucketMove], waits: bool) -> Result<()> {
+    let limit = session.client.network().genesis.parameters.max_concurrent_moves.max(1) as usize;
+    for routes in routes.chunks(if waits { limit } else { usize::MAX }) {
+        submit_action(session, signer, PlanAction::Move(routes.to_vec()))?;
+        if waits {
+            wait_for_moves(session, routes)?;
+        }
+    }
+    let result = if waits { "moved" } else { "started" };
+    let text = show::describe_routes(routes) + &format!("{result} {} buckets", routes.len());
+    session.options.print(text, json!({ "result": result, "moves": routes }))
+}
+
+pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
+    let session = network.connect()?;
+    let view = session.client.get_control_view().wait()?;
+    let action = match command {
+        Command::Show => return show::show_control_state(&session, &view),
+        Command::Preview(moves) => {
+            return show::preview(&session, &view, &build_routes(&session, &view, &moves)?);
+        }
+        Command::Submit { moves, no_wait } => {
+            return move_buckets(&session, &from, &build_routes(&session, &view, &moves)?, !no_wait);
+        }
+        Command::Spread { buckets, preview } => {
+            let routes =
+                spread_buckets(session.client.network(), &view, &resolve_buckets(&session, &buckets)?);
+            return if preview {
+                show::preview(&session, &view, &routes)
+            } else {
+                move_buckets(&session, &from, &routes, true)
+            };
+        }
+        Command::Abort { move_id } => PlanAction::Abort(MoveId(move_id)),
+        Command::Pin { bucket } => {
+            PlanAction::Pin { bucket: resolve_bucket(&session, &bucket)?, is_pinned: true }
+        }
+        Command::Unpin { bucket } => {
+            PlanAction::Pin { bucket: resolve_bucket(&session, &bucket)?, is_pinned: false }
+        }
+        Command::Pause => PlanAction::PausePlanner { is_paused: true },
+        Command::Resume => PlanAction::PausePlanner { is_paused: false },
+    };
+    let verdict = submit_action(&session, &from, action)?;
+    session.options.print(show::describe_verdict(&verdict), &verdict)
+}

@@ -1,0 +1,67 @@
+//! `mojave planner`.
+
+use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Result, ensure};
+use mojave_client::{Client, ClientConfig, KeyFile, LinkEmulation};
+use mojave_planner::{PlannerConfig, run_planner};
+
+/// The time after which a read or a plan is given up and the planner starts from a new view.
+const CALL_TIMEOUT_MICROS: u64 = 10_000_000;
+
+/// Run the planner, which moves buckets away from hot shards
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The key file of planner_key in genesis
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// A shard is hot above this multiple of the mean load
+    #[arg(long, value_name = "RATIO", default_value_t = PlannerConfig::default().trigger_ratio)]
+    trigger_ratio: f64,
+    /// A plan brings a hot shard down to this multiple of the mean load
+    #[arg(long, value_name = "RATIO", default_value_t = PlannerConfig::default().target_ratio)]
+    target_ratio: f64,
+    /// A shard with a lower cost per second is never hot; a request costs 3 and a receipt 1
+    #[arg(long, value_name = "COST", default_value_t = PlannerConfig::default().min_hot_cost_per_s)]
+    min_hot_cost_per_s: u64,
+    /// Exit when standard input is closed
+    #[arg(long)]
+    supervised: bool,
+    /// Delay what the planner sends: round trip in ms, jitter in ms, loss in percent. Test networks only
+    #[arg(long, value_name = "RTT,JITTER,LOSS")]
+    emulate_link: Option<LinkEmulation>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { trigger_ratio, target_ratio, min_hot_cost_per_s, .. } = arguments;
+    ensure!(
+        (1.0..trigger_ratio).contains(&target_ratio),
+        "--target-ratio must be at least 1 and below --trigger-ratio {trigger_ratio}, got {target_ratio}"
+    );
+    let network = mojave_node::load_network(&arguments.genesis)?;
+    let secret_key = KeyFile::load(&arguments.key)?.secret_key;
+    ensure!(
+        secret_key.public_key() == network.genesis.planner_key,
+        "--key holds {}, but planner_key in genesis is {}",
+        secret_key.public_key(),
+        network.genesis.planner_key
+    );
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    if arguments.supervised {
+        // The planner keeps no state, so it can exit at any point.
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+    let client_config = ClientConfig { timeout: CALL_TIMEOUT_MICROS, ..ClientConfig::default() };
+    let client = Client::connect(network, client_config, arguments.emulate_link)?;
+    let config =
+        PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };
+    run_planner(&client, &secret_key, config, &AtomicBool::new(false));
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! `mojave status`.
+
+use std::fmt::Write;
+
+use anyhow::{Result, ensure};
+use mojave_execution::control::project_shard_loads;
+use mojave_types::{CONTROL_SHARD, CommitteeSize, ValidatorId, ValidatorStatus};
+use serde_json::json;
+
+use crate::session::NetworkArguments;
+
+/// A validator this many blocks below its committee is reported as lagging.
+const MAX_LAG_BLOCKS: u64 = 50;
+
+/// Show the health, height and load of each shard; exit with 1 if one has no quorum
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+type Reports = [(ValidatorId, Option<ValidatorStatus>)];
+
+fn count_ready(committee: &Reports) -> usize {
+    committee.iter().filter(|(_, status)| status.as_ref().is_some_and(|status| status.is_ready)).count()
+}
+
+/// Returns the (f+1)-th largest report, which an honest validator has reached.
+fn find_confirmed(committee: &Reports, get_value: fn(&ValidatorStatus) -> u64) -> u64 {
+    let mut values: Vec<u64> =
+        committee.iter().filter_map(|(_, status)| status.as_ref().map(get_value)).collect();
+    values.sort_unstable();
+    values.into_iter().rev().take(CommitteeSize(committee.len()).weak_quorum()).min().unwrap_or(0)
+}
+
+fn list_problems(committee: &Reports) -> Vec<String> {
+    let height = find_confirmed(committee, |status| status.certified_height);
+    let mut problems = Vec::new();
+    for (id, status) in committee {
+        match status {
+            None => problems.push(format!("validator {id} does not answer")),
+            Some(status) if !status.is_ready => problems.push(format!("validator {id} is not ready")),
+            Some(status) if height.saturating_sub(status.certified_height) > MAX_LAG_BLOCKS => {
+                problems.push(format!("validator {id} lags at height {}", status.certified_height));
+            }
+            Some(_) => {}
+        }
+        let statuses = committee.iter().filter_map(|(_, status)| status.as_ref());
+        let accuser_count = statuses.filter(|status| status.misbehaving.contains(id.index)).count();
+        if accuser_count > 0 {
+            problems.push(format!(
+                "validator {id} is reported as misbehaving by {accuser_count} of its committee"
+            ));
+        }
+    }
+    problems
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let session = arguments.network.connect()?;
+    let (client, network) = (&session.client, session.client.network());
+    let size = network.committee_size;
+    let pending: Vec<_> = network.validators().map(|id| (id, client.get_validator_status(id))).collect();
+    let reports: Vec<_> = pending.into_iter().map(|(id, status)| (id, status.wait().ok())).collect();
+    let committees: Vec<&Reports> = reports.chunks(size.0).collect();
+    let has_quorum = |committee: &Reports| count_ready(committee) >= size.quorum();
+    let view = has_quorum(committees[CONTROL_SHARD.index()])
+        .then(|| client.get_control_view().wait().ok())
+        .flatten();
+    let loads = view.as_ref().map(|view| project_shard_loads(network, view, &[]));
+
+    let mut text = format!("network {:?} ({})\n\n", network.genesis.name, network.id);
+    writeln!(text, "shard   ready     height  epoch  buckets   load/s")?;
+    let mut rows = Vec::new();
+    for (shard, committee) in network.shards().zip(&committees) {
+        let ready_count = count_ready(committee);
+        let height = find_confirmed(committee, |status| status.certified_height);
+        let epoch = find_confirmed(committee, |status| status.epoch);
+        let owners = view.as_ref().map(|view| &view.ownership.owners);
+        let bucket_count = owners.map(|owners| owners.iter().filter(|owner| **owner == shard).count() as u64);
+        let load = loads.as_ref().map(|loads| loads[shard.index()]);
+        let [buckets_text, load_text] =
+            [bucket_count, load].map(|value| value.map_or("?".into(), |value| value.to_string()));
+        let ready_text = format!("{ready_count}/{}", size.0);
+        writeln!(text, "{:>5}{ready_text:>8}{height:>11}{epoch:>7}{buckets_text:>9}{load_text:>9}", shard.0)?;
+        rows.push(json!({
+            "shard": shard, "ready_count": ready_count, "height": height, "epoch": epoch,
+            "bucket_count": bucket_count, "cost_per_s": load,
+        }));
+    }
+    let problems: Vec<String> = committees.iter().flat_map(|committee| list_problems(committee)).collect();
+    let move_count = view.as_ref().map(|view| view.moves.len());
+    if let Some(move_count) = move_count.filter(|count| *count > 0) {
+        writeln!(text, "\n{move_count} moves are in progress; see `mojave plan show`")?;
+    }
+    writeln!(text, "\n{}", problems.join("\n"))?;
+    let json =
+        json!({ "network": network.id, "shards": rows, "move_count": move_count, "problems": problems });
+    session.options.print(text, json)?;
+    let failed: Vec<_> = network
+        .shards()
+        .filter(|shard| !has_quorum(committees[shard.index()]))
+        .map(|shard| shard.0)
+        .collect();
+    ensure!(failed.is_empty(), "shards {failed:?} have fewer than {} ready validators", size.quorum());
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! `mojave ticket`.
+
+mod show;
+
+use anyhow::{Result, ensure};
+use mojave_types::{
+    Amount, BASIS_POINTS, MAX_SEATS_PER_ISSUE, MAX_SEATS_PER_PURCHASE, Operation, SeatChoice, SeatRange,
+    TicketTerms,
+};
+
+use crate::session::{Names, NetworkArguments, SignerArguments};
+
+/// Issue, buy, resell, transfer, redeem and refund tickets
+///
+/// An event is ISSUER/NUMBER and a ticket is ISSUER/NUMBER/SEAT, such as promoter/1/42. Amounts are minor units.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Put a range of seats on sale, and create the event if it is new
+    Issue(Signed<IssueArguments>),
+    /// Buy seats from their issuer, or listed tickets from their holder
+    Buy(Signed<BuyArguments>),
+    /// Offer a ticket for resale
+    List(Signed<ListArguments>),
+    /// Withdraw a ticket from resale
+    CancelListing(Signed<TicketArgument>),
+    /// Give a ticket to another account
+    Transfer(Signed<TransferArguments>),
+    /// Use a ticket at the gate, which works once
+    Redeem(Signed<TicketArgument>),
+    /// End an event's primary sale and allow refunds
+    CancelEvent(Signed<EventNumberArgument>),
+    /// Return a ticket of a cancelled event for its face price
+    Refund(Signed<TicketArgument>),
+    /// Show the tickets of an account
+    Show { account: String },
+    /// Show an event's seat ranges and unsold seats
+    ShowEvent { event: String },
+}
+
+#[derive(clap::Args)]
+struct Signed<T: clap::Args> {
+    #[command(flatten)]
+    fields: T,
+    /// The signer's key: NAME for keys/NAME.key in the network directory, or a path
+    #[arg(long, value_name = "KEY")]
+    from: String,
+    #[command(flatten)]
+    signer: SignerArguments,
+}
+
+#[derive(clap::Args)]
+struct TicketArgument {
+    /// ISSUER/NUMBER/SEAT
+    ticket: String,
+}
+
+#[derive(clap::Args)]
+struct EventNumberArgument {
+    /// The number of the signer's event
+    #[arg(long = "event", value_name = "NUMBER")]
+    event_number: u32,
+}
+
+#[derive(clap::Args)]
+struct IssueArguments {
+    #[command(flatten)]
+    event: EventNumberArgument,
+    /// The number of seats
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_SEATS_PER_ISSUE)))]
+    count: u32,
+    /// The number of the first seat
+    #[arg(long, value_name = "SEAT", default_value_t = 1)]
+    first_seat: u32,
+    /// The face price of each seat
+    #[arg(long, value_name = "AMOUNT")]
+    price: Amount,
+    /// The issuer's share of each resale, in basis points
+    #[arg(long, value_name = "BPS", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=i64::from(BASIS_POINTS)))]
+    royalty_bps: u16,
+    /// The highest resale price [default: none]
+    #[arg(long, value_name = "AMOUNT")]
+    resale_cap: Option<Amount>,
+    /// The start of the sale, in milliseconds since the Unix epoch
+    #[arg(long, value_name = "TIME", default_value_t = 0)]
+    opens_at_ms: u64,
+}
+
+#[derive(clap::Args)]
+struct BuyArguments {
+    /// ISSUER/NUMBER
+    event: String,
+    /// Buy all of these seats or none
+    #[arg(long, value_name = "SEAT,...", value_delimiter = ',', conflicts_with = "count")]
+    seats: Vec<u32>,
+    /// Buy this many of the lowest unsold seats
+    #[arg(long, default_value_t = 1)]
+    count: u8,
+    /// The most to pay; the change is returned
+    #[arg(long, value_name = "AMOUNT")]
+    max_total: Amount,
+    /// Buy listed tickets from this account instead of the issuer
+    #[arg(long, value_name = "ACCOUNT", requires = "seats")]
+    seller: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct ListArguments {
+    /// ISSUER/NUMBER/SEAT
+    ticket: String,
+    /// The resale price
+    #[arg(long, value_name = "AMOUNT")]
+    price: Amount,
+}
+
+#[derive(clap::Args)]
+struct TransferArguments {
+    /// ISSUER/NUMBER/SEAT
+    ticket: String,
+    /// The recipient: an account id or one of its keys
+    #[arg(long, value_name = "ACCOUNT")]
+    to: String,
+}
+
+impl<T: clap::Args> Signed<T> {
+    fn execute(
+        self,
+        network: NetworkArguments,
+        build: impl FnOnce(T, &Names) -> Result<Operation>,
+    ) -> Result<()> {
+        let session = network.connect()?;
+        self.signer.execute(&session, &self.from, build(self.fields, &session.names)?)
+    }
+}
+
+fn build_issue(fields: IssueArguments, _: &Names) -> Result<Operation> {
+    let terms = TicketTerms {
+        face_price: fields.price,
+        royalty_bps: fields.royalty_bps,
+        resale_cap: fields.resale_cap.unwrap_or(Amount::MAX),
+    };
+    let range = SeatRange {
+        first_seat: fields.first_seat,
+        seat_count: fields.count,
+        terms,
+        opens_at_ms: fields.opens_at_ms,
+    };
+    Ok(Operation::IssueTickets { event_number: fields.event.event_number, range })
+}
+
+fn build_purchase(fields: BuyArguments, names: &Names) -> Result<Operation> {
+    let BuyArguments { event, mut seats, count, max_total, seller } = fields;
+    let seat_count = if seats.is_empty() { count.into() } else { seats.len() };
+    ensure!(
+        (1..=MAX_SEATS_PER_PURCHASE).contains(&seat_count),
+        "one purchase takes 1 to {MAX_SEATS_PER_PURCHASE} seats, got {seat_count}"
+    );
+    seats.sort_unstable();
+    ensure!(seats.is_sorted_by(|a, b| a < b), "--seats repeats a seat: {seats:?}");
+    let event = names.resolve_event(&event)?;
+    let seller = seller.map_or(Ok(event.issuer), |seller| names.resolve_account(&seller))?;
+    let seats = if seats.is_empty() { SeatChoice::Any(count) } else { SeatChoice::Named(seats) };
+    Ok(Operation::Purchase { seller, event, seats, max_total })
+}
+
+pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
+    match command {
+        Command::Issue(signed) => signed.execute(network, build_issue),
+        Command::Buy(signed) => signed.execute(network, build_purchase),
+        Command::List(signed) => signed.execute(network, |fields, names| {
+            Ok(Operation::ListTicket { ticket: names.resolve_ticket(&fields.ticket)?, price: fields.price })
+        }),
+        Command::CancelListing(signed) => signed.execute(network, |fields, names| {
+            Ok(Operation::CancelListing { ticket: names.resolve_ticket(&fields.ticket)? })
+        }),
+        Command::Transfer(signed) => signed.execute(network, |fields, names| {
+            let ticket = names.resolve_ticket(&fields.ticket)?;
+            Ok(Operation::TransferTicket { ticket, to: names.resolve_account(&fields.to)? })
+        }),
+        Command::Redeem(signed) => signed.execute(network, |fields, names| {
+            Ok(Operation::RedeemTicket { ticket: names.resolve_ticket(&fields.ticket)? })
+        }),
+        Command::CancelEvent(signed) => signed
+            .execute(network, |fields, _| Ok(Operation::CancelEvent { event_number: fields.event_number })),
+        Command::Refund(signed) => signed.execute(network, |fields, names| {
+            Ok(Operation::RefundTicket { ticket: names.resolve_ticket(&fields.ticket)? })
+        }),
+        Command::Show { account } => show::show_tickets(&network.connect()?, &account),
+        Command::ShowEvent { event } => show::show_event(&network.connect()?, &event),
+    }
+}

@@ -1,0 +1,43 @@
+//! The text and JSON forms of a certified outcome.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use mojave_client::Outcome;
+use mojave_types::{BlockHeader, Entry, Status};
+use serde_json::{Value, json};
+
+/// Returns a status as text, and as the JSON fields `status` and `code`.
+pub fn describe_status(status: Status) -> (String, Value) {
+    match status {
+        Status::Saved => {
+            ("saved (irreversible, but still travelling)".to_owned(), json!({ "status": "saved" }))
+        }
+        Status::Settled => ("settled".to_owned(), json!({ "status": "settled" })),
+        Status::Rejected(code) => {
+            (format!("rejected: {code}"), json!({ "status": "rejected", "code": code }))
+        }
+    }
+}
+
+pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Value)> {
+    let (status, mut json) = describe_status(entry.status);
+    let mut text = format!("status    {status}\nrequest   {} {}\n", entry.key.account, entry.key.id);
+    writeln!(text, "block     shard {}, height {}", header.shard, header.height)?;
+    if !entry.seats.is_empty() {
+        writeln!(text, "seats     {:?}", entry.seats)?;
+    }
+    json["sender"] = json!(entry.key.account);
+    json["id"] = json!(entry.key.id);
+    json["shard"] = json!(header.shard);
+    json["height"] = json!(header.height);
+    json["seats"] = json!(entry.seats);
+    Ok((text, json))
+}
+
+/// Writes the file that `mojave verify` checks.
+pub fn write_proof(path: &Path, outcome: &Outcome) -> Result<()> {
+    std::fs::write(path, serde_json::to_string_pretty(&outcome.to_proof())? + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))
+}

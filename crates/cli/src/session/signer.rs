@@ -1,0 +1,76 @@
+//! Signs one operation, waits for its final outcome and reports it.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow, bail};
+use mojave_client::{ClientError, Outcome};
+use mojave_types::{AccountId, Operation, Refusal, Request, RequestId, RequestKey, Status};
+
+use super::{Session, describe_entry, write_proof};
+use crate::output_file::require_writable;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Request")]
+pub struct SignerArguments {
+    /// Repeat an earlier command under its request id, which executes it at most once
+    #[arg(long, global = true, value_name = "REQUEST_ID")]
+    pub id: Option<RequestId>,
+    /// Reject the request if it has not executed by this time, in milliseconds since the Unix epoch
+    #[arg(long, global = true, value_name = "TIME")]
+    pub expires_at_ms: Option<u64>,
+    /// Write the proof of the outcome, for `mojave verify`
+    #[arg(long, global = true, value_name = "FILE")]
+    pub proof: Option<PathBuf>,
+}
+
+/// Says what an error implies for the request.
+pub fn explain_error(error: &ClientError) -> String {
+    match error {
+        ClientError::Refused(Refusal::BadSignature | Refusal::Malformed | Refusal::OutcomeUnknown)
+        | ClientError::IdConflict(_) => error.to_string(),
+        ClientError::Refused(refusal) => format!("not executed so far: {refusal}"),
+        _ => format!("the outcome is unknown: {error}"),
+    }
+}
+
+impl SignerArguments {
+    /// Signs with the key `signer` and waits for the final outcome, which may be a rejection.
+    pub fn submit(&self, session: &Session, signer: &str, operation: Operation) -> Result<Outcome> {
+        let (account, secret_key) = session.names.load_signer(signer)?;
+        self.proof.as_deref().map(require_writable).transpose()?;
+        let id = self.id.unwrap_or_else(|| session.client.create_request_id());
+        let request =
+            Request { key: RequestKey { account, id }, expires_at_ms: self.expires_at_ms, operation };
+        // It is printed first, so that it survives an interruption.
+        eprintln!("sending with --id {id}");
+        let signed = request.sign(session.client.network(), &secret_key);
+        session.client.submit(signed).wait().map_err(|error| match error {
+            ClientError::IdConflict(_) | ClientError::Refused(Refusal::Malformed | Refusal::OutcomeUnknown) => {
+                anyhow!(explain_error(&error))
+            }
+            _ => anyhow!(
+                "{}\nRepeat the command with --id {id}, which is safe, or run `mojave request {account} {id}`.",
+                explain_error(&error)
+            ),
+        })
+    }
+
+    /// Prints `outcome`, with `account` if that is new, and fails if it is a rejection.
+    pub fn report(&self, session: &Session, outcome: &Outcome, account: Option<AccountId>) -> Result<()> {
+        let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
+        if let Some(account) = account {
+            text += &format!("account   {account}\n");
+            json["account"] = serde_json::json!(account);
+        }
+        session.options.print(text, json)?;
+        self.proof.as_deref().map(|path| write_proof(path, outcome)).transpose()?;
+        if let Status::Rejected(code) = outcome.status() {
+            bail!("the request was rejected: {code}");
+        }
+        Ok(())
+    }
+
+    pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
+        self.report(session, &self.submit(session, signer, operation)?, None)
+    }
+}

@@ -1,0 +1,165 @@
+//! The result of an audit.
+
+use std::fmt;
+
+use mojave_crypto::Digest;
+use mojave_types::{AccountId, BlockHeader, Epoch, Height, Network, RequestKey, ShardId, Totals, Value};
+use serde::Serialize;
+
+/// `Display` lists this many requests in flight, and all of them in its alternate form.
+const MAX_DISPLAYED_REQUESTS: usize = 10;
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct AccountSum {
+    pub account_count: u64,
+    pub held: Value,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ShardBalance {
+    pub shard: ShardId,
+    pub height: Height,
+    pub header_hash: Digest,
+    pub totals: Totals,
+    /// Present with `AuditOptions::sums_accounts`.
+    pub accounts: Option<AccountSum>,
+}
+
+/// A request whose value is on a channel or parked.
+#[derive(Clone, Debug, Serialize)]
+pub struct InFlightRequest {
+    pub key: RequestKey,
+    pub counterparty: Option<AccountId>,
+    pub started_at_ms: u64,
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AuditReport {
+    pub epoch: Epoch,
+    /// The money in genesis, and the tickets issued up to the cut.
+    pub supply: Value,
+    pub held: Value,
+    pub parked: Value,
+    /// On channels: all that was sent minus all that was received.
+    pub in_flight: Value,
+    pub shards: Vec<ShardBalance>,
+    /// Oldest first. They add up to `parked` plus `in_flight`.
+    pub requests: Vec<InFlightRequest>,
+    pub verified_block_count: u64,
+}
+
+fn sum_values(values: impl Iterator<Item = Value>) -> Value {
+    values.fold(Value::default(), Value::wrapping_add)
+}
+
+impl AuditReport {
+    pub(super) fn new(network: &Network, cut: &[BlockHeader]) -> Self {
+        let sum =
+            |get_value: fn(&Totals) -> Value| sum_values(cut.iter().map(|header| get_value(&header.totals)));
+        let issued = sum(|totals| Value { money: 0, tickets: totals.issued_tickets });
+        let shards = cut.iter().map(|header| ShardBalance {
+            shard: header.shard,
+            height: header.height,
+            header_hash: header.compute_hash(),
+            totals: header.totals,
+            accounts: None,
+        });
+        Self {
+            epoch: cut.first().map_or(0, |header| header.epoch),
+            supply: Value { money: network.genesis.compute_supply() as u64, ..issued },
+            held: sum(|totals| totals.held),
+            parked: sum(|totals| totals.parked),
+            in_flight: sum(|totals| totals.sent.wrapping_sub(totals.received)),
+            shards: shards.collect(),
+            requests: Vec::new(),
+            verified_block_count: 0,
+        }
+    }
+
+    fn sum_requests(&self) -> Value {
+        sum_values(self.requests.iter().map(|request| request.value))
+    }
+
+    pub(super) fn is_itemized(&self) -> bool {
+        self.sum_requests() == self.parked.wrapping_add(self.in_flight)
+    }
+
+    fn compute_total(&self) -> Value {
+        self.held.wrapping_add(self.parked).wrapping_add(self.in_flight)
+    }
+
+    /// Describes each test that fails.
+    pub fn list_discrepancies(&self) -> Vec<String> {
+        let mut discrepancies = Vec::new();
+        if self.compute_total() != self.supply {
+            discrepancies.push("the total differs from the supply".to_owned());
+        }
+        if !self.is_itemized() {
+            let Value { money, tickets } = self.sum_requests();
+            discrepancies
+                .push(format!("the requests in flight add up to money {money} and {tickets} tickets"));
+        }
+        for shard in
+            self.shards.iter().filter(|shard| shard.accounts.is_some_and(|sum| sum.held != shard.totals.held))
+        {
+            discrepancies
+                .push(format!("the accounts of shard {} do not add up to what it holds", shard.shard));
+        }
+        discrepancies
+    }
+
+    pub fn is_balanced(&self) -> bool {
+        self.list_discrepancies().is_empty()
+    }
+}
+
+impl fmt::Display for AuditReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (epoch, block_count) = (self.epoch, self.verified_block_count);
+        writeln!(
+            formatter,
+            "Trial balance in epoch {epoch}, with {block_count} block certificates verified"
+        )?;
+        writeln!(formatter, "{:<44}{:>21}{:>11}", "", "money", "tickets")?;
+        let mut write_row = |label: &str, value: Value| {
+            writeln!(
+                formatter,
+                "{label:<44}{:>21}{:>11}",
+                value.money.cast_signed(),
+                value.tickets.cast_signed()
+            )
+        };
+        for shard in &self.shards {
+            let accounts =
+                shard.accounts.map(|sum| format!(", {} accounts", sum.account_count)).unwrap_or_default();
+            write_row(
+                &format!("shard {} at height {}{accounts}", shard.shard, shard.height),
+                shard.totals.held,
+            )?;
+        }
+        write_row("parked", self.parked)?;
+        write_row("in flight", self.in_flight)?;
+        write_row("total", self.compute_total())?;
+        write_row("supply", self.supply)?;
+
+        let limit = if formatter.alternate() { usize::MAX } else { MAX_DISPLAYED_REQUESTS };
+        if !self.requests.is_empty() {
+            writeln!(
+                formatter,
+                "\nRequests in flight: {} (sender, id, money, tickets)",
+                self.requests.len()
+            )?;
+        }
+        for InFlightRequest { key, value, .. } in self.requests.iter().take(limit) {
+            writeln!(formatter, "{} {} {:>10} {:>3}", key.account, key.id, value.money, value.tickets)?;
+        }
+        if self.requests.len() > limit {
+            writeln!(formatter, "and {} more", self.requests.len() - limit)?;
+        }
+        match self.list_discrepancies() {
+            discrepancies if discrepancies.is_empty() => write!(formatter, "\nBalanced."),
+            discrepancies => write!(formatter, "\nNOT BALANCED: {}.", discrepancies.join("; ")),
+        }
+    }
+}
