@@ -377,6 +377,7 @@ impl World {
                     );
                 }
             }
+            Effect::Halt { .. } if !self.nodes[node].is_honest() => self.nodes[node].crash(),
             Effect::Halt { reason } => return Err(format!("validator {from} halted: {reason}")),
             Effect::Run { .. } => unreachable!("a node runs its own jobs"),
         }

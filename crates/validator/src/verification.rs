@@ -137,7 +137,7 @@ impl Verification {
     fn is_attested(&self, author: ValidatorIndex, digest: &Digest) -> bool {
         let mut attesters = self.attesters.get(digest).copied().unwrap_or_default();
         attesters.insert(author);
-        author == self.config.id.index || attesters.len() >= self.config.network.committee_size.weak_quorum()
+        attesters.len() >= self.config.network.committee_size.weak_quorum()
     }
 
     /// Makes room among the early batches of `author`, and notes `batch` as the newest.
