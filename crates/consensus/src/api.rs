@@ -32,6 +32,8 @@ pub struct Timing {
     pub max_retry_timeout: Micros,
     /// After this much idle time, an empty round refreshes ledger time before payload is proposed.
     pub max_timestamp_age: Micros,
+    /// Under packet loss, a proposal with less payload than this is sent on two lanes. Zero disables that.
+    pub max_copied_bytes: usize,
 }
 
 impl Default for Timing {
@@ -47,6 +49,7 @@ impl Default for Timing {
             retry_timeout: 100_000,
             max_retry_timeout: 1_000_000,
             max_timestamp_age: 50_000,
+            max_copied_bytes: 64 << 10,
         }
     }
 }

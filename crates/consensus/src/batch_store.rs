@@ -111,9 +111,11 @@ impl BatchStore {
         }
     }
 
-    pub fn raise_horizon(&mut self, horizon: LogPosition) {
+    /// Returns the new horizon, which never decreases.
+    pub fn raise_horizon(&mut self, horizon: LogPosition) -> LogPosition {
         self.horizon = self.horizon.max(horizon);
         self.shrink_cache();
+        self.horizon
     }
 
     pub fn release_before(&mut self, before: LogPosition) {

@@ -15,6 +15,7 @@ mod dag;
 mod engine;
 mod fence;
 mod log_index;
+mod loss_monitor;
 mod message;
 pub mod planted;
 mod position;

@@ -32,6 +32,10 @@ impl Timeouts {
         self.round_trip = sorted[(sorted.len() - 1) / 2];
     }
 
+    pub fn round_trip(&self) -> Micros {
+        self.round_trip
+    }
+
     pub fn get_grace(&self) -> Micros {
         let grace = self.round_trip.saturating_mul(self.timing.grace_percent) / 100;
         grace.max(self.timing.min_grace).min(self.timing.max_grace)

@@ -41,8 +41,8 @@ impl Consensus {
         };
         let batches = block.into_iter().flat_map(|block| &block.vertices).flat_map(list_batches).collect();
         self.log_index.set_floor(position.floor);
-        let replay_from = self.log_index.find_first_position().unwrap_or(log.get_end());
-        self.batches.raise_horizon(replay_from);
+        let replay_from =
+            self.batches.raise_horizon(self.log_index.find_first_position().unwrap_or(log.get_end()));
         let decision = Decision {
             position,
             previous_round: block.map(|_| self.commits.get_payload_round()),

@@ -16,6 +16,8 @@ use crate::{Batch, Message, Output, VertexId};
 const MAX_BATCH_REQUESTS: usize = 192;
 /// Batches of older rounds are requested only when their block is near the cursor, and on the bulk lane.
 const RECENT_ROUNDS: Round = 8;
+/// A Byzantine author can invent links in every round of the window, so those of distant rounds are not fetched.
+const MAX_LINK_GAP_ROUNDS: Round = 6;
 /// Per peer. Evidence that was not requested is dropped without verification.
 const MAX_EXPECTED_REPLIES: u8 = 16;
 
@@ -88,8 +90,11 @@ impl Consensus {
         linkers.0 |= ValidatorSet::from_iter(linker).0;
     }
 
-    /// Requests the certificates that a vote for `node` needs.
+    /// Requests the certificates that a vote for `node` needs, unless whole rounds are missing in between.
     pub(super) fn request_links(&mut self, node: &Node) {
+        if node.id().round > self.dag.quorum_round() + MAX_LINK_GAP_ROUNDS {
+            return;
+        }
         for link in node.vertex().iter_links() {
             if link.id.round >= self.dag.floor() && self.dag.get_certified_digest(link.id).is_none() {
                 self.request_vertex(link.id, Some(node.id().author));

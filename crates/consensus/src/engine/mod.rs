@@ -24,6 +24,7 @@ use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
 use crate::log_index::LogIndex;
+use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::record::Record;
 use crate::retry::{Backoff, Timeouts};
@@ -41,6 +42,7 @@ pub struct Consensus {
     signer: Signer,
     rng: ChaCha20Rng,
     timeouts: Timeouts,
+    loss_monitor: LossMonitor,
 
     dag: Dag,
     coins: Coins,
@@ -86,6 +88,10 @@ impl Consensus {
         match message {
             Message::Batch(batch) => self.receive_batch(Some(from), batch, log),
             Message::Proposal(proposal) => self.receive_proposal(from, proposal),
+            Message::ProposalCopy { batches, proposal } => {
+                batches.into_iter().for_each(|batch| self.receive_batch(Some(from), batch, log));
+                self.queue_proposal(from, proposal);
+            }
             Message::Votes(votes) => self.receive_votes(from, votes),
             Message::FetchVertices(ids) => self.serve_vertices(from, &ids, log),
             Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),

@@ -188,7 +188,8 @@ impl Consensus {
 
     /// Returns how long to wait for the uncertified vertices of `round`.
     fn compute_grace(&self, round: Round) -> Micros {
-        let uncertified = ValidatorSet(self.size.members().0 & !self.dag.get_certified_authors(round).0);
+        let trusted = self.size.members().0 & !self.misbehaving.0;
+        let uncertified = ValidatorSet(trusted & !self.dag.get_certified_authors(round).0);
         let proposed = self.dag.get_proposed_authors(round);
         // An author that has missed two rounds is down, although it stays eligible until its slot is decided.
         let present =
@@ -275,6 +276,15 @@ impl Consensus {
             self.send_to_all(self.peers, Message::Batch(batch.clone()), self.signed_end);
         }
         self.send_to_all(self.peers, Message::Proposal(node.proposal.clone()), self.signed_end);
+        let payload_bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
+        if payload_bytes < self.timeouts.timing.max_copied_bytes && self.loss_monitor.needs_copies(round - 1)
+        {
+            self.send_to_all(
+                self.peers,
+                Message::ProposalCopy { batches, proposal: node.proposal.clone() },
+                self.signed_end,
+            );
+        }
     }
 
     /// Repeats each own uncertified proposal to the peers whose vote is missing.

@@ -17,14 +17,15 @@ use crate::batch_store::BatchStore;
 use crate::coins::Coins;
 use crate::commit_queue::CommitQueue;
 use crate::committer::Committer;
-use crate::dag::Dag;
+use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
 use crate::log_index::LogIndex;
+use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::position::Position;
 use crate::record::Record;
 use crate::retry::{Backoff, Timeouts};
-use crate::vertex::{MAX_ROUND, Node};
+use crate::vertex::Node;
 use crate::{Config, GC_DEPTH, Message, Signer, Votes};
 
 impl Consensus {
@@ -75,6 +76,7 @@ impl Consensus {
             signer: Signer::new(&network, id.index, secret_key),
             rng: ChaCha20Rng::from_seed(hash_parts(&[b"mojave/consensus", &seed, &now.to_le_bytes()]).0),
             timeouts: Timeouts::new(timing),
+            loss_monitor: LossMonitor::new(size),
             dag: Dag::new(size, 1),
             coins: Coins::new((network.id, id.shard), committee, coin_secret),
             committer: Committer::new(size, GC_DEPTH, Position::create_genesis(size)),
@@ -102,11 +104,18 @@ impl Consensus {
     /// Rebuilds the indexes and the signing state. Returns the newest position and its payload round.
     fn scan_log(&mut self, log: &dyn Log) -> (Position, u64) {
         let mut decided = (Position::create_genesis(self.size), 1);
-        let (mut start, end) = (None, log.get_end());
+        let (mut start, end, mut newest_round) = (None, log.get_end(), 0);
         log.replay(&mut |position, bytes| {
             start.get_or_insert(position);
             let record = Record::decode(bytes);
-            self.log_index.insert_record(&record, position, MAX_ROUND);
+            // A Byzantine vote for a distant round must not keep the log from being released.
+            self.log_index.insert_record(&record, position, newest_round + MAX_LOOKAHEAD_ROUNDS + 1);
+            newest_round = match &record {
+                Record::Proposal(proposal) | Record::OwnProposal(proposal) => proposal.vertex.id.round,
+                Record::Decision(decision) => decision.position.round,
+                _ => 0,
+            }
+            .max(newest_round);
             let is_own = matches!(record, Record::OwnProposal(_) | Record::OwnVotes(_));
             let bundles = match record {
                 Record::Proposal(proposal) | Record::OwnProposal(proposal) => {
