@@ -16,6 +16,3 @@ pub use mojave_validator::Tuning;
 pub use process::{ProcessOptions, StandardInput, StopReason, run_validator};
 pub use store::{build_genesis_store, build_missing_genesis_store, initialize_data_directory};
 pub use supervisor::{HALT_EXIT_CODE, supervise_processes};
-
-/// A validator prints this line to standard output once it accepts connections.
-pub const LISTENING_LINE: &str = "listening";

@@ -4,10 +4,12 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rustix::process::{Pid, Signal};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+
+use crate::StopReason;
 
 /// The exit code of a validator that must not run again until an operator has looked at it.
 pub const HALT_EXIT_CODE: i32 = 3;
@@ -76,27 +78,26 @@ impl Supervised {
 
 /// Runs the named commands until a signal arrives or all have halted. Each child gets a pipe as its standard input,
 /// which closes if the supervisor dies.
-pub fn supervise_processes(commands: Vec<(String, Command)>) -> Result<()> {
+pub fn supervise_processes(commands: Vec<(String, Command)>) -> Result<StopReason> {
     let signals = spawn_signal_thread()?;
     let create_process = |(name, mut command): (String, Command)| {
-        command.stdin(Stdio::piped()).stdout(Stdio::null());
+        command.stdin(Stdio::piped());
         let state = State::Waiting { start_at: Instant::now() };
         Supervised { name, command, state, restart_delay: MIN_RESTART_DELAY }
     };
     let mut processes: Vec<_> = commands.into_iter().map(create_process).collect();
     loop {
         processes.iter_mut().try_for_each(Supervised::update_state)?;
-        ensure!(
-            processes.iter().any(|process| !matches!(process.state, State::Halted)),
-            "every validator of this host has halted"
-        );
+        if processes.iter().all(|process| matches!(process.state, State::Halted)) {
+            return Ok(StopReason::Halted("every validator of this host has halted".to_owned()));
+        }
         let start_times = processes.iter().filter_map(|process| match process.state {
             State::Waiting { start_at } => Some(start_at),
             _ => None,
         });
         let timeout = start_times.min().map_or(Duration::MAX, |time| time.duration_since(Instant::now()));
         if let Ok(SIGTERM | SIGINT) = signals.recv_timeout(timeout) {
-            return stop_processes(processes, &signals);
+            return stop_processes(processes, &signals).map(|()| StopReason::Requested);
         }
     }
 }

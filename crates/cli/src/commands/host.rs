@@ -9,9 +9,9 @@ use mojave_node::deployment::HostDirectory;
 use mojave_node::{
     ValidatorKeys, build_missing_genesis_store, initialize_data_directory, load_network, supervise_processes,
 };
-use mojave_types::ValidatorId;
+use mojave_types::{Network, ValidatorId};
 
-use super::validator::{Settings, parse_behavior};
+use super::validator::{Settings, exit_if_halted, parse_behavior};
 
 /// Runs all validators of this host, each as a process, and restarts those that exit.
 #[derive(clap::Args)]
@@ -54,25 +54,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
         build_missing_genesis_store(&network, id.shard, &directory.get_genesis_store(id.shard))?;
     }
     if arguments.initialize {
-        let is_new = |id: &ValidatorId| !directory.get_data_directory(*id).exists();
-        if let Some(id) = validators.iter().find(|id| !is_new(id)) {
-            anyhow::bail!(
-                "{} exists; --initialize is for a first start only",
-                directory.get_data_directory(*id).display()
-            );
-        }
-        for id in validators {
-            let genesis_store = directory.get_genesis_store(id.shard);
-            initialize_data_directory(&network, id, &directory.get_data_directory(id), &genesis_store)?;
-            println!("initialized validator {id}");
-        }
-        return Ok(());
+        return initialize_validators(&network, &directory, &validators);
     }
     let commands = validators
         .iter()
         .enumerate()
         .map(|(ordinal, id)| Ok((id.to_string(), build_command(&arguments, &directory, *id, ordinal)?)));
-    supervise_processes(commands.collect::<Result<_>>()?)
+    exit_if_halted(supervise_processes(commands.collect::<Result<_>>()?)?);
+    Ok(())
+}
+
+fn initialize_validators(
+    network: &Network,
+    directory: &HostDirectory,
+    validators: &[ValidatorId],
+) -> Result<()> {
+    for path in validators.iter().map(|id| directory.get_data_directory(*id)) {
+        ensure!(!path.exists(), "{} exists; --initialize is for a first start only", path.display());
+    }
+    for id in validators {
+        let genesis_store = directory.get_genesis_store(id.shard);
+        initialize_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
+        println!("initialized validator {id}");
+    }
+    Ok(())
 }
 
 fn build_command(

@@ -128,9 +128,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         },
     };
     abort_on_panic();
-    match run_validator(options)? {
-        StopReason::Requested => Ok(()),
-        StopReason::Halted(_) => std::process::exit(HALT_EXIT_CODE),
+    exit_if_halted(run_validator(options)?);
+    Ok(())
+}
+
+pub fn exit_if_halted(reason: StopReason) {
+    if let StopReason::Halted(reason) = reason {
+        tracing::error!(reason, "halted");
+        std::process::exit(HALT_EXIT_CODE);
     }
 }
 

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bench;
+mod deployment;
 mod localnet;
 mod replay;
 mod support;

@@ -20,7 +20,7 @@ use self::event_loop::EventLoop;
 use self::input::{Input, InputSender};
 use self::jobs::JobThreads;
 use self::monitor::Monitor;
-use crate::{Behavior, FaultCommand, LISTENING_LINE, ValidatorKeys, build_missing_genesis_store};
+use crate::{Behavior, FaultCommand, ValidatorKeys, build_missing_genesis_store};
 
 /// The file descriptors that are kept for state tables, log segments and snapshots.
 const STORAGE_DESCRIPTOR_COUNT: usize = 4096;
@@ -58,7 +58,7 @@ pub enum StandardInput {
 pub enum StopReason {
     /// A signal arrived or standard input closed.
     Requested,
-    /// The validator's state differs from its committee's.
+    /// The validator's state differs from its committee's, so it must not be restarted.
     Halted(String),
 }
 
@@ -108,13 +108,9 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     inputs.forward_standard_input(options.standard_input)?;
     let jobs = JobThreads::spawn(&inputs)?;
     tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition, "started");
-    println!("{LISTENING_LINE}");
 
     let reason = EventLoop::new(config, validator, endpoint, clock, jobs, monitor).run(&input_receiver)?;
-    match &reason {
-        StopReason::Requested => tracing::info!("stopped"),
-        StopReason::Halted(reason) => tracing::error!(reason, "halted"),
-    }
+    tracing::info!("stopped");
     Ok(reason)
 }
 

@@ -1,0 +1,219 @@
+//! From a hosts file to a running network, with one loopback address per host.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::Child;
+
+use mojave_client::{Client, ClientConfig, KeyFile};
+use mojave_node::load_network;
+use mojave_types::{Operation, Status};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const HOST_COUNT: usize = 4;
+const SHARD_COUNT: u16 = 2;
+const FIRST_METRICS_PORT: u16 = 9400;
+
+struct Deployment {
+    root: TempDir,
+    /// The first three bytes of the hosts' addresses. They are random, so that tests can run in parallel.
+    subnet: String,
+}
+
+/// A `mojave host` process. Dropping it sends SIGKILL, and its validators then stop by themselves.
+struct HostProcess {
+    child: Child,
+    log_path: PathBuf,
+}
+
+fn split_words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
+impl Deployment {
+    fn new() -> Self {
+        let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+        Self { root: tempfile::tempdir().unwrap(), subnet }
+    }
+
+    fn write_hosts_file(&self, extra_lines: &str) {
+        let mut text =
+            format!("name = 'test'\nshards = {SHARD_COUNT}\nvalidators_per_shard = 4\n{extra_lines}\n");
+        for host in 1..=HOST_COUNT {
+            text += &format!(
+                "[[hosts]]\nname = 'h{host}'\naddress = '{}.{host}'\nsite = 's{host}'\n",
+                self.subnet
+            );
+        }
+        std::fs::write(self.root.path().join("hosts.toml"), text).unwrap();
+    }
+
+    /// Returns standard output.
+    #[track_caller]
+    fn run_command(&self, line: &str) -> String {
+        expect_success(self.root.path(), &split_words(line))
+    }
+
+    #[track_caller]
+    fn assert_command_fails(&self, line: &str, expected: &str) {
+        expect_failure(self.root.path(), &split_words(line), expected);
+    }
+
+    /// Runs `line` for each host, with the host's name in place of `HOST`.
+    #[track_caller]
+    fn run_on_hosts(&self, line: &str) -> Vec<String> {
+        (1..=HOST_COUNT).map(|host| self.run_command(&line.replace("HOST", &format!("h{host}")))).collect()
+    }
+
+    fn start_host(&self, host: usize) -> HostProcess {
+        let log_path = self.root.path().join(format!("h{host}.log"));
+        let metrics_address = format!("{}.{host}:{FIRST_METRICS_PORT}", self.subnet);
+        let line = format!("host --directory h{host} --log-json --metrics-listen {metrics_address}");
+        let mut command = create_command(self.root.path(), &split_words(&line));
+        command.env_remove("RUST_LOG");
+        let log = File::create(&log_path).unwrap();
+        HostProcess { child: command.stderr(log).spawn().unwrap(), log_path }
+    }
+
+    fn start_hosts(&self) -> Vec<HostProcess> {
+        let hosts = (1..=HOST_COUNT).map(|host| self.start_host(host)).collect();
+        (1..=HOST_COUNT).for_each(|host| self.wait_until_ready(host));
+        hosts
+    }
+
+    /// Returns the response of the host's validator number `ordinal`, if its status is 200.
+    fn fetch_page(&self, host: usize, ordinal: u16, path: &str) -> Option<String> {
+        let address = format!("{}.{host}:{}", self.subnet, FIRST_METRICS_PORT + ordinal);
+        let mut stream = TcpStream::connect(address).ok()?;
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response).ok()?;
+        response.starts_with("HTTP/1.0 200").then_some(response)
+    }
+
+    fn wait_until_ready(&self, host: usize) {
+        wait_until("the host is ready", || {
+            (0..SHARD_COUNT).all(|ordinal| self.fetch_page(host, ordinal, "/ready").is_some())
+        });
+    }
+
+    fn load_key(&self, path: &str) -> KeyFile {
+        KeyFile::load(self.root.path().join(path)).unwrap()
+    }
+
+    /// Transfers 10 units, and returns the recipient's balance afterwards.
+    fn transfer_money(&self, sender: &KeyFile, recipient: &KeyFile) -> u64 {
+        let network = load_network(self.root.path().join("h1/genesis.json")).unwrap();
+        let client = Client::connect(network, ClientConfig::default(), None).unwrap();
+        let (from, to) = sender.account.zip(recipient.account).unwrap();
+        let request = client.sign(from, &sender.secret_key, Operation::Transfer { to, amount: 10 });
+        assert_eq!(client.submit(request).wait().unwrap().status(), Status::Settled);
+        client.get_account(to).wait().unwrap().unwrap().balance
+    }
+}
+
+impl HostProcess {
+    /// Returns the process ids of the validators that the supervisor has started, oldest first.
+    fn list_started_pids(&self) -> Vec<u32> {
+        let log = std::fs::read_to_string(&self.log_path).unwrap();
+        let records = log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+        records.filter_map(|record| Some(record.get("pid")?.as_u64()? as u32)).collect()
+    }
+
+    fn stop_gracefully(mut self) {
+        send_signal(self.child.id(), Signal::TERM);
+        assert!(self.child.wait().unwrap().success());
+        let log = std::fs::read_to_string(&self.log_path).unwrap();
+        assert_eq!(log.matches(r#""message":"stopped""#).count(), usize::from(SHARD_COUNT), "{log}");
+    }
+}
+
+impl Drop for HostProcess {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+#[test]
+fn real_network_runs_from_a_ceremony_and_survives_restarts() {
+    let _lock = lock_machine();
+    let deployment = Deployment::new();
+    let role_key = deployment.run_command("keygen role operator.key");
+    let mut lines = format!("operator_{role_key}planner_{role_key}");
+    let accounts = ["alice", "bob"].map(|name| deployment.run_command(&format!("keygen account {name}.key")));
+    for role in ["registrar", "fee_account"] {
+        lines += &format!("{role} = '{}'\n", deployment.load_key("alice.key").account.unwrap());
+    }
+    lines.extend(accounts.map(|account| format!("[[accounts]]\n{account}balance = 100\n")));
+    deployment.write_hosts_file(&lines);
+
+    let options = "--hosts hosts.toml --directory HOST --exchange exchange";
+    deployment.run_on_hosts(&format!("keygen validators {options} --host HOST"));
+    assert!(deployment.run_on_hosts(&format!("ceremony {options} --host HOST"))[0].contains("Waiting"));
+    let outputs = deployment.run_on_hosts(&format!("ceremony {options} --host HOST"));
+    assert!(outputs.iter().all(|output| output.contains("Finished")));
+    let outputs = deployment.run_on_hosts(&format!("genesis {options}"));
+    assert!(outputs.iter().all(|output| output.lines().last() == outputs[0].lines().last()));
+    deployment.run_on_hosts("host --directory HOST --initialize");
+
+    deployment.assert_command_fails("host --directory h1 --initialize", "first start only");
+    deployment
+        .assert_command_fails("host --directory h1 --behavior withhold --byzantine-count 1", "test network");
+    let validator = "validator --genesis h1/genesis.json --key h1/validators/0-0/validator.key \
+                     --data-directory h1/validators/0-0/data --genesis-store h1/genesis-stores/0";
+    deployment.assert_command_fails(&format!("{validator} --supervised"), "require a test network");
+    deployment.assert_command_fails(&format!("{validator} --emulate-link 50,0,0"), "is_test_network");
+
+    let (alice, bob) = (deployment.load_key("alice.key"), deployment.load_key("bob.key"));
+    let hosts = deployment.start_hosts();
+    assert_eq!(deployment.transfer_money(&alice, &bob), 110);
+    assert!(deployment.fetch_page(1, 0, "/health").is_some());
+    assert!(
+        deployment
+            .fetch_page(1, 0, "/metrics")
+            .unwrap()
+            .contains(r#"mojave_ready{shard="0",validator="0-0"} 1"#)
+    );
+
+    send_signal(hosts[0].list_started_pids()[0], Signal::KILL);
+    wait_until("the validator restarts", || hosts[0].list_started_pids().len() > usize::from(SHARD_COUNT));
+    deployment.wait_until_ready(1);
+    assert_eq!(deployment.transfer_money(&alice, &bob), 120);
+
+    hosts.into_iter().for_each(HostProcess::stop_gracefully);
+    let hosts = deployment.start_hosts();
+    assert_eq!(deployment.transfer_money(&alice, &bob), 130);
+    hosts.into_iter().for_each(HostProcess::stop_gracefully);
+}
+
+#[test]
+fn test_network_needs_no_copied_file_and_a_replaced_host_rejoins() {
+    let _lock = lock_machine();
+    let deployment = Deployment::new();
+    deployment.write_hosts_file("");
+    let genesis = "genesis --hosts hosts.toml --test-network --directory HOST --host HOST";
+    deployment.run_on_hosts(genesis);
+    deployment.run_on_hosts("host --directory HOST --initialize");
+    let (treasury, registrar) =
+        (deployment.load_key("h1/keys/treasury.key"), deployment.load_key("h2/keys/registrar.key"));
+    let mut hosts = deployment.start_hosts();
+    assert_eq!(deployment.transfer_money(&treasury, &registrar), 10);
+
+    // The validators of a killed supervisor stop by themselves.
+    let pids = hosts.remove(3).list_started_pids();
+    wait_until("the validators exit", || pids.iter().all(|pid| read_process_state(*pid).is_none()));
+    std::fs::remove_dir_all(deployment.root.path().join("h4")).unwrap();
+    deployment.run_command(&genesis.replace("HOST", "h4"));
+    hosts.push(deployment.start_host(4));
+    deployment.wait_until_ready(4);
+
+    // Without host 1, every quorum needs the replacement.
+    hosts.remove(0).stop_gracefully();
+    assert_eq!(deployment.transfer_money(&treasury, &registrar), 20);
+    hosts.into_iter().for_each(HostProcess::stop_gracefully);
+}
