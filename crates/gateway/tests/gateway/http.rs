@@ -1,0 +1,180 @@
+//! Guards and errors, on a gateway whose validators never answer.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+
+use mojave_client::{Client, ClientConfig};
+use mojave_gateway::{Gateway, GatewayConfig};
+use mojave_types::testing::{build_genesis, derive_key};
+use mojave_types::{Network, Operation, encode};
+use serde_json::{Value, json};
+
+struct Fixture {
+    gateway: Gateway,
+    client: Client,
+    _silent_validator: TcpListener,
+}
+
+struct Response {
+    status: u16,
+    head: String,
+    body: Value,
+}
+
+impl Response {
+    fn get_error(&self) -> (u16, &str, bool) {
+        let error = &self.body["error"];
+        (self.status, error["code"].as_str().unwrap(), error["is_final"].as_bool().unwrap())
+    }
+}
+
+impl Fixture {
+    fn start(config: ClientConfig) -> Self {
+        let silent_validator = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut genesis = build_genesis(1, 4);
+        for validator in &mut genesis.committees[0].validators {
+            validator.address = silent_validator.local_addr().unwrap().to_string();
+        }
+        let client = Client::connect(Arc::new(Network::new(genesis).unwrap()), config, None).unwrap();
+        let allowed_hosts = vec!["ledger.example".to_owned()];
+        let config = GatewayConfig { listen_address: "127.0.0.1:0".into(), allowed_hosts, index: None };
+        Self {
+            gateway: Gateway::start(client.clone(), config).unwrap(),
+            client,
+            _silent_validator: silent_validator,
+        }
+    }
+
+    fn send_call(&self, method_and_path: &str, headers: &[&str], body: &str) -> Response {
+        let mut stream = TcpStream::connect(self.gateway.get_url().trim_start_matches("http://")).unwrap();
+        let (headers, length) = (headers.join("\r\n"), body.len());
+        let call = format!(
+            "{method_and_path} HTTP/1.1\r\n{headers}\r\ncontent-length: {length}\r\nconnection: close\r\n\r\n{body}"
+        );
+        stream.write_all(call.as_bytes()).unwrap();
+        let mut text = String::new();
+        stream.read_to_string(&mut text).unwrap();
+        let (head, body) = text.split_once("\r\n\r\n").unwrap();
+        let body = serde_json::from_str(body).unwrap_or_default();
+        Response { status: head[9..12].parse().unwrap(), head: head.to_owned(), body }
+    }
+
+    fn get_path(&self, path: &str) -> Response {
+        self.send_call(&format!("GET {path}"), &["host: localhost"], "")
+    }
+
+    fn post_json(&self, path: &str, body: &Value) -> Response {
+        self.send_call(
+            &format!("POST {path}"),
+            &["host: localhost", "content-type: application/json"],
+            &body.to_string(),
+        )
+    }
+
+    fn sign_request(&self) -> String {
+        let registrar = self.client.network().genesis.registrar;
+        const_hex::encode(encode(&self.client.sign(
+            registrar,
+            &derive_key("registrar"),
+            Operation::FreezeAccount,
+        )))
+    }
+}
+
+#[test]
+fn other_origins_and_unknown_host_names_are_refused() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let allowed: [&[&str]; 5] = [
+        &["host: 127.0.0.1:8640"],
+        &["host: [::1]:8640"],
+        &["host: localhost:8640", "origin: http://localhost:8640", "sec-fetch-site: same-origin"],
+        &["host: Ledger.Example", "origin: https://ledger.example"],
+        &["host: localhost", "sec-fetch-site: cross-site", "sec-fetch-dest: document"],
+    ];
+    for headers in allowed {
+        let response = fixture.send_call("GET /v1/network", headers, "");
+        assert_eq!(response.status, 200, "{headers:?}");
+        assert!(!response.head.contains("access-control"));
+    }
+    let refused: [&[&str]; 6] = [
+        &["host: other.example:8640", "origin: http://other.example:8640"],
+        &["host: localhost.other.example"],
+        &["host: localhost:8640", "origin: http://other.example"],
+        &["host: localhost:8640", "origin: http://localhost:3000"],
+        &["host: localhost:8640", "origin: null"],
+        &["host: localhost", "sec-fetch-site: cross-site", "sec-fetch-dest: script"],
+    ];
+    for headers in refused {
+        let response = fixture.send_call("GET /v1/network", headers, "");
+        assert_eq!(response.get_error(), (403, "forbidden_origin", true), "{headers:?}");
+    }
+    let body = json!({"request": fixture.sign_request()}).to_string();
+    let form_post =
+        fixture.send_call("POST /v1/requests", &["host: localhost", "content-type: text/plain"], &body);
+    assert_eq!(form_post.get_error(), (415, "unsupported_media_type", true));
+    assert!(fixture.get_path("/").head.contains("frame-ancestors 'none'"));
+}
+
+#[test]
+fn timeout_is_not_final_and_has_retry_after() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let response =
+        fixture.post_json("/v1/requests", &json!({"request": fixture.sign_request(), "timeout_ms": 1}));
+    assert_eq!(response.get_error(), (504, "timeout", false));
+    assert!(response.head.contains("retry-after: 1"), "{}", response.head);
+}
+
+#[test]
+fn batch_reports_each_request_separately() {
+    let fixture = Fixture::start(ClientConfig { max_in_flight: 1, ..ClientConfig::default() });
+    let requests =
+        [fixture.sign_request(), "zz".into(), fixture.sign_request() + "00", fixture.sign_request()];
+    let response = fixture.post_json("/v1/batches", &json!({"requests": requests, "timeout_ms": 2000}));
+    assert_eq!(response.status, 200);
+    let results = response.body["results"].as_array().unwrap();
+    let codes: Vec<_> = results.iter().map(|result| &result["error"]["code"]).collect();
+    assert_eq!(codes, ["timeout", "malformed", "malformed", "overloaded"]);
+}
+
+#[test]
+fn invalid_parameters_are_named_with_their_limits() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let account = "00".repeat(16);
+    for (response, expected) in [
+        (fixture.get_path("/v1/accounts/alice"), "32 hexadecimal digits, got \"alice\""),
+        (
+            fixture.get_path(&format!("/v1/accounts/{account}/tickets?limit=1001")),
+            "limit: must be 1 to 1000, got 1001",
+        ),
+        (fixture.get_path("/v1/changes?cursor=00"), "cursor: must be the next_cursor"),
+        (
+            fixture.post_json("/v1/batches", &json!({"requests": vec![""; 1001]})),
+            "must be 1 to 1000, got 1001",
+        ),
+        (
+            fixture.post_json("/v1/requests", &json!({"request": "", "timeout_ms": 0})),
+            "timeout_ms: must be 1 to 60000",
+        ),
+        (fixture.post_json("/v1/requests", &json!({"request": "", "wait": "saved"})), "unknown field `wait`"),
+    ] {
+        assert_eq!(response.get_error(), (400, "invalid_parameter", true));
+        assert!(response.body["error"]["message"].as_str().unwrap().contains(expected), "{}", response.body);
+    }
+    assert_eq!(fixture.get_path("/v1/changes").get_error(), (404, "index_not_configured", true));
+    assert_eq!(fixture.get_path("/v2").get_error(), (404, "route_not_found", true));
+    assert_eq!(fixture.get_path("/v1/batches").get_error(), (405, "method_not_allowed", true));
+}
+
+#[test]
+fn manual_lists_every_route_and_error_code() {
+    let document = Fixture::start(ClientConfig::default()).get_path("/openapi.json").body;
+    let manual =
+        [include_str!("../../../../docs/gateway.md"), include_str!("../../../../docs/wire-format.md")]
+            .concat();
+    let codes = document["components"]["schemas"]["ErrorCode"]["enum"].as_array().unwrap();
+    let paths = document["paths"].as_object().unwrap().keys().map(String::as_str);
+    for name in codes.iter().map(|code| code.as_str().unwrap()).chain(paths) {
+        assert!(manual.contains(&format!("{name}`")), "{name} is not documented");
+    }
+}

@@ -1,0 +1,245 @@
+//! Generates `sdk/test-vectors.json`, which pins the bytes that Rust and both SDKs sign and verify.
+//!
+//! After a deliberate change of the format, run this test with `UPDATE_TEST_VECTORS=1` and adapt the SDKs.
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::scalar::clamp_integer;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use mojave_crypto::{Digest, MerkleTree, SecretKey, Signature, hash_leaf};
+use mojave_types::testing::{build_genesis, certify_header, derive_key, derive_validator_key};
+use mojave_types::*;
+use serde_json::{Value as Json, json};
+use sha2::{Digest as _, Sha512};
+
+const SENDER: AccountId = AccountId([0xa1; 16]);
+const OTHER: AccountId = AccountId([0xb2; 16]);
+const EVENT: EventId = EventId { issuer: OTHER, number: 4_000_000_000 };
+const TICKET: TicketId = TicketId { event: EVENT, seat: 17 };
+const TERMS: TicketTerms = TicketTerms { face_price: 5000, royalty_bps: 1000, resale_cap: u64::MAX };
+/// Not representable as a double.
+const AMOUNT: Amount = (1 << 53) + 1;
+
+fn encode_hex(value: &impl borsh::BorshSerialize) -> String {
+    const_hex::encode(encode(value))
+}
+
+fn build_network() -> Network {
+    let mut genesis = build_genesis(2, 4);
+    genesis.name = "vectors \"é\" 12345678901234567890".to_owned();
+    genesis.parameters.fee_bps = 250;
+    let promoter = PromoterAccount { bucket: BucketId(9), ticket_count: 10, extra_wallet_count: 0 };
+    genesis.population = Some(Population {
+        seed: u64::MAX - 1,
+        wallet_count: 3,
+        initial_balance: 7,
+        promoter_accounts: vec![promoter],
+    });
+    Network::new(genesis).unwrap()
+}
+
+/// The SDKs' tests build the same list.
+fn list_requests() -> Vec<Request> {
+    let key = derive_key("sender").public_key();
+    let range = SeatRange { first_seat: 1, seat_count: 500, terms: TERMS, opens_at_ms: 1_800_000_000_000 };
+    let operations = [
+        Operation::OpenAccount { account: OTHER, key, recovery_key: None },
+        Operation::Transfer { to: OTHER, amount: AMOUNT },
+        Operation::IssueTickets { event_number: 7, range },
+        Operation::ListTicket { ticket: TICKET, price: 6000 },
+        Operation::CancelListing { ticket: TICKET },
+        Operation::Purchase {
+            seller: OTHER,
+            event: EVENT,
+            seats: SeatChoice::Named(vec![3, 17]),
+            max_total: 10_000,
+        },
+        Operation::Purchase { seller: OTHER, event: EVENT, seats: SeatChoice::Any(8), max_total: 0 },
+        Operation::TransferTicket { ticket: TICKET, to: OTHER },
+        Operation::RedeemTicket { ticket: TICKET },
+        Operation::CancelEvent { event_number: 7 },
+        Operation::RefundTicket { ticket: TICKET },
+        Operation::RotateKey { key, recovery_key: Some(key) },
+        Operation::FreezeAccount,
+        Operation::UnfreezeAccount,
+    ];
+    let build_request = |(operation, index): (Operation, u128)| Request {
+        key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },
+        expires_at_ms: (index % 2 == 1).then_some(1_800_000_060_000),
+        operation,
+    };
+    operations.into_iter().zip(0..).map(build_request).collect()
+}
+
+/// Covers every operation, receipt and rejection. Entries 0 to 2 are about the transfer: saved, settled, rejected.
+fn list_entries(requests: &[Request]) -> Vec<Entry> {
+    let build_entry = |request: &Request, step, status| Entry {
+        key: request.key,
+        digest: request.compute_digest(),
+        account: SENDER,
+        step,
+        status,
+        balance_change: -(AMOUNT as i64),
+        balance: 1,
+        seats: Vec::new(),
+    };
+    let (transfer, purchase) = (&requests[1], &requests[5]);
+    let (event, seat, amount, code) =
+        (EVENT, Seat { number: 17, terms: TERMS }, AMOUNT, RejectCode::UnknownRecipient);
+    let statuses = [Status::Saved, Status::Settled, Status::Rejected(RejectCode::InsufficientFunds)];
+    let rejections = (0..=u8::MAX).map_while(|tag| decode(&[tag]).ok()).map(Status::Rejected);
+    let mut entries: Vec<_> = statuses
+        .into_iter()
+        .chain(rejections)
+        .map(|status| build_entry(transfer, Step::Replay, status))
+        .collect();
+    entries.extend(requests.iter().map(|request| {
+        let step =
+            Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation.clone() };
+        build_entry(request, step, Status::Saved)
+    }));
+    let receipts = [
+        ReceiptBody::Open { key: derive_key("sender").public_key(), recovery_key: None },
+        ReceiptBody::Credit { amount },
+        ReceiptBody::Ticket { event, seat },
+        ReceiptBody::Order { event, seats: SeatChoice::Any(2), payment: amount },
+        ReceiptBody::Delivery { event, seats: vec![seat, seat], change: amount },
+        ReceiptBody::RefundClaim { event, seat },
+        ReceiptBody::Refund { amount },
+        ReceiptBody::Return { amount, code },
+        ReceiptBody::ReturnTicket { event, seat, code },
+        ReceiptBody::Royalty { amount },
+        ReceiptBody::Fee { amount },
+    ];
+    entries.extend(receipts.map(|body| Entry {
+        seats: vec![3, 17],
+        ..build_entry(purchase, Step::Receipt(body), Status::Settled)
+    }));
+    entries
+}
+
+/// Returns a signature whose R has a small-order component: valid under ZIP-215, and refused by OpenSSL and libsodium.
+fn sign_with_torsion(network: &Network, key: &SecretKey, hash: Digest) -> Signature {
+    let scalar_bytes = Sha512::digest(key.to_seed())[..32].try_into().unwrap();
+    let secret = Scalar::from_bytes_mod_order(clamp_integer(scalar_bytes));
+    let nonce = Scalar::from(123_456_789_u64);
+    let commitment = (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[1]).compress().0;
+    let input =
+        [&commitment[..], &key.public_key().0, &[44], b"mojave/block", &network.id.0, &hash.0].concat();
+    let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest(input).into());
+    Signature([commitment, (nonce + challenge * secret).to_bytes()].concat().try_into().unwrap())
+}
+
+fn list_other_valid_proofs(network: &Network, proof: &OutcomeProof) -> Json {
+    let header = &proof.certificate.header;
+    let child = BlockHeader { height: header.height + 1, parent: header.compute_hash(), ..header.clone() };
+    let by_descendant = Certificate {
+        header: header.clone(),
+        descendants: vec![child.clone()],
+        ..certify_header(network, child)
+    };
+    let mut with_torsion = proof.certificate.clone();
+    let key = derive_validator_key(ValidatorId { shard: header.shard, index: ValidatorIndex(0) });
+    with_torsion.signatures[0] = sign_with_torsion(network, &key, header.compute_hash());
+    let describe = |(name, certificate)| {
+        let proof = OutcomeProof { certificate, proven: proof.proven.clone() };
+        assert_eq!(proof.verify(network, &mut rand::rng()), Ok(()), "{name}");
+        json!({"name": name, "proof": encode_hex(&proof)})
+    };
+    [("signed descendant", by_descendant), ("signature with torsion", with_torsion)]
+        .map(describe)
+        .to_vec()
+        .into()
+}
+
+fn list_invalid_proofs(network: &Network, valid: &OutcomeProof) -> Json {
+    type Mutation<'a> = (&'a str, &'a dyn Fn(&mut OutcomeProof));
+    let other_network = Network::new(build_genesis(2, 4)).unwrap();
+    let header = &valid.certificate.header;
+    let unrelated = BlockHeader { height: header.height + 1, ..header.clone() };
+    let mutations: [Mutation; 12] = [
+        ("changed status", &|proof| proof.proven.entry.status = Status::Settled),
+        ("changed index", &|proof| proof.proven.path.index ^= 1),
+        ("index beyond the path", &|proof| proof.proven.path.index |= 1 << 31),
+        ("changed header", &|proof| proof.certificate.header.height += 1),
+        ("unknown shard", &|proof| proof.certificate.header.shard = ShardId(2)),
+        ("changed signature", &|proof| proof.certificate.signatures[2].0[40] ^= 1),
+        ("repeated signature", &|proof| proof.certificate.signatures[1] = proof.certificate.signatures[0]),
+        ("signer outside the committee", &|proof| proof.certificate.signers.0 |= 1 << 31),
+        ("2f signatures", &|proof| {
+            proof.certificate.signatures.pop();
+            proof.certificate.signers = ValidatorSet::full(2);
+        }),
+        ("another committee", &|proof| {
+            let sign = |index| {
+                derive_validator_key(ValidatorId { shard: ShardId(0), index })
+                    .sign(&network.block_domain, &header.compute_hash())
+            };
+            proof.certificate.signatures = proof.certificate.signers.iter().map(sign).collect();
+        }),
+        ("another network", &|proof| proof.certificate = certify_header(&other_network, header.clone())),
+        ("unrelated descendant", &|proof| {
+            proof.certificate.signatures = certify_header(network, unrelated.clone()).signatures;
+            proof.certificate.descendants.push(unrelated.clone());
+        }),
+    ];
+    let describe = |(name, mutate): Mutation| {
+        let mut proof = valid.clone();
+        mutate(&mut proof);
+        assert!(proof.verify(network, &mut rand::rng()).is_err(), "{name}");
+        json!({"name": name, "proof": encode_hex(&proof)})
+    };
+    mutations.map(describe).to_vec().into()
+}
+
+fn build_vectors() -> Json {
+    let (network, key, requests) = (build_network(), derive_key("sender"), list_requests());
+    let entries = list_entries(&requests);
+    let tree = MerkleTree::new(entries.iter().map(|entry| hash_leaf(&encode(entry))).collect());
+    let totals = Totals { sent: Value { money: u64::MAX, tickets: 2 }, ..Totals::default() };
+    let header = BlockHeader {
+        shard: ShardId(1),
+        height: 42,
+        ledger_time_ms: 1_800_000_000_123,
+        entries_root: tree.root(),
+        totals,
+        ..BlockHeader::default()
+    };
+    let certificate = certify_header(&network, header);
+    let prove = |index: usize| ProvenEntry { entry: entries[index].clone(), path: tree.build_path(index) };
+    let describe_entry = |(index, entry): (usize, &Entry)| {
+        let (status, rejection) = match entry.status {
+            Status::Rejected(code) => (json!("rejected"), Some(code)),
+            status => (json!(status), None),
+        };
+        json!({"proven_entry": encode_hex(&prove(index)), "request_id": entry.key.id, "digest": entry.digest,
+            "status": status, "rejection": rejection, "seats": entry.seats})
+    };
+    let describe_request = |request: &Request| {
+        json!({"request_id": request.key.id, "expires_at_ms": request.expires_at_ms, "digest": request.compute_digest(),
+            "signed": encode_hex(&request.clone().sign(&network, &key))})
+    };
+    let proof = OutcomeProof { certificate: certificate.clone(), proven: prove(0) };
+    json!({
+        "genesis_json": serde_json::to_string(&network.genesis).unwrap(),
+        "genesis": encode_hex(&network.genesis),
+        "network_id": network.id,
+        "seed": const_hex::encode(key.to_seed()),
+        "public_key": key.public_key(),
+        "requests": requests.iter().map(describe_request).collect::<Vec<_>>(),
+        "certificate": encode_hex(&certificate),
+        "entries": entries.iter().enumerate().map(describe_entry).collect::<Vec<_>>(),
+        "other_valid_proofs": list_other_valid_proofs(&network, &proof),
+        "invalid_proofs": list_invalid_proofs(&network, &proof),
+    })
+}
+
+#[test]
+fn committed_vectors_match_the_rust_encoding() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/test-vectors.json");
+    let vectors = build_vectors();
+    if std::env::var_os("UPDATE_TEST_VECTORS").is_some() {
+        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+    }
+    let committed: Json = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert!(committed == vectors, "the wire format changed; see the comment at the top of {}", file!());
+}

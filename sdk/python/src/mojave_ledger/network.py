@@ -1,0 +1,133 @@
+"""A pinned network, and the verification of outcomes against its committees."""
+
+import functools
+import hashlib
+import json
+import os
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+from . import _wire
+from ._codec import Reader, convert_json, decode_value, encode_value, read_value
+from ._ed25519 import verify_signature
+from .errors import LedgerError
+from .operations import AccountId, Digest, RequestId
+from .signing import build_signed_message
+from .views import Status
+
+_CERTIFICATE_CACHE_SIZE = 1024
+_MAX_MERKLE_DEPTH = 32
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads."""
+
+    sender: AccountId
+    request_id: RequestId
+    digest: Digest
+    status: Status
+    rejection: _wire.RejectCode | None
+    seats: list[int]
+    shard: int
+    height: int
+    ledger_time_ms: int
+    proof: bytes = field(repr=False)
+
+
+def compute_network_id(genesis: bytes) -> Digest:
+    return hashlib.sha256(b"mojave/genesis:" + genesis).hexdigest()
+
+
+def _hash_header(header: _wire.BlockHeader) -> bytes:
+    return hashlib.sha256(b"mojave/header:" + encode_value(header)).digest()
+
+
+def _compute_merkle_root(leaf: bytes, path: _wire.MerklePath) -> Digest:
+    if len(path.siblings) > _MAX_MERKLE_DEPTH or path.index >> len(path.siblings):
+        raise ValueError(f"index {path.index} does not fit a Merkle path of {len(path.siblings)} siblings")
+    node = hashlib.sha256(b"\0" + leaf).digest()
+    for depth, sibling in enumerate(map(bytes.fromhex, path.siblings)):
+        node = hashlib.sha256(b"\1" + (sibling + node if path.index >> depth & 1 else node + sibling)).digest()
+    return node.hex()
+
+
+class Network:
+    """Built from an encoded genesis. Its `id` is the hash of those bytes."""
+
+    def __init__(self, genesis: bytes) -> None:
+        self.id: Digest = compute_network_id(genesis)
+        self._genesis = decode_value(_wire.Genesis, genesis)
+        if self._genesis.format_version != 1:
+            raise ValueError(f"format_version must be 1, got {self._genesis.format_version}")
+        self.registrar = self._genesis.registrar
+        self.fee_account = self._genesis.fee_account
+        self.fee_bps = self._genesis.parameters.fee_bps
+        self._get_certified_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        """Reads a genesis.json."""
+        try:
+            return cls(encode_value(convert_json(_wire.Genesis, json.loads(Path(path).read_bytes()))))
+        except KeyError as error:
+            raise ValueError(f"{path} has no field {error}") from None
+
+    def _verify_certificate(self, data: bytes) -> _wire.BlockHeader:
+        certificate = decode_value(_wire.Certificate, data)
+        header = certificate.header
+        if header.shard >= len(self._genesis.committees):
+            raise ValueError(f"shard {header.shard} is not in genesis")
+        committee = self._genesis.committees[header.shard].validators
+        quorum = 2 * ((len(committee) - 1) // 3) + 1
+        signers = [validator for index, validator in enumerate(committee) if certificate.signers >> index & 1]
+        if not len(signers) == len(certificate.signatures) == quorum or certificate.signers >> len(committee):
+            raise ValueError(f"a certificate needs exactly {quorum} signatures of distinct committee members")
+        header_hash = _hash_header(header)
+        for descendant in certificate.descendants:
+            if descendant.parent != header_hash.hex():
+                raise ValueError("a header does not match the parent hash of its successor")
+            header_hash = _hash_header(descendant)
+        message = build_signed_message(b"mojave/block", self.id, header_hash)
+        for signer, signature in zip(signers, certificate.signatures, strict=True):
+            if not verify_signature(bytes.fromhex(signer.public_key), message, bytes.fromhex(signature)):
+                raise ValueError("a signature in the certificate is invalid")
+        return header
+
+    def verify_proof(self, proof: bytes) -> Outcome:
+        """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`."""
+        reader = Reader(proof)
+        try:
+            read_value(_wire.Certificate, reader)
+        except ValueError as error:
+            raise LedgerError("invalid_proof", str(error)) from None
+        return self.verify_entry(proof[: reader.offset], proof[reader.offset :])
+
+    def verify_entry(self, certificate: bytes, proven_entry: bytes) -> Outcome:
+        """Verifies the two parts of a proof. Each certificate's signatures are checked once."""
+        try:
+            header = self._get_certified_header(certificate)
+            reader = Reader(proven_entry)
+            entry = read_value(_wire.Entry, reader)
+            leaf = proven_entry[: reader.offset]
+            path = read_value(_wire.MerklePath, reader)
+            reader.require_end()
+            if _compute_merkle_root(leaf, path) != header.entries_root:
+                raise ValueError("the entry is not in the certified block")
+        except ValueError as error:
+            raise LedgerError("invalid_proof", str(error)) from None
+        rejection = entry.status.code if isinstance(entry.status, _wire.Rejected) else None
+        is_saved = isinstance(entry.status, _wire.Saved)
+        return Outcome(
+            sender=entry.sender,
+            request_id=entry.request_id,
+            digest=entry.digest,
+            status="rejected" if rejection else "saved" if is_saved else "settled",
+            rejection=rejection,
+            seats=entry.seats,
+            shard=header.shard,
+            height=header.height,
+            ledger_time_ms=header.ledger_time_ms,
+            proof=certificate + proven_entry,
+        )

@@ -1,0 +1,74 @@
+"""What reads return. The gateway checks them against a quorum; they carry no proof."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from ._wire import RejectCode
+from .operations import AccountId, Amount, Digest, EventId, PublicKey, RequestId, SeatRange, TicketId, TicketTerms
+
+Status = Literal["saved", "settled", "rejected"]
+
+
+@dataclass(frozen=True, slots=True)
+class Account:
+    id: AccountId
+    bucket: int
+    balance: Amount
+    key: PublicKey
+    recovery_key: PublicKey | None
+    is_frozen: bool
+
+
+@dataclass(frozen=True, slots=True)
+class RequestRecord:
+    digest: Digest
+    status: Status
+    rejection: RejectCode | None
+    seats: list[int]
+
+
+@dataclass(frozen=True, slots=True)
+class Ticket:
+    """`price` is the asking price of a listed ticket."""
+
+    id: TicketId
+    terms: TicketTerms
+    state: Literal["held", "listed", "redeemed", "void"]
+    price: Amount | None
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    id: EventId
+    ranges: list[SeatRange]
+    unsold_count: int
+    is_cancelled: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """One hop of one request, on one account. docs/indexer.md describes the fields."""
+
+    sequence: int
+    shard: int
+    height: int
+    ledger_time_ms: int
+    account: AccountId
+    sender: AccountId
+    request_id: RequestId
+    kind: str
+    status: Status
+    rejection: RejectCode | None
+    counterparty: AccountId | None
+    balance_change: int
+    balance: Amount
+    tickets: list[TicketId]
+    price: Amount | None
+
+
+@dataclass(frozen=True, slots=True)
+class ChangePage:
+    """Store `next_cursor` in the transaction that processes `items`, and no entry is missed or repeated."""
+
+    items: list[Entry]
+    next_cursor: str

@@ -1,0 +1,10 @@
+/** Signs requests for a mojave ledger, resends them safely and verifies their certificates. */
+
+export * from "./errors.js";
+export * from "./ledger.js";
+export { Network, type Outcome } from "./network.js";
+export type * from "./operations.js";
+export * from "./signing.js";
+export type { SubmitResult, WaitFor } from "./submission.js";
+export type * from "./views.js";
+export type { RejectCode } from "./wire.js";

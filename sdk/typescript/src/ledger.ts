@@ -1,0 +1,175 @@
+/** The client of one gateway. */
+
+import { LedgerError } from "./errors.js";
+import { computeNetworkId, Network, type Outcome } from "./network.js";
+import type { AccountId, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
+import { createRequestId, SignedRequest, type Signer } from "./signing.js";
+import { resolveBatch, type SubmitResult, type WaitFor } from "./submission.js";
+import { Transport } from "./transport.js";
+import type { Account, ChangePage, Entry, Event, RequestRecord, Ticket } from "./views.js";
+
+const MAX_BATCH_SIZE = 1000;
+const MAX_CONCURRENT_BATCHES = 8;
+
+type Segments = (string | number)[];
+
+export interface SignOptions {
+  expiresAtMs?: number;
+  requestId?: RequestId;
+}
+
+export interface SubmitOptions {
+  waitFor?: WaitFor;
+}
+
+export interface PageOptions {
+  pageSize?: number;
+}
+
+function buildPath(segments: Segments): string {
+  return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}
+
+export class Ledger {
+  readonly #transport: Transport;
+  readonly #timeoutMs: number;
+
+  private constructor(
+    transport: Transport,
+    readonly network: Network,
+    timeoutMs: number,
+  ) {
+    this.#transport = transport;
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /**
+   * `network` is a pinned genesis, or a pinned network id, whose genesis is then fetched and checked by its hash.
+   * A wrong URL or network fails at once. Later calls retry transient errors for up to `timeoutMs`.
+   */
+  static async connect(
+    url: string,
+    network: Network | Digest,
+    { timeoutMs = 60_000 }: { timeoutMs?: number } = {},
+  ): Promise<Ledger> {
+    const transport = new Transport(url);
+    const genesis = Buffer.from(
+      (await transport.callOnce<{ genesis: string }>("/v1/network", timeoutMs)).genesis,
+      "hex",
+    );
+    const expectedId = network instanceof Network ? network.id : network.toLowerCase();
+    const actualId = computeNetworkId(genesis);
+    if (actualId !== expectedId) {
+      throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
+    }
+    return new Ledger(transport, network instanceof Network ? network : new Network(genesis), timeoutMs);
+  }
+
+  /** Signs under a new id, unless one is given. It makes no network call. */
+  sign(
+    signer: Signer,
+    operation: Operation,
+    { expiresAtMs, requestId = createRequestId() }: SignOptions = {},
+  ): SignedRequest {
+    const request = { sender: signer.account, request_id: requestId, expires_at_ms: expiresAtMs, operation };
+    return SignedRequest.sign(this.network.id, signer.key, request);
+  }
+
+  /** Returns a verified outcome, or throws `RejectedError` or `UnresolvedError`. */
+  async submit(request: SignedRequest, options: SubmitOptions = {}): Promise<Outcome> {
+    const [result] = await this.submitBatch([request], options);
+    if (result === undefined || result instanceof LedgerError) throw result;
+    return result;
+  }
+
+  /**
+   * Returns each request's outcome or error. The requests are executed in no particular order.
+   * The timeout applies to each group of 1,000 from when it is first sent.
+   */
+  async submitBatch(
+    requests: readonly SignedRequest[],
+    { waitFor = "settled" }: SubmitOptions = {},
+  ): Promise<SubmitResult[]> {
+    const context = { transport: this.#transport, network: this.network, waitFor, timeoutMs: this.#timeoutMs };
+    const groups: SubmitResult[][] = [];
+    let nextIndex = 0;
+    const resolveGroups = async (): Promise<void> => {
+      while (nextIndex * MAX_BATCH_SIZE < requests.length) {
+        const index = nextIndex++;
+        groups[index] = await resolveBatch(
+          context,
+          requests.slice(index * MAX_BATCH_SIZE, (index + 1) * MAX_BATCH_SIZE),
+        );
+      }
+    };
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, resolveGroups));
+    return groups.flat();
+  }
+
+  async #getOptional<T>(segments: Segments): Promise<T | null> {
+    try {
+      return await this.#transport.getJson<T>(buildPath(segments), this.#timeoutMs);
+    } catch (error) {
+      if (error instanceof LedgerError && error.code === "not_found") return null;
+      throw error;
+    }
+  }
+
+  async *#listItems<T>(segments: Segments, limit: number): AsyncGenerator<T> {
+    type Page = { items: T[]; next_cursor: string | null };
+    let cursor: string | null = null;
+    do {
+      const page: Page = await this.#transport.getJson(buildPath(segments), this.#timeoutMs, { limit, cursor });
+      yield* page.items;
+      cursor = page.next_cursor;
+    } while (cursor);
+  }
+
+  getAccount(account: AccountId): Promise<Account | null> {
+    return this.#getOptional(["accounts", account]);
+  }
+
+  /** Null does not mean that the request will never be executed. */
+  getRequest(sender: AccountId, requestId: RequestId): Promise<RequestRecord | null> {
+    return this.#getOptional(["accounts", sender, "requests", requestId]);
+  }
+
+  getTicket(holder: AccountId, { event, seat }: TicketId): Promise<Ticket | null> {
+    return this.#getOptional(["accounts", holder, "tickets", event.issuer, event.number, seat]);
+  }
+
+  getEvent(event: EventId): Promise<Event | null> {
+    return this.#getOptional(["events", event.issuer, event.number]);
+  }
+
+  listTickets(holder: AccountId, { pageSize = 100 }: PageOptions = {}): AsyncGenerator<Ticket> {
+    return this.#listItems(["accounts", holder, "tickets"], pageSize);
+  }
+
+  listUnsoldSeats(event: EventId, { pageSize = 1000 }: PageOptions = {}): AsyncGenerator<number> {
+    return this.#listItems(["events", event.issuer, event.number, "unsold-seats"], pageSize);
+  }
+
+  /** Yields the account's indexed entries, newest first. */
+  listStatement(account: AccountId, { pageSize = 100 }: PageOptions = {}): AsyncGenerator<Entry> {
+    return this.#listItems(["accounts", account, "statement"], pageSize);
+  }
+
+  /** Yields the ticket's indexed entries, newest first. */
+  listTicketHistory({ event, seat }: TicketId, { pageSize = 100 }: PageOptions = {}): AsyncGenerator<Entry> {
+    return this.#listItems(["events", event.issuer, event.number, "seats", seat, "history"], pageSize);
+  }
+
+  /** Returns the cursor from which `readChanges` yields only entries that are not indexed yet. */
+  async getEndCursor(): Promise<string> {
+    return (await this.#transport.getJson<{ end_cursor: string }>("/v1/index", this.#timeoutMs)).end_cursor;
+  }
+
+  /** Returns the entries after `cursor`, or from the start. If there are none, it waits up to `waitMs`. */
+  readChanges(
+    cursor?: string | null,
+    { limit = 1000, waitMs = 0 }: { limit?: number; waitMs?: number } = {},
+  ): Promise<ChangePage> {
+    return this.#transport.getJson("/v1/changes", this.#timeoutMs + waitMs, { cursor, limit, wait_ms: waitMs });
+  }
+}

@@ -1,0 +1,159 @@
+/** A pinned network, and the verification of outcomes against its committees. */
+
+import { readFileSync } from "node:fs";
+import { type Decoded, decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
+import { buildSignedMessage, hashTagged, verifySignature } from "./crypto.js";
+import { LedgerError } from "./errors.js";
+import type { AccountId, Digest, RequestId } from "./operations.js";
+import type { Status } from "./views.js";
+import * as wire from "./wire.js";
+
+const CERTIFICATE_CACHE_SIZE = 1024;
+const MAX_MERKLE_DEPTH = 32;
+
+type BlockHeader = Decoded<typeof wire.header>;
+
+/** A verified entry of a certified block. */
+export interface Outcome {
+  sender: AccountId;
+  request_id: RequestId;
+  digest: Digest;
+  status: Status;
+  rejection: wire.RejectCode | null;
+  seats: number[];
+  shard: number;
+  height: number;
+  ledger_time_ms: number;
+  /** In hexadecimal. It is what `mojave verify` reads. */
+  proof: string;
+}
+
+export function computeNetworkId(genesis: Uint8Array): Digest {
+  return hashTagged("mojave/genesis:", genesis);
+}
+
+function hashHeader(header: BlockHeader): Digest {
+  return hashTagged("mojave/header:", encodeValue(wire.header, header));
+}
+
+function computeMerkleRoot(leaf: Uint8Array, { index, siblings }: Decoded<typeof wire.merklePath>): Digest {
+  if (siblings.length > MAX_MERKLE_DEPTH || index >= 2 ** siblings.length) {
+    throw new RangeError(`index ${index} does not fit a Merkle path of ${siblings.length} siblings`);
+  }
+  return siblings.reduce(
+    (node, sibling, depth) =>
+      hashTagged("\x01", Buffer.from((index >>> depth) & 1 ? sibling + node : node + sibling, "hex")),
+    hashTagged("\x00", leaf),
+  );
+}
+
+/** `Buffer.from` alone would stop silently at the first invalid digit. */
+function parseHex(text: string): Buffer {
+  const bytes = Buffer.from(text, "hex");
+  if (2 * bytes.length !== text.length) throw new RangeError("the proof is not hexadecimal");
+  return bytes;
+}
+
+/** Runs `verify` and reports its failed checks as `invalid_proof`. */
+function checkProof<T>(verify: () => T): T {
+  try {
+    return verify();
+  } catch (error) {
+    throw error instanceof RangeError ? new LedgerError("invalid_proof", error.message) : error;
+  }
+}
+
+/** Built from an encoded genesis. Its `id` is the hash of those bytes. */
+export class Network {
+  readonly id: Digest;
+  readonly registrar: AccountId;
+  readonly feeAccount: AccountId;
+  readonly feeBps: number;
+  readonly #genesis: Decoded<typeof wire.genesis>;
+  /** By certificate, oldest first. */
+  readonly #certifiedHeaders = new Map<string, BlockHeader>();
+
+  constructor(genesis: Uint8Array) {
+    this.id = computeNetworkId(genesis);
+    this.#genesis = decodeValue(wire.genesis, viewBytes(genesis));
+    if (this.#genesis.format_version !== 1) {
+      throw new RangeError(`format_version must be 1, got ${this.#genesis.format_version}`);
+    }
+    this.registrar = this.#genesis.registrar;
+    this.feeAccount = this.#genesis.fee_account;
+    this.feeBps = this.#genesis.parameters.fee_bps;
+  }
+
+  /** Reads a genesis.json. */
+  static load(path: string): Network {
+    // `JSON.parse` would round 64-bit integers, so each number outside a string is wrapped first.
+    const wrapInteger = (token: string): string => (token.startsWith('"') ? token : `{"integer":"${token}"}`);
+    const text = readFileSync(path, "utf8").replace(/"(?:[^"\\]|\\.)*"|\d+/g, wrapInteger);
+    const genesis = JSON.parse(text, (_, value) => (value?.integer ? BigInt(value.integer) : value));
+    return new Network(encodeValue(wire.genesis, genesis));
+  }
+
+  #verifyCertificate(text: string): BlockHeader {
+    const { header, descendants, signers, signatures } = decodeValue(wire.certificate, parseHex(text));
+    const committee = this.#genesis.committees[header.shard]?.validators;
+    if (!committee) throw new RangeError(`shard ${header.shard} is not in genesis`);
+    const quorum = 2 * Math.floor((committee.length - 1) / 3) + 1;
+    const members = committee.filter((_, index) => (signers >>> index) & 1);
+    if (members.length !== quorum || signatures.length !== quorum || signers >= 2 ** committee.length) {
+      throw new RangeError(`a certificate needs exactly ${quorum} signatures of distinct committee members`);
+    }
+    let headerHash = hashHeader(header);
+    for (const descendant of descendants) {
+      if (descendant.parent !== headerHash)
+        throw new RangeError("a header does not match the parent hash of its successor");
+      headerHash = hashHeader(descendant);
+    }
+    const message = buildSignedMessage("mojave/block", this.id, headerHash);
+    if (
+      !members.every((member, index) => verifySignature(member.public_key, message, parseHex(signatures[index] ?? "")))
+    ) {
+      throw new RangeError("a signature in the certificate is invalid");
+    }
+    this.#certifiedHeaders.set(text, header);
+    for (const oldest of this.#certifiedHeaders.keys()) {
+      if (this.#certifiedHeaders.size <= CERTIFICATE_CACHE_SIZE) break;
+      this.#certifiedHeaders.delete(oldest);
+    }
+    return header;
+  }
+
+  /** Verifies `Outcome.proof` offline. Throws the code `invalid_proof`. */
+  verifyProof(proof: string): Outcome {
+    return checkProof(() => {
+      const reader = new Reader(parseHex(proof));
+      wire.certificate.read(reader);
+      return this.verifyEntry(proof.slice(0, 2 * reader.offset), proof.slice(2 * reader.offset));
+    });
+  }
+
+  /** Verifies the two parts of a proof. Each certificate's signatures are checked once. */
+  verifyEntry(certificate: string, provenEntry: string): Outcome {
+    return checkProof(() => {
+      const header = this.#certifiedHeaders.get(certificate) ?? this.#verifyCertificate(certificate);
+      const reader = new Reader(parseHex(provenEntry));
+      const { sender, request_id, digest, status, seats } = wire.entry.read(reader);
+      const leaf = reader.data.subarray(0, reader.offset);
+      const path = wire.merklePath.read(reader);
+      reader.requireEnd();
+      if (computeMerkleRoot(leaf, path) !== header.entries_root)
+        throw new RangeError("the entry is not in the certified block");
+      return {
+        sender,
+        request_id,
+        digest,
+        status: status.type,
+        rejection: status.type === "rejected" ? status.code : null,
+        seats,
+        shard: header.shard,
+        height: Number(header.height),
+        ledger_time_ms: Number(header.ledger_time_ms),
+        proof: certificate + provenEntry,
+      };
+    });
+  }
+}

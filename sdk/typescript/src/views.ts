@@ -1,0 +1,72 @@
+/** What reads return. The gateway checks them against a quorum; they carry no proof. */
+
+import type {
+  AccountId,
+  Amount,
+  Digest,
+  EventId,
+  PublicKey,
+  RequestId,
+  SeatRange,
+  TicketId,
+  TicketTerms,
+} from "./operations.js";
+import type { RejectCode } from "./wire.js";
+
+export type Status = "saved" | "settled" | "rejected";
+
+export interface Account {
+  id: AccountId;
+  bucket: number;
+  balance: Amount;
+  key: PublicKey;
+  recovery_key: PublicKey | null;
+  is_frozen: boolean;
+}
+
+export interface RequestRecord {
+  digest: Digest;
+  status: Status;
+  rejection: RejectCode | null;
+  seats: number[];
+}
+
+export interface Ticket {
+  id: TicketId;
+  terms: TicketTerms;
+  state: "held" | "listed" | "redeemed" | "void";
+  /** The asking price of a listed ticket. */
+  price: Amount | null;
+}
+
+export interface Event {
+  id: EventId;
+  ranges: SeatRange[];
+  unsold_count: number;
+  is_cancelled: boolean;
+}
+
+/** One hop of one request, on one account. docs/indexer.md describes the fields. */
+export interface Entry {
+  sequence: number;
+  shard: number;
+  height: number;
+  ledger_time_ms: number;
+  account: AccountId;
+  sender: AccountId;
+  request_id: RequestId;
+  kind: string;
+  status: Status;
+  rejection: RejectCode | null;
+  counterparty: AccountId | null;
+  balance_change: bigint;
+  balance: Amount;
+  tickets: TicketId[];
+  price: Amount | null;
+}
+
+/** Store `next_cursor` in the transaction that processes `items`, and no entry is missed or repeated. */
+export interface ChangePage {
+  items: Entry[];
+  next_cursor: string;
+}
