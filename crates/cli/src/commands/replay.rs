@@ -1,11 +1,13 @@
 //! `mojave replay`.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexSet;
-use mojave_testbed::{LaunchOptions, Replay, ReplayedTransfer};
+use mojave_testbed::{LaunchOptions, Progress, Replay, ReplayedTransfer};
 use mojave_types::Amount;
+use unicode_normalization::UnicodeNormalization;
 
 use super::localnet::ShapeArguments;
 use crate::amount_text::{format_amount, parse_amount};
@@ -50,6 +52,15 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
     Ok((names, transfers))
 }
 
+/// Returns two names that differ only in case, Unicode form or a final period.
+fn find_similar_names(names: &IndexSet<String>) -> Option<(&String, &String)> {
+    let mut names_by_form = HashMap::new();
+    names.iter().find_map(|name| {
+        let form = name.trim_end_matches('.').nfkc().collect::<String>().to_lowercase();
+        names_by_form.insert(form, name).map(|earlier| (earlier, name))
+    })
+}
+
 fn write_balances(path: &Path, names: &IndexSet<String>, balances: &[Amount], decimals: u8) -> Result<()> {
     let mut writer = csv::Writer::from_path(path)?;
     writer.write_record(["account", "balance"])?;
@@ -69,6 +80,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     output_file::require_writable(output_path)?;
     let terminal = Terminal::open()?;
+    if let Some((first, second)) = find_similar_names(&names) {
+        terminal.show_warning(&format!(
+            "{first:?} and {second:?} are separate accounts; if they are one, spell them the same way"
+        ));
+    }
     let replay = Replay {
         transfers: &transfers,
         account_count: names.len() as u32,
