@@ -157,3 +157,6 @@ impl Committer {
         Block { last_leader, timestamp_ms, vertices: std::mem::take(&mut self.open_block) }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -15,22 +15,22 @@ pub enum PlantedBug {
     NoRecoveryFence,
 }
 
-#[cfg(feature = "planted-bugs")]
+#[cfg(any(test, feature = "planted-bugs"))]
 thread_local! {
     static SELECTED_BUG: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
 }
 
 /// Selects the bug of every `Consensus` that runs on this thread.
-#[cfg(feature = "planted-bugs")]
+#[cfg(any(test, feature = "planted-bugs"))]
 pub fn select_bug(bug: Option<PlantedBug>) {
     SELECTED_BUG.set(bug);
 }
 
 impl PlantedBug {
     pub(crate) fn is_selected(self) -> bool {
-        #[cfg(feature = "planted-bugs")]
+        #[cfg(any(test, feature = "planted-bugs"))]
         return SELECTED_BUG.get() == Some(self);
-        #[cfg(not(feature = "planted-bugs"))]
+        #[cfg(not(any(test, feature = "planted-bugs")))]
         false
     }
 }

@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use mojave_consensus::Message;
-use mojave_types::hash_value;
+use mojave_consensus::{Batch, Message, Vertex, VertexId, VertexRef};
+use mojave_crypto::Digest;
+use mojave_types::storage::Log;
+use mojave_types::{ValidatorIndex, ValidatorSet, decode, encode, hash_value};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{Cluster, Interceptor, MILLISECOND};
+use crate::cluster::{Cluster, Interceptor, MILLISECOND, SECOND};
 
 /// The first `withholder_count` validators send no votes or replies. One proposal in ten of theirs lacks its
 /// coin share, one in five is late, and their batches reach only some peers.
@@ -16,10 +20,7 @@ pub fn create_withholding_interceptor(cluster: &Cluster, withholder_count: usize
         match message {
             Message::Proposal(proposal) => match hash_value("fault", &proposal.vertex.id).0 {
                 [0..25, ..] => {
-                    let vertex = mojave_consensus::Vertex {
-                        coin_share: Default::default(),
-                        ..proposal.vertex.clone()
-                    };
+                    let vertex = Vertex { coin_share: Default::default(), ..proposal.vertex.clone() };
                     *proposal = Arc::new(signer.sign_vertex(vertex, proposal.sequence));
                     Some(0)
                 }
@@ -34,4 +35,151 @@ pub fn create_withholding_interceptor(cluster: &Cluster, withholder_count: usize
             _ => None,
         }
     })
+}
+
+fn list_honest(validator_count: usize) -> Vec<usize> {
+    ((validator_count - 1) / 3..validator_count).collect()
+}
+
+/// Sends each proposal of the first f validators through `alter`, which also gets the receiver.
+fn alter_proposals(cluster: &mut Cluster, alter: impl Fn(&mut Vertex, usize) + 'static) {
+    let signers: Vec<_> =
+        (0..list_honest(cluster.replicas.len())[0]).map(|index| cluster.keys.create_signer(index)).collect();
+    cluster.interceptor = Box::new(move |from, to, message| {
+        match (signers.get(from), message) {
+            (Some(signer), Message::Proposal(proposal)) => {
+                let mut vertex = proposal.vertex.clone();
+                alter(&mut vertex, to);
+                *proposal = Arc::new(signer.sign_vertex(vertex, proposal.sequence));
+            }
+            (Some(_), Message::Vertices(_) | Message::Rounds { .. } | Message::ProposalCopy { .. }) => {
+                return None;
+            }
+            _ => {}
+        }
+        Some(0)
+    });
+}
+
+#[test]
+fn withholders_become_ineligible() {
+    let mut cluster = Cluster::create(10, 1);
+    cluster.interceptor = create_withholding_interceptor(&cluster, 3);
+    cluster.run_load(&Vec::from_iter(0..10), 20 * MILLISECOND, 4 * SECOND);
+    cluster.assert_progress(&list_honest(10), 10 * SECOND);
+    assert_eq!(cluster.get_status(9).eligible, ValidatorSet(0b11_1111_1000));
+}
+
+#[test]
+fn equivocation_does_not_split_the_committee_or_stop_a_catch_up() {
+    for validator_count in [4, 7, 10] {
+        let (mut cluster, honest) = (Cluster::create(validator_count, 2), list_honest(validator_count));
+        let last = validator_count - 1;
+        alter_proposals(&mut cluster, move |vertex, to| {
+            vertex.timestamp_ms += u64::from(to == last || to as u64 == vertex.id.round % 7)
+        });
+        cluster.run_load(&honest, 20 * MILLISECOND, 2 * SECOND);
+        cluster.crash_validator(last);
+        cluster.run_load(&honest, 20 * MILLISECOND, 4 * SECOND);
+        cluster.start_validator(last);
+        cluster.assert_progress(&honest, 20 * SECOND);
+    }
+}
+
+#[test]
+fn invalid_vertices_get_no_vote() {
+    let alterations: [fn(&mut Vertex); 6] = [
+        |vertex| vertex.coin_share.response[0] ^= 1,
+        |vertex| vertex.coin_share = Default::default(),
+        |vertex| vertex.batches.push(Digest([7; 32])),
+        |vertex| vertex.parents.truncate(2),
+        |vertex| vertex.parents.iter_mut().take(1).for_each(|parent| parent.1 = Digest([7; 32])),
+        |vertex| vertex.weak_links.push(VertexRef { id: vertex.id, digest: Digest([7; 32]) }),
+    ];
+    for alter in alterations {
+        let mut cluster = Cluster::create(4, 3);
+        alter_proposals(&mut cluster, move |vertex, _| alter(vertex));
+        cluster.run_load(&[0, 1, 2, 3], 20 * MILLISECOND, SECOND);
+        cluster.assert_progress(&[1, 2, 3], 10 * SECOND);
+        let is_voted = |round| cluster.has_signed(1, VertexId { round, author: ValidatorIndex(0) });
+        assert!(!(2..cluster.get_status(1).round).any(is_voted));
+    }
+}
+
+#[test]
+fn forged_votes_certify_nothing() {
+    let mut cluster = Cluster::create(4, 4);
+    cluster.run_load(&[1], 20 * MILLISECOND, SECOND);
+    cluster.crash_validator(3);
+    cluster.interceptor = Box::new(|from, _, message| {
+        match message {
+            Message::Votes(votes) if from == 0 => Arc::make_mut(votes).signature.0[40] ^= 1,
+            Message::Vertices(_) | Message::Rounds { .. } if from == 0 => return None,
+            _ => {}
+        }
+        Some(0)
+    });
+    let round = cluster.get_status(1).round;
+    cluster.run_load(&[1], 20 * MILLISECOND, 2 * SECOND);
+    assert!(cluster.get_status(1).round <= round + 2);
+    assert_eq!(cluster.get_status(1).misbehaving, ValidatorSet(1));
+    cluster.start_validator(3);
+    cluster.assert_progress(&[1, 2, 3], 10 * SECOND);
+}
+
+#[test]
+fn batches_sent_to_a_bare_quorum_are_fetched_without_the_author() {
+    let (mut cluster, honest) = (Cluster::create(10, 5), list_honest(10));
+    cluster.interceptor = Box::new(|from, to, message| match message {
+        Message::Batch(_) if from < 3 && to >= 7 => None,
+        Message::FetchedBatch { .. } if from < 3 => None,
+        _ => Some(0),
+    });
+    cluster.run_load(&Vec::from_iter(0..10), 20 * MILLISECOND, 3 * SECOND);
+    assert!(cluster.get_process(9).height + 8 >= cluster.commits.len());
+    cluster.assert_progress(&honest, 5 * SECOND);
+}
+
+#[test]
+fn unreferenced_batches_and_distant_votes_take_bounded_memory_and_no_disk() {
+    let mut cluster = Cluster::create(4, 6);
+    cluster.assert_progress(&[1], 5 * SECOND);
+    cluster.wait_until(5 * SECOND, Cluster::is_idle);
+    let (log_end, signer) = (cluster.get_process(1).log.get_end(), cluster.keys.create_signer(0));
+    for round in 1..2000_u64 {
+        let id = VertexId { round: round * 50, author: ValidatorIndex(2) };
+        let votes = signer.sign_votes(vec![VertexRef { id, digest: Digest([7; 32]) }], round);
+        cluster.inject_message(0, 1, Message::Votes(Arc::new(votes)), cluster.now);
+        cluster.inject_message(
+            0,
+            1,
+            Message::Batch(Batch::new(round.to_le_bytes().repeat(1000))),
+            cluster.now,
+        );
+    }
+    cluster.run_for(SECOND);
+    assert!(cluster.get_status(1).dag_bytes < 200_000, "{:?}", cluster.get_status(1));
+    assert_eq!(cluster.get_process(1).log.get_end(), log_end);
+}
+
+#[test]
+fn corrupted_messages_cause_no_panic() {
+    let mut cluster = Cluster::create(4, 7);
+    let mut rng = ChaCha8Rng::seed_from_u64(7);
+    cluster.links.drop_probability = 0.05;
+    cluster.interceptor = Box::new(move |from, _, message| {
+        if from == 0 && rng.random_bool(0.5) {
+            let mut bytes = encode(message);
+            let index = rng.random_range(0..bytes.len());
+            bytes[index] = [0, 1, 31, 255][rng.random_range(0..4)];
+            *message = decode(&bytes).ok()?;
+        }
+        Some(0)
+    });
+    for _ in 0..10 {
+        cluster.run_load(&[1, 2, 3], 20 * MILLISECOND, 2 * SECOND);
+        cluster.crash_validator(3);
+        cluster.start_validator(3);
+    }
+    cluster.assert_progress(&[1, 2, 3], 20 * SECOND);
 }

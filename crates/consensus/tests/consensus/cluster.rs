@@ -248,6 +248,10 @@ impl Cluster {
         });
     }
 
+    pub fn has_signed(&self, signer: usize, id: VertexId) -> bool {
+        self.signed.contains_key(&(signer, id))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_transit.is_empty()
             && self

@@ -1,0 +1,223 @@
+//! The commit rule on random DAGs: agreement across views and restarts, and liveness against a scheduler.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use mojave_crypto::Signature;
+use mojave_types::{decode, encode};
+use proptest::prelude::*;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::planted::select_bug;
+use crate::vertex::Node;
+use crate::{GC_DEPTH, Proposal, VertexRef};
+
+fn compute_coin(seed: u64, round: Round) -> Digest {
+    hash_parts(&[&seed.to_le_bytes(), &round.to_le_bytes()])
+}
+
+fn create_node(
+    id: VertexId,
+    parents: &[VertexRef],
+    weak_links: Vec<VertexRef>,
+    timestamp_ms: u64,
+) -> Arc<Node> {
+    let mut parents: Vec<_> = parents.iter().map(|parent| (parent.id.author, parent.digest)).collect();
+    parents.sort();
+    let vertex = Vertex {
+        id,
+        parents,
+        weak_links,
+        batches: Vec::new(),
+        timestamp_ms,
+        has_pending_payload: false,
+        coin_share: Default::default(),
+    };
+    Node::new(Arc::new(Proposal { vertex, sequence: 0, signature: Signature([0; 64]) }))
+}
+
+/// One validator's DAG and committer, and what it has decided.
+struct View {
+    size: CommitteeSize,
+    gc_depth: Round,
+    seed: u64,
+    dag: Dag,
+    committer: Committer,
+    blocks: Vec<(Block, Position)>,
+}
+
+impl View {
+    fn new(size: CommitteeSize, gc_depth: Round, seed: u64) -> Self {
+        let committer = Committer::new(size, gc_depth, Position::create_genesis(size));
+        Self { size, gc_depth, seed, dag: Dag::new(size, 1), committer, blocks: Vec::new() }
+    }
+
+    fn deliver_vertex(&mut self, node: &Arc<Node>, is_certified: bool) {
+        if is_certified {
+            self.dag.mark_certified(vec![node.reference]);
+        }
+        self.dag.insert_vertex(node);
+        loop {
+            self.dag.complete_vertices();
+            let has_coin = |round| self.dag.get_proposed_authors(round).len() >= self.size.quorum();
+            let mut get_coin = |round| has_coin(round).then(|| compute_coin(self.seed, round));
+            let Some(block) = self.committer.decide_block(&self.dag, &mut get_coin) else { return };
+            self.blocks.push((block, self.committer.position().clone()));
+            self.dag.raise_floor(self.committer.position().floor);
+        }
+    }
+
+    /// Forgets everything except the encoded position of the last block.
+    fn restart(&mut self) {
+        let position =
+            self.blocks.last().map_or(Position::create_genesis(self.size), |block| block.1.clone());
+        self.dag = Dag::new(self.size, position.floor);
+        self.committer = Committer::new(self.size, self.gc_depth, decode(&encode(&position)).unwrap());
+    }
+}
+
+/// Returns each proposal and whether it is certified. Links are sparse and shun one author per round.
+fn generate_dag(size: CommitteeSize, round_count: Round, rng: &mut ChaCha8Rng) -> Vec<(Arc<Node>, bool)> {
+    let mut vertices = Vec::new();
+    let (mut previous, mut older): (Vec<VertexRef>, Vec<VertexRef>) = Default::default();
+    for round in 1..=round_count {
+        let shunned = rng.random_range(0..size.0);
+        let preferred: Vec<_> =
+            previous.iter().copied().filter(|parent| parent.id.author.index() != shunned).collect();
+        let mut nodes = Vec::new();
+        for author in size.members().iter() {
+            let pool = if preferred.len() >= size.quorum() && rng.random_bool(0.65) {
+                &preferred
+            } else {
+                &previous
+            };
+            let parents: Vec<_> = pool.sample(rng, size.quorum()).copied().collect();
+            let link_count = rng.random_range(0..2);
+            let weak_links =
+                older[older.len().saturating_sub(8 * size.0)..].sample(rng, link_count).copied().collect();
+            nodes.push(create_node(VertexId { round, author }, &parents, weak_links, rng.random()));
+            if author.index() < size.max_faulty() {
+                vertices.push((create_node(VertexId { round, author }, &previous, Vec::new(), 0), false));
+            }
+        }
+        nodes.shuffle(rng);
+        let certified_count = if rng.random_bool(0.25) { size.quorum() } else { size.0 };
+        older.append(&mut previous);
+        previous = nodes[..certified_count].iter().map(|node| node.reference).collect();
+        vertices.extend(nodes.into_iter().enumerate().map(|(index, node)| (node, index < certified_count)));
+    }
+    vertices
+}
+
+fn run_view(mut view: View, vertices: &[(Arc<Node>, bool)], rng: &mut ChaCha8Rng) -> Vec<(Block, Position)> {
+    let proposals = vertices.iter().map(|(node, _)| (node, false));
+    let certificates = vertices.iter().filter(|vertex| vertex.1).map(|(node, _)| (node, true));
+    let mut events: Vec<_> = proposals.chain(certificates).collect();
+    let mean_delay = [50.0, 200.0, 800.0][rng.random_range(0..3)];
+    events.sort_by_cached_key(|(node, _)| {
+        node.id().round * 100 + (-rng.random::<f64>().ln() * mean_delay).min(1e6) as u64
+    });
+    let restart_index = rng.random_range(0..2 * events.len());
+    for (index, (node, is_certified)) in events.iter().enumerate() {
+        if index == restart_index {
+            view.restart();
+            events[..index]
+                .iter()
+                .rev()
+                .for_each(|(node, is_certified)| view.deliver_vertex(node, *is_certified));
+        }
+        view.deliver_vertex(node, *is_certified);
+    }
+    view.blocks
+}
+
+/// Returns the longest sequence of blocks, or `None` if two views of one random DAG disagree.
+fn find_agreed_blocks(size: CommitteeSize, gc_depth: Round, seed: u64) -> Option<Vec<(Block, Position)>> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let vertices = generate_dag(size, 30, &mut rng);
+    let mut sequences: Vec<_> =
+        (0..4).map(|_| run_view(View::new(size, gc_depth, seed), &vertices, &mut rng)).collect();
+    sequences.sort_by_key(Vec::len);
+    let longest = sequences.pop()?;
+    sequences.iter().all(|blocks| longest.starts_with(blocks)).then_some(longest)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn views_agree_on_blocks_and_positions(max_faulty in 1..=3_usize, gc_depth in 2..10_u64, seed: u64) {
+        let blocks = find_agreed_blocks(CommitteeSize(3 * max_faulty + 1), gc_depth, seed);
+        prop_assert!(blocks.is_some());
+        let (mut committed, mut floor) = (BTreeSet::new(), 1);
+        for (block, position) in blocks.unwrap() {
+            prop_assert!(block.vertices.iter().all(|id| id.round >= floor && committed.insert(*id)));
+            floor = position.floor;
+        }
+    }
+}
+
+#[test]
+fn support_by_f_links_breaks_agreement() {
+    select_bug(Some(PlantedBug::LowSupportThreshold));
+    assert!((0..200).any(|seed| find_agreed_blocks(CommitteeSize(4), GC_DEPTH, seed).is_none()));
+}
+
+/// Certifies every vertex of 200 rounds. `is_omitted` gets the view, a child and a parent.
+fn run_scheduler(size: CommitteeSize, is_omitted: impl Fn(&View, VertexId, VertexId) -> bool) -> View {
+    let mut view = View::new(size, GC_DEPTH, 1);
+    let mut previous: Vec<Arc<Node>> = Vec::new();
+    for round in 1..=200 {
+        let create_child = |author| {
+            let id = VertexId { round, author };
+            let parents =
+                previous.iter().map(|node| node.reference).filter(|parent| !is_omitted(&view, id, parent.id));
+            create_node(id, &parents.collect::<Vec<_>>(), Vec::new(), 1000 * round + u64::from(author.0))
+        };
+        previous = size.members().iter().map(create_child).collect();
+        previous.iter().for_each(|node| view.deliver_vertex(node, true));
+    }
+    view
+}
+
+/// The scheduler learns the coin of a round before it fixes that round's links.
+fn count_blocks_against_informed_scheduler() -> usize {
+    let size = CommitteeSize(10);
+    let is_omitted = |view: &View, child: VertexId, parent: VertexId| {
+        let (coin, eligible) = (compute_coin(view.seed, child.round), view.committer.eligible());
+        let draws = [("slots", eligible), ("fallback", eligible), ("fallback", size.members())];
+        draws.iter().any(|(purpose, authors)| shuffle_authors(coin, purpose, *authors)[0] == parent.author)
+    };
+    run_scheduler(size, is_omitted).blocks.len()
+}
+
+#[test]
+fn fallback_leaders_commit_against_a_scheduler_that_learns_coins_early() {
+    assert!(count_blocks_against_informed_scheduler() >= 40);
+    select_bug(Some(PlantedBug::EarlyFallbackCoin));
+    assert_eq!(count_blocks_against_informed_scheduler(), 0);
+}
+
+#[test]
+fn omitted_links_affect_eligibility_only_from_more_than_f_children() {
+    let size = CommitteeSize(10);
+    for (omitter_count, eligible_count) in [(3, 10), (10, 7)] {
+        let view =
+            run_scheduler(size, |_, child, parent| child.author.0 < omitter_count && parent.author.0 >= 7);
+        assert_eq!(view.committer.eligible(), ValidatorSet::full(eligible_count));
+    }
+}
+
+#[test]
+fn ledger_time_is_the_smallest_timestamp_that_f_authors_cannot_lower() {
+    let view = run_scheduler(CommitteeSize(10), |_, _, _| false);
+    assert_eq!(view.blocks.len(), 199);
+    for (block, _) in &view.blocks[1..] {
+        assert_eq!(block.timestamp_ms, 1000 * (block.last_leader.round - 1) + 3);
+    }
+    let first_authors: ValidatorSet = view.blocks.iter().map(|(block, _)| block.vertices[0].author).collect();
+    assert_eq!(first_authors.len(), 10, "every author is sometimes first in a block");
+}
