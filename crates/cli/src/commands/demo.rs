@@ -34,6 +34,9 @@ struct LiveView {
 
 impl LiveView {
     fn show(&mut self, second: &LiveSecond) -> Result<()> {
+        if second.second as f64 >= self.duration_s {
+            return Ok(());
+        }
         if !self.output.is_term() {
             return Ok(self
                 .output
@@ -50,7 +53,7 @@ impl LiveView {
 
     fn render(&mut self, second: &LiveSecond) -> Result<String> {
         let mut text = String::new();
-        let elapsed_s = (second.second as f64 + 1.0).min(self.duration_s);
+        let elapsed_s = second.second + 1;
         write!(
             text,
             "{elapsed_s:>2} of {} s   {} settled/s",

@@ -21,6 +21,7 @@ macro_rules! define_commands {
 // Local networks.
 mod bench;
 mod cluster_bench;
+mod demo;
 mod localnet;
 mod replay;
 
@@ -49,6 +50,7 @@ mod simulate;
 
 define_commands! {
     // Local networks.
+    Demo => demo,
     Localnet => localnet,
     Bench => bench,
     ClusterBench => cluster_bench,

@@ -25,7 +25,7 @@ pub(crate) struct ResourceUsage {
     /// Until the last request ended.
     pub cpu_with_drain_s: f64,
     pub max_rss_bytes: u64,
-    pub max_disk_growth_bytes: u64,
+    pub max_disk_bytes: u64,
     pub genesis_s: f64,
     pub cpu_count: usize,
     pub cpus_per_shard: usize,

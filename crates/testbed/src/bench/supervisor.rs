@@ -30,6 +30,7 @@ const QUIET_TIME: Micros = 500_000;
 const SHARED_QUIET_TIME: Micros = 5 * SECOND;
 const DRAIN_TIMEOUT: Micros = 120 * SECOND;
 const FOLLOW_TIMEOUT: Micros = 30 * SECOND;
+const DISK_SAMPLE_INTERVAL_S: usize = 5;
 /// A run stops before it fills the disk.
 const MIN_FREE_BYTES: u64 = 256 << 20;
 
@@ -76,7 +77,6 @@ pub struct Supervisor<'a> {
     /// Per shard, at the start of the load and at the newest sample.
     initial_cpu: Vec<CpuTime>,
     sampled_cpu_s: f64,
-    initial_free_bytes: u64,
     quiet_time: Micros,
     follower: Follower,
     monitor: Monitor,
@@ -99,7 +99,6 @@ impl<'a> Supervisor<'a> {
         Ok(Self {
             monitor: Monitor::new(&run.network, clock, started_at)?,
             injector: FaultInjector::new(&run.workload.faults, started_at),
-            initial_free_bytes: host::get_free_bytes(&run.load.output_directory)?,
             initial_cpu: Vec::new(),
             sampled_cpu_s: 0.0,
             quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
@@ -214,8 +213,10 @@ impl<'a> Supervisor<'a> {
         let root = self.output_directory;
         let free_bytes = host::get_free_bytes(root)?;
         ensure!(free_bytes >= MIN_FREE_BYTES, "{} has only {} free", root.display(), HumanBytes(free_bytes));
-        self.usage.max_disk_growth_bytes =
-            self.usage.max_disk_growth_bytes.max(self.initial_free_bytes.saturating_sub(free_bytes));
+        if let Some(local) = self.local.as_ref().filter(|_| second.is_multiple_of(DISK_SAMPLE_INTERVAL_S)) {
+            let disk_bytes = host::measure_disk_usage(local.directory.get_root());
+            self.usage.max_disk_bytes = self.usage.max_disk_bytes.max(disk_bytes);
+        }
         let start = self.started_at + second as Micros * SECOND;
         let chain = self.follower.lock_chain();
         let active = self.injector.records.iter().filter(|record| record.is_active());

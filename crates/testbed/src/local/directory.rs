@@ -129,7 +129,7 @@ impl NetworkDirectory {
                 .try_for_each(|(shard, path)| mojave_node::build_genesis_store(&network, *shard, path))
         };
         console.run_interruptibly(build_all, || {
-            let written_bytes = HumanBytes(measure_size(&self.get_root().join("genesis-stores")));
+            let written_bytes = HumanBytes(host::measure_disk_usage(&self.get_root().join("genesis-stores")));
             console.progress.show_detail(&format!("{written_bytes} of about {}", HumanBytes(expected_bytes)));
         })?
     }
@@ -148,16 +148,6 @@ fn estimate_genesis_bytes(network: &Network) -> u64 {
         let extras = population.promoter_accounts.iter().map(|account| u64::from(account.extra_wallet_count));
         (u64::from(population.wallet_count) + extras.sum::<u64>()) * WALLET_ROW_BYTES
     })
-}
-
-/// Returns the total length of the files under `directory`, which may be changing.
-fn measure_size(directory: &Path) -> u64 {
-    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
-    entries
-        .filter_map(|entry| entry.metadata().ok())
-        .filter(fs::Metadata::is_file)
-        .map(|file| file.len())
-        .sum()
 }
 
 /// Copies a data directory that no process is changing. Table files are immutable, so they are linked.

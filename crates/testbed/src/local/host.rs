@@ -1,7 +1,9 @@
 //! What the launcher needs from the operating system: ports, CPUs, disk space and process statistics.
 
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::time::Duration;
@@ -60,6 +62,14 @@ pub fn get_free_bytes(directory: &Path) -> Result<u64> {
     let statistics = rustix::fs::statvfs(directory)
         .with_context(|| format!("cannot read the free space of {}", directory.display()))?;
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
+/// Returns the space that the files under `directory` take, counting linked files once. They may be changing.
+pub fn measure_disk_usage(directory: &Path) -> u64 {
+    let mut inodes = HashSet::new();
+    let files =
+        walkdir::WalkDir::new(directory).into_iter().flatten().filter_map(|entry| entry.metadata().ok());
+    files.filter(|file| inodes.insert(file.ino())).map(|file| file.blocks() * 512).sum()
 }
 
 pub fn is_in_memory(directory: &Path) -> bool {

@@ -84,7 +84,7 @@ pub struct Resources {
     pub generator_thread_count: u32,
     pub generator_cpu_s: f64,
     pub genesis_s: f64,
-    pub max_disk_growth_bytes: u64,
+    pub max_disk_bytes: u64,
 }
 
 #[derive(Debug, Serialize)]

@@ -197,7 +197,7 @@ fn describe_resources(recording: &Recording, usage: &ResourceUsage, requests: &R
         generator_thread_count: recording.load.thread_count,
         generator_cpu_s: round_to_thousandths(recording.load.cpu_us as f64 / 1e6),
         genesis_s: round_to_thousandths(usage.genesis_s),
-        max_disk_growth_bytes: usage.max_disk_growth_bytes,
+        max_disk_bytes: usage.max_disk_bytes,
     }
 }
 

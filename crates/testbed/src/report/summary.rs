@@ -19,13 +19,13 @@ impl Report {
             (requests.counters.sent_late, "sent late"),
         ];
         let counts = counts.map(|(count, name)| format!("{} {name}", HumanCount(count)));
-        writeln!(out, "requests    {}", counts.join(", "))?;
+        writeln!(out, "requests    {}\n            {}", counts[..4].join(", "), counts[4..].join(", "))?;
         for (reason, count) in self.reasons.iter().filter(|(reason, _)| reason.starts_with("unresolved")) {
             writeln!(out, "            {} {reason}", HumanCount(*count))?;
         }
         writeln!(
             out,
-            "throughput  {} settled/s in the best window; {} offered/s with a p99 under 1 s",
+            "throughput  {} settled/s at best; {} offered/s with a p99 under 1 s",
             HumanCount(self.peak_settled_per_s as u64),
             HumanCount(self.max_rate_with_p99_under_1s as u64)
         )
@@ -62,21 +62,20 @@ impl Report {
         let Some(resources) = &self.resources else { return Ok(()) };
         writeln!(
             out,
-            "validators  {:.1} cores ({:.1} in the kernel), {:.0} us per request, at most {} resident, \
-             longest commit gap {} ms",
+            "validators  {:.1} cores ({:.1} in the kernel), {:.0} us per request\n            \
+             at most {} resident each, {} on disk in all",
             self.validator_cpu_s.unwrap_or(0.0) / self.duration_s,
             resources.validator_system_cpu_s / self.duration_s,
             resources.validator_cpu_us_per_request,
             HumanBytes(self.max_validator_rss_bytes.unwrap_or(0)),
-            self.max_commit_gap_ms
+            HumanBytes(resources.max_disk_bytes)
         )?;
         writeln!(
             out,
-            "testbed     {:.1} cores on {} generator threads, genesis in {:.1} s, disk grew by {}",
+            "testbed     {:.1} cores on {} generator threads, genesis in {:.1} s",
             resources.generator_cpu_s / self.duration_s,
             resources.generator_thread_count,
-            resources.genesis_s,
-            HumanBytes(resources.max_disk_growth_bytes)
+            resources.genesis_s
         )
     }
 
@@ -86,7 +85,8 @@ impl Report {
                 |read: fn(&super::MoveReport) -> u64| self.moves.iter().map(read).max().unwrap_or(0);
             writeln!(
                 out,
-                "moves       {} finished ({} by the planner), {} incomplete; at most {}, {} ms long, {} ms unavailable",
+                "moves       {} finished ({} by the planner), {} incomplete\n            \
+                 at most {}, {} ms long, {} ms unavailable",
                 self.moves.len(),
                 self.moves.iter().filter(|report| report.initiator == "planner").count(),
                 self.incomplete_move_count,
@@ -160,11 +160,12 @@ impl fmt::Display for Report {
         writeln!(out, "workload    {}, {} s", self.workload, self.duration_s)?;
         self.write_requests(out)?;
         self.write_latencies(out)?;
+        writeln!(out, "commit gap  at most {} ms", self.max_commit_gap_ms)?;
         self.write_resources(out)?;
         self.write_moves_and_faults(out)?;
         if let Some(error) = &self.error {
             writeln!(out, "error       {error}")?;
         }
-        write!(out, "check       {}", self.check)
+        write!(out, "{}", self.check)
     }
 }
