@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use mojave_client::{Client, ClientConfig};
 use mojave_gateway::{Gateway, GatewayConfig};
 use mojave_indexer::{DatabaseLocation, IndexReader};
-use mojave_node::deployment::HostDirectory;
 use mojave_testbed::Interrupt;
+
+use crate::session::load_network;
 
 pub const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,7 +43,7 @@ pub struct ServerArguments {
 
 impl ServerArguments {
     pub fn connect_client(&self) -> Result<Client> {
-        let network = mojave_node::load_network(HostDirectory(self.network.clone()).get_genesis_path())?;
+        let network = load_network(&self.network)?;
         let config = ClientConfig { max_in_flight: MAX_CALLS_IN_FLIGHT, ..ClientConfig::default() };
         Ok(Client::connect(network, config, None)?)
     }

@@ -7,6 +7,7 @@ use mojave_client::Client;
 use mojave_indexer::{DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 
 use super::gateway::ServerArguments;
+use crate::session::locate_network;
 
 pub const DEFAULT_DATABASE_NAME: &str = "index.sqlite";
 
@@ -42,7 +43,9 @@ pub fn start_indexer(
 pub fn run(arguments: Arguments) -> Result<()> {
     let database = match &arguments.database {
         Some(text) => text.parse()?,
-        None => DatabaseLocation::Sqlite(arguments.server.network.join(DEFAULT_DATABASE_NAME)),
+        None => {
+            DatabaseLocation::Sqlite(locate_network(&arguments.server.network).0.join(DEFAULT_DATABASE_NAME))
+        }
     };
     let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
     let mut indexer = start_indexer(arguments.server.connect_client()?, &database, options)?;

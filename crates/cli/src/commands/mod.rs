@@ -26,10 +26,10 @@ mod localnet;
 mod replay;
 
 // Clients.
-mod gateway;
-mod indexer;
 mod account;
 mod audit;
+mod gateway;
+mod indexer;
 mod request;
 mod ticket;
 mod transfer;

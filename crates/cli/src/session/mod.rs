@@ -29,27 +29,31 @@ pub struct NetworkArguments {
     json: bool,
 }
 
-impl NetworkArguments {
-    /// `--network` may also name the genesis file itself.
-    fn locate(&self) -> (&Path, PathBuf) {
-        match self.network.parent().filter(|_| self.network.is_file()) {
-            Some(directory) => (directory, self.network.clone()),
-            None => (&self.network, self.network.join("genesis.json")),
-        }
+/// Returns the network directory and the genesis file. `--network` may name either.
+pub fn locate_network(network: &Path) -> (&Path, PathBuf) {
+    match network.parent().filter(|_| network.is_file()) {
+        Some(directory) => (directory, network.to_owned()),
+        None => (network, network.join("genesis.json")),
     }
+}
 
+pub fn load_network(network: &Path) -> Result<Arc<Network>> {
+    let (_, path) = locate_network(network);
+    ensure!(
+        path.exists(),
+        "{} does not exist; start `mojave localnet`, or pass --network or MOJAVE_NETWORK",
+        path.display()
+    );
+    mojave_node::load_network(path)
+}
+
+impl NetworkArguments {
     pub fn load_network(&self) -> Result<Arc<Network>> {
-        let (_, path) = self.locate();
-        ensure!(
-            path.exists(),
-            "{} does not exist; start `mojave localnet`, or pass --network or MOJAVE_NETWORK",
-            path.display()
-        );
-        mojave_node::load_network(path)
+        load_network(&self.network)
     }
 
     pub fn get_names(&self) -> Names {
-        Names::new(self.locate().0.join("keys"))
+        Names::new(locate_network(&self.network).0.join("keys"))
     }
 
     /// Prints `json` with `--json`, and `text` without.

@@ -30,7 +30,7 @@ enum WaitFor {
 
 /// How long to wait before answering with the error `timeout`.
 #[derive(Clone, Copy, Deserialize, ToSchema)]
-#[serde(try_from = "u64")]
+#[serde(try_from = "f64")]
 #[schema(value_type = u32, minimum = 1, maximum = 60000, default = 10000)]
 struct TimeoutMs(u64);
 
@@ -40,11 +40,15 @@ impl Default for TimeoutMs {
     }
 }
 
-impl TryFrom<u64> for TimeoutMs {
+/// JSON Schema counts `238.0` as an integer.
+impl TryFrom<f64> for TimeoutMs {
     type Error = String;
 
-    fn try_from(timeout_ms: u64) -> Result<Self, String> {
-        require_range(timeout_ms, 1, MAX_TIMEOUT_MS).map(Self)
+    fn try_from(timeout_ms: f64) -> Result<Self, String> {
+        if timeout_ms.fract() != 0.0 || timeout_ms < 0.0 {
+            return Err(format!("must be a positive integer, got {timeout_ms}"));
+        }
+        require_range(timeout_ms as u64, 1, MAX_TIMEOUT_MS).map(Self)
     }
 }
 

@@ -1,0 +1,87 @@
+"""The HTTP API against a network with lying validators."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import httpx
+from support import TEST_TIMEOUT_S
+
+import mojave_ledger as mojave
+
+
+def post_request(localnet, data):
+    body = {"request": data.hex(), "timeout_ms": 60_000}
+    return httpx.post(f"{localnet.url}/v1/requests", json=body, timeout=TEST_TIMEOUT_S)
+
+
+def test_each_result_has_its_status_and_finality(localnet):
+    ledger, [wallet] = localnet.ledger, localnet.open_wallets(1, 100)
+    transfer = mojave.Transfer(localnet.treasury.account, 1)
+    settled = ledger.sign(wallet, transfer)
+    response = post_request(localnet, settled.data)
+    assert (response.status_code, response.json()["outcome"]["status"]) == (200, "settled")
+    for data, expected in [
+        (ledger.sign(wallet, mojave.Transfer(wallet.account, 2**64 - 1)).data, (422, "insufficient_funds", True, True)),
+        (ledger.sign(wallet, mojave.Transfer("00" * 16, 1)).data, (422, "unknown_recipient", True, True)),
+        (ledger.sign(wallet, transfer, expires_at_ms=1).data, (422, "expired", True, True)),
+        (
+            ledger.sign(wallet, mojave.FreezeAccount(), request_id=settled.request_id).data,
+            (409, "id_conflict", True, True),
+        ),
+        (ledger.sign(wallet, transfer).data[:-64] + settled.data[-64:], (400, "bad_signature", True, False)),
+        (ledger.sign(mojave.Signer(wallet.account), transfer).data, (403, "unknown_key", False, False)),
+        (ledger.sign(wallet, transfer, request_id="7f" * 16).data, (409, "id_in_future", False, False)),
+        (ledger.sign(wallet, transfer, request_id="00" * 16).data, (410, "outcome_unknown", True, False)),
+    ]:
+        response = post_request(localnet, data)
+        error = response.json()["error"]
+        assert (response.status_code, error["code"], error["is_final"], "outcome" in response.json()) == expected
+        assert ("retry-after" in response.headers) != error["is_final"]
+    assert httpx.get(f"{localnet.url}/v1/accounts/{wallet.account}", timeout=TEST_TIMEOUT_S).json()["balance"] == "99"
+    record = ledger.get_request(wallet.account, settled.request_id)
+    assert (record.status, record.digest) == ("settled", settled.digest)
+    assert ledger.get_request(wallet.account, mojave.create_request_id()) is None
+    assert ledger.get_account("00" * 16) is None
+
+
+def test_pages_have_every_ticket_and_seat_once(localnet):
+    ledger, [issuer, buyer] = localnet.ledger, localnet.open_wallets(2, 100)
+    event, first_seat = mojave.EventId(issuer.account, 2**32 - 1), 2**32 - 2009
+    seat_range = mojave.SeatRange(first_seat, 2008, mojave.TicketTerms(1, 0, 2**64 - 1))
+    localnet.settle_operations(issuer, [mojave.IssueTickets(event.number, seat_range)])
+    localnet.settle_operations(buyer, [mojave.Purchase(issuer.account, event, mojave.AnySeats(8), 8)])
+    assert ledger.get_event(event) == mojave.Event(event, [seat_range], 2000, False)
+    for page_size in (3, 4, 1000):
+        seats = [ticket.id.seat for ticket in ledger.list_tickets(buyer.account, page_size=page_size)]
+        assert seats == list(range(first_seat, first_seat + 8))
+    for page_size in (999, 1000):
+        assert list(ledger.list_unsold_seats(event, page_size=page_size)) == list(range(first_seat + 8, 2**32 - 1))
+
+
+def test_command_line_verifies_the_proof_of_an_sdk(localnet, tmp_path):
+    ledger = localnet.ledger
+    outcome = ledger.submit(
+        ledger.sign(localnet.treasury, mojave.Transfer(localnet.registrar.account, 1)), wait_for="saved"
+    )
+    (tmp_path / "proof").write_text(outcome.proof.hex())
+    assert outcome.request_id in localnet.run_command("verify", tmp_path / "proof").stdout
+
+
+def test_schemathesis_finds_no_violation(localnet, tmp_path):
+    ledger, [issuer] = localnet.ledger, localnet.open_wallets(1, 100)
+    event = mojave.EventId(issuer.account, 1)
+    localnet.settle_operations(issuer, [mojave.IssueTickets(1, mojave.SeatRange(1, 5, mojave.TicketTerms(1, 0, 1)))])
+    [purchase] = localnet.settle_operations(issuer, [mojave.Purchase(issuer.account, event, mojave.AnySeats(1), 1)])
+    values = {
+        "ACCOUNT": issuer.account,
+        "REQUEST_ID": purchase.request_id,
+        "SETTLING": ledger.sign(issuer, mojave.Transfer(issuer.account, 1)).data.hex(),
+        "REJECTED": ledger.sign(issuer, mojave.Transfer(issuer.account, 1000)).data.hex(),
+    }
+    config = Path(__file__).with_name("schemathesis.toml").read_text()
+    for name, value in values.items():
+        config = config.replace(name, value)
+    (tmp_path / "schemathesis.toml").write_text(config)
+    command = [Path(sys.executable).with_name("schemathesis"), "run", f"{localnet.url}/openapi.json"]
+    subprocess.run(command, cwd=tmp_path, check=True)
