@@ -179,11 +179,14 @@ impl LoggedChanges {
 /// Returns the first 23 bytes of `key`, padded with zeros, then its length or `TRUNCATED`.
 #[inline]
 fn get_sort_prefix(key: &[u8]) -> [u64; 3] {
-    let mut bytes = [0; SORT_PREFIX_BYTES];
     let length = key.len().min(SORT_PREFIX_BYTES);
-    bytes[..length].copy_from_slice(&key[..length]);
-    bytes[SORT_PREFIX_BYTES - 1] = length as u8;
-    [0, 8, 16].map(|start| u64::from_be_bytes(read_array(&bytes, start)))
+    // Copying the key to a padded buffer would stall each load until all earlier stores have left the store buffer.
+    let load_word = |start: usize| match length.min(start + 8).checked_sub(8) {
+        _ if length <= start => 0,
+        Some(offset) => u64::from_be_bytes(read_array(key, offset)) << (8 * (start - offset)),
+        None => key.iter().fold(0, |word, byte| word << 8 | u64::from(*byte)) << (8 * (8 - length)),
+    };
+    [load_word(0), load_word(8), load_word(16) & !0xff | length as u64]
 }
 
 impl ChangeSet for LoggedChanges {
@@ -203,5 +206,38 @@ impl ChangeSet for LoggedChanges {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn changes_are_the_last_write_of_each_key_in_order() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut log, mut expected) = (WriteLog::default(), BTreeMap::new());
+        for index in 0..20_000_u32 {
+            let partition = Partition(rng.random_range(0..3));
+            let mut suffix = vec![0; rng.random_range(1..=40)];
+            *suffix.iter_mut().nth_back(rng.random_range(0..2)).unwrap_or(&mut 0) = rng.random_range(0..3);
+            let key = RowKey::from_suffix(partition, &suffix);
+            let value = rng.random_bool(0.8).then(|| index.to_le_bytes().to_vec());
+            log.append(&key, value.as_deref());
+            if partition != Partition(1) {
+                expected.insert(key.as_bytes().to_vec(), value);
+            }
+            if index % 1000 == 0 {
+                log.finish_block();
+            }
+        }
+        let mut actual = Vec::new();
+        let mut changes = log.take_changes([Partition(1)].into());
+        changes.visit_sorted(&mut |key, value| actual.push((key.to_vec(), value.map(<[u8]>::to_vec))));
+        assert_eq!(actual, expected.into_iter().collect::<Vec<_>>());
     }
 }
