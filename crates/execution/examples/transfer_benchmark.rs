@@ -1,10 +1,10 @@
-//! Measures the protocol thread's time per transfer, and the flush thread's.
+//! Measures the protocol thread's time per request, and the flush thread's.
 //!
-//! `cargo run --release -p mojave-execution --example transfer_benchmark -- [SHARDS] [WALLETS] [BLOCK_SIZE] [BLOCKS]`
+//! `cargo run --release -p mojave-execution --example transfer_benchmark -- [SHARDS] [WALLETS] [BLOCK_SIZE] [BLOCKS] [SEATS]`
 //!
 //! Each shard in turn executes a block of transfers between Zipf-distributed wallets, and the receipts sent to it, so
 //! the time covers both hops. Execution checks no signatures, so all wallets share one key. Flushes are sorted and
-//! then discarded.
+//! then discarded. With SEATS above 0, each request instead buys a random one of that many seats from one issuer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -46,6 +46,7 @@ impl StateReader for WalletStore {
 struct Traffic {
     population: Population,
     shard_count: u32,
+    seat_count: u32,
     rng: ChaCha8Rng,
 }
 
@@ -58,19 +59,47 @@ impl Traffic {
         self.population.get_wallet_id(index * self.shard_count + shard)
     }
 
-    fn build_transfer(&mut self, time_ms: u64, source: u32, destination: u32) -> VerifiedItem {
+    fn build_item(&mut self, time_ms: u64, account: AccountId, operation: Operation) -> VerifiedItem {
         let id = RequestId::new(time_ms - self.rng.random_range(100..250), self.rng.random());
-        let key = RequestKey { account: self.choose_wallet(source), id };
-        let operation = Operation::Transfer {
-            to: self.choose_wallet(destination),
-            amount: self.rng.random_range(1..500),
-        };
-        let request = Request { key, expires_at_ms: None, operation };
+        let request = Request { key: RequestKey { account, id }, expires_at_ms: None, operation };
         let digest = request.compute_digest();
-        VerifiedItem {
-            item: Item::Request(SignedRequest { request, public_key: KEY, signature: Signature([0; 64]) }),
-            digest,
-        }
+        let signed = SignedRequest { request, public_key: KEY, signature: Signature([0; 64]) };
+        VerifiedItem { item: Item::Request(signed), digest }
+    }
+
+    fn get_event(&self) -> EventId {
+        EventId { issuer: self.population.get_wallet_id(0), number: 0 }
+    }
+
+    fn build_issues(&mut self) -> Vec<VerifiedItem> {
+        let terms = TicketTerms { face_price: 1, royalty_bps: 0, resale_cap: 1 };
+        let first_seats = (0..self.seat_count).step_by(MAX_SEATS_PER_ISSUE as usize);
+        let build_issue = |first_seat| {
+            let range = SeatRange { first_seat, seat_count: MAX_SEATS_PER_ISSUE, terms, opens_at_ms: 0 };
+            self.build_item(
+                START_TIME_MS,
+                self.get_event().issuer,
+                Operation::IssueTickets { event_number: 0, range },
+            )
+        };
+        first_seats.map(build_issue).collect()
+    }
+
+    fn build_request(&mut self, time_ms: u64, shard: u32) -> VerifiedItem {
+        let operation = if self.seat_count == 0 {
+            let destination = self.rng.random_range(0..self.shard_count);
+            Operation::Transfer { to: self.choose_wallet(destination), amount: self.rng.random_range(1..500) }
+        } else {
+            let (event, seat) = (self.get_event(), self.rng.random_range(0..self.seat_count));
+            Operation::Purchase {
+                seller: event.issuer,
+                event,
+                seats: SeatChoice::Named(vec![seat]),
+                max_total: 1,
+            }
+        };
+        let sender = self.choose_wallet(shard);
+        self.build_item(time_ms, sender, operation)
     }
 }
 
@@ -105,17 +134,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let open = |shard| Executor::open(network.clone(), shard, store.clone(), CacheConfig::default());
     let mut executors: Vec<Executor> = network.shards().map(open).collect();
     let mut queues: Vec<Vec<VerifiedItem>> = vec![Vec::new(); executors.len()];
-    let mut traffic = Traffic { population, shard_count, rng: ChaCha8Rng::seed_from_u64(1) };
+    let mut traffic =
+        Traffic { population, shard_count, seat_count: parse(5, 0)?, rng: ChaCha8Rng::seed_from_u64(1) };
+    queues[0] = traffic.build_issues();
 
     let (mut block_times, mut flush_time) = (Vec::new(), Duration::ZERO);
     for block_index in 1..=u64::from(block_count) {
         let timestamp_ms = START_TIME_MS + block_index * BLOCK_INTERVAL_MS;
         for (shard, executor) in executors.iter_mut().enumerate() {
             let mut items = std::mem::take(&mut queues[shard]);
-            for _ in 0..block_size {
-                let destination = traffic.rng.random_range(0..shard_count);
-                items.push(traffic.build_transfer(timestamp_ms, shard as u32, destination));
-            }
+            items.extend((0..block_size).map(|_| traffic.build_request(timestamp_ms, shard as u32)));
             let items: Vec<_> = items.iter().map(|item| (ValidatorIndex(0), item)).collect();
             let start = Instant::now();
             let execution = executor.execute(BlockInput {
@@ -140,12 +168,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
     }
 
-    let transfer_count = f64::from(block_size.max(1)) * block_times.len() as f64;
+    let request_count = f64::from(block_size.max(1)) * block_times.len() as f64;
     let to_micros = |time: Duration| time.as_secs_f64() * 1e6;
     let total_time: Duration = block_times.iter().sum();
     block_times.sort();
-    println!("execute: {:.3} us per transfer", to_micros(total_time) / transfer_count);
-    println!("sort for flush: {:.3} us per transfer", to_micros(flush_time) / transfer_count);
+    println!("execute: {:.3} us per request", to_micros(total_time) / request_count);
+    println!("sort for flush: {:.3} us per request", to_micros(flush_time) / request_count);
     for percent in [50, 99, 100] {
         println!(
             "block p{percent}: {:.0} us",

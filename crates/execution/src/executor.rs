@@ -219,6 +219,9 @@ impl Executor {
     /// Returns an error unless `bucket` is active on this shard.
     #[inline]
     pub fn check_route(&self, bucket: BucketId) -> Result<(), Refusal> {
+        if self.state.is_active(bucket) {
+            return Ok(());
+        }
         match self.state.buckets.get(bucket.index()).ok_or(Refusal::Malformed)?.status {
             BucketStatus::Active => Ok(()),
             BucketStatus::AwaitingHandoff(_) => {

@@ -45,7 +45,8 @@ impl Executor {
                 accounts.push((self.state.get_partition(bucket), id));
             }
         };
-        for item in items {
+        let has_all_accounts = self.state.has_all_accounts();
+        for item in items.take_while(|_| !has_all_accounts) {
             match item {
                 Item::Request(signed) => {
                     add_account(signed.request.key.account);

@@ -59,12 +59,12 @@ pub struct AccountSlot {
 struct Table {
     index: HashTable<u32>,
     rows: Vec<AccountRow>,
-    /// Every account of the bucket is in `rows`.
-    is_complete: bool,
 }
 
 pub struct AccountCache {
     tables: Vec<Table>,
+    /// Per bucket, whether its table has all its accounts.
+    complete_flags: Vec<bool>,
     /// Few accounts have one, so it is kept outside the row.
     recovery_keys: HashMap<AccountId, PublicKey>,
     hasher: RandomState,
@@ -84,6 +84,7 @@ impl AccountCache {
     pub fn new(max_bytes: usize) -> Self {
         Self {
             tables: (0..BUCKET_COUNT).map(|_| Table::default()).collect(),
+            complete_flags: vec![false; BUCKET_COUNT],
             recovery_keys: HashMap::new(),
             hasher: RandomState::default(),
             row_count: 0,
@@ -156,7 +157,7 @@ impl AccountCache {
 
     /// Adds the row of `id`, which must not be cached.
     pub fn insert(&mut self, bucket: BucketId, id: AccountId, account: Option<&Account>) -> AccountSlot {
-        let Table { index, rows, .. } = &mut self.tables[bucket.index()];
+        let Table { index, rows } = &mut self.tables[bucket.index()];
         let slot = AccountSlot { bucket, index: rows.len() as u32 };
         if rows.len() == rows.capacity() {
             // Doubling would waste half of a preloaded table on its first new account.
@@ -179,7 +180,11 @@ impl AccountCache {
     }
 
     pub fn is_complete(&self, bucket: BucketId) -> bool {
-        self.tables[bucket.index()].is_complete
+        self.complete_flags[bucket.index()]
+    }
+
+    pub fn get_complete_flags(&self) -> &[bool] {
+        &self.complete_flags
     }
 
     /// Allocates the empty table of `bucket` for all its `account_count` accounts, which the caller then inserts.
@@ -190,14 +195,15 @@ impl AccountCache {
             self.tables[bucket.index()] = Table {
                 index: HashTable::with_capacity(account_count),
                 rows: Vec::with_capacity(account_count),
-                is_complete: true,
             };
+            self.complete_flags[bucket.index()] = true;
         }
         fits
     }
 
     pub fn clear_bucket(&mut self, bucket: BucketId) {
         let table = std::mem::take(&mut self.tables[bucket.index()]);
+        self.complete_flags[bucket.index()] = false;
         self.row_count -= table.rows.len();
         for row in table.rows.iter().filter(|row| row.stamp & HAS_RECOVERY_KEY != 0) {
             self.recovery_keys.remove(&row.id);
@@ -218,7 +224,7 @@ impl AccountCache {
     }
 
     fn evict_table(&mut self, table_index: usize, evictable_height: Height) {
-        let Table { index, rows, is_complete } = &mut self.tables[table_index];
+        let Table { index, rows } = &mut self.tables[table_index];
         let old_count = rows.len();
         rows.retain_mut(|row| {
             let is_kept = row.get_written_height() > evictable_height || row.stamp & IS_RECENT != 0;
@@ -232,7 +238,7 @@ impl AccountCache {
             return;
         }
         self.row_count -= old_count - rows.len();
-        *is_complete = false;
+        self.complete_flags[table_index] = false;
         rows.shrink_to_fit();
         *index = HashTable::with_capacity(rows.len());
         let rehash = |index: &u32| hash_id(&self.hasher, rows[*index as usize].id);

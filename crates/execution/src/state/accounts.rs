@@ -52,6 +52,13 @@ impl State {
             .map(decode_row)
     }
 
+    /// Returns whether every account of every active bucket is cached.
+    pub fn has_all_accounts(&self) -> bool {
+        let flags = self.active_flags.iter().zip(self.accounts.get_complete_flags());
+        // Without an early exit the loop is vectorized.
+        flags.fold(true, |has_all, (is_active, is_complete)| has_all & (!is_active | is_complete))
+    }
+
     /// Returns whether `load_account` would read the store.
     #[inline]
     pub fn needs_account_read(&self, bucket: BucketId, id: AccountId) -> bool {

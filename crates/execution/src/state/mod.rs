@@ -42,6 +42,8 @@ pub struct State {
     pub write_log: WriteLog,
     pub undo: UndoLog,
     cache_info: Vec<BucketCacheInfo>,
+    /// Per bucket, whether its status is `Active`. Unlike `buckets`, it stays in the CPU cache during admission.
+    active_flags: Vec<bool>,
     accounts: AccountCache,
     /// Accounts that a scan of the store may miss, with the height that wrote them.
     new_accounts: BTreeMap<(BucketId, AccountId), Height>,
@@ -74,6 +76,7 @@ impl State {
             write_log: WriteLog::default(),
             undo: UndoLog::new(height),
             cache_info: buckets.iter().map(describe).collect(),
+            active_flags: buckets.iter().map(|bucket| bucket.status == BucketStatus::Active).collect(),
             buckets,
             accounts: AccountCache::new(config.account_bytes),
             new_accounts: BTreeMap::new(),
@@ -90,7 +93,7 @@ impl State {
 
     #[inline]
     pub fn is_active(&self, bucket: BucketId) -> bool {
-        self.buckets[bucket.index()].status == BucketStatus::Active
+        self.active_flags.get(bucket.index()) == Some(&true)
     }
 
     #[inline]
@@ -130,6 +133,7 @@ impl State {
 
     pub fn set_status(&mut self, bucket: BucketId, status: BucketStatus) {
         self.buckets[bucket.index()].status = status;
+        self.active_flags[bucket.index()] = status == BucketStatus::Active;
         self.cache_info[bucket.index()].status_height = self.write_height;
     }
 
