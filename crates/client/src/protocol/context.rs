@@ -121,6 +121,23 @@ impl Context {
         ValidatorId { shard, index }
     }
 
+    /// Chooses a validator to replace `failed`. Validators that fell silent at the same time may not be suspects
+    /// yet, so it prefers those that have answered since.
+    pub fn choose_replacement(&mut self, failed: ValidatorId, tried: &mut ValidatorSet) -> ValidatorId {
+        let state = &mut self.shards[failed.shard.index()];
+        let margin = state.save_latency.get_mean().unwrap_or(0) / 4;
+        let preferred =
+            ValidatorSet(state.write_health.list_more_recent(failed.index, margin).0 & state.eligible.0);
+        let is_usable = preferred.len() >= self.network.committee_size.weak_quorum();
+        match is_usable.then(|| state.write_health.choose(preferred, *tried)).flatten() {
+            Some(index) => {
+                tried.insert(index);
+                ValidatorId { index, ..failed }
+            }
+            None => self.choose_writer(failed.shard, tried),
+        }
+    }
+
     pub fn observe_header(&mut self, header: &BlockHeader) {
         let state = &mut self.shards[header.shard.index()];
         if header.height > state.newest_height {

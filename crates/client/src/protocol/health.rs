@@ -66,6 +66,17 @@ impl Health {
         }
     }
 
+    /// Returns the validators that answered a message sent over `margin` after the last one that `validator` did.
+    pub fn list_more_recent(&self, validator: ValidatorIndex, margin: Micros) -> ValidatorSet {
+        let threshold =
+            self.validators[validator.index()].answered_sent_at.map(|time| time.saturating_add(margin));
+        self.size
+            .members()
+            .iter()
+            .filter(|other| self.validators[other.index()].answered_sent_at > threshold)
+            .collect()
+    }
+
     pub fn record_answer(&mut self, validator: ValidatorIndex, sent_at: Micros, now: Micros) {
         let health = &mut self.validators[validator.index()];
         health.answered_sent_at = health.answered_sent_at.max(Some(sent_at));

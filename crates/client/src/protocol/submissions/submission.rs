@@ -133,7 +133,11 @@ impl Submission {
     fn send(&mut self, role: Role, context: &mut Context) {
         let leg = &mut self.legs[role as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
-        let validator = context.choose_writer(shard, &mut leg.tried);
+        let validator = if leg.is_waiting() && leg.current.validator.shard == shard {
+            context.choose_replacement(leg.current.validator, &mut leg.tried)
+        } else {
+            context.choose_writer(shard, &mut leg.tried)
+        };
         leg.start_attempt(validator, context.now);
         let Some(request) = self.request.as_ref().filter(|_| role == Role::Sender) else {
             context.send(validator, &ClientMessage::Watch { key: self.key, account: leg.account });

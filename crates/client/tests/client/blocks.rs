@@ -1,0 +1,32 @@
+use mojave_client::{ClientError, ClientEvent};
+use mojave_types::ShardId;
+
+use crate::world::{Behavior, World};
+
+#[test]
+fn follower_gets_every_block_once_despite_faulty_validators() {
+    for (count, behavior) in
+        [(3, Behavior::Silent), (3, Behavior::Down), (3, Behavior::AlterEntries), (9, Behavior::Pruned(20))]
+    {
+        let mut world = World::new();
+        world.run_transfers(1500);
+        world.set_behavior(count, behavior);
+        world.core.follow_blocks(ShardId(1), 3, world.now).unwrap();
+        world.run_for(20_000_000);
+        let pages = world.events.drain(..).map(|(_, event)| match event {
+            ClientEvent::Blocks { result, .. } => result.unwrap(),
+            event => panic!("expected Blocks, got {event:?}"),
+        });
+        assert_eq!(pages.flatten().collect::<Vec<_>>(), world.ledgers[1].blocks[2..], "{behavior:?}");
+    }
+}
+
+#[test]
+fn pruned_block_is_an_error_and_never_skipped() {
+    let mut world = World::new();
+    world.run_transfers(500);
+    world.set_behavior(10, Behavior::Pruned(5));
+    let call = world.core.follow_blocks(ShardId(0), 1, world.now).unwrap();
+    let result = Err(ClientError::BlocksUnavailable { shard: ShardId(0), height: 1, next_height: Some(5) });
+    assert_eq!(world.wait(call), ClientEvent::Blocks { call, result });
+}

@@ -1,0 +1,10 @@
+//! The client core against a model of committees, in virtual time.
+
+#![allow(clippy::unwrap_used)]
+
+mod blocks;
+mod key_file;
+mod ledger;
+mod reads;
+mod submissions;
+mod world;

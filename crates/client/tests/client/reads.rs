@@ -1,0 +1,105 @@
+use mojave_client::{ClientError, ClientEvent, ReadResult};
+use mojave_types::*;
+
+use crate::world::{Behavior, World, build_account};
+
+fn read_account(world: &mut World, bucket: u16) -> ReadResult {
+    let call = world.core.read(Query::Account(build_account(1, bucket)), world.now).unwrap();
+    match world.wait(call) {
+        ClientEvent::Read { result, .. } => result.unwrap(),
+        event => panic!("expected Read, got {event:?}"),
+    }
+}
+
+fn count_reads(world: &World) -> usize {
+    world.count_sent(|_, message| matches!(message, ClientMessage::Read { .. }))
+}
+
+#[test]
+fn concurrent_reads_share_one_probe_and_ask_a_weak_quorum() {
+    let mut world = World::new();
+    for _ in 0..300 {
+        world.core.read(Query::Account(build_account(1, 0)), world.now).unwrap();
+    }
+    world.run_until_idle();
+    assert_eq!((world.events.len(), world.sent.len(), count_reads(&world)), (300, 10 + 2 * 4, 2 * 4));
+}
+
+#[test]
+fn read_never_joins_a_probe_that_started_before_it() {
+    let mut world = World::new();
+    world.core.read(Query::Header, world.now).unwrap();
+    world.run_for(1000);
+    read_account(&mut world, 0);
+    assert_eq!(world.count_sent(|_, message| matches!(message, ClientMessage::ProbeHeight { .. })), 20);
+}
+
+#[test]
+fn f_validators_can_neither_forge_nor_age_nor_block_a_read() {
+    let behaviors = [0, 1 << 63].map(Behavior::LieAboutState);
+    for behavior in
+        behaviors.into_iter().chain([Behavior::Silent, Behavior::Down, Behavior::Pruned(Height::MAX)])
+    {
+        let mut world = World::new();
+        world.run_transfers(200);
+        world.set_behavior(3, behavior);
+        let (height, started_at) = (world.ledgers[0].blocks.len() as u64, world.now);
+        for _ in 0..20 {
+            let read = read_account(&mut world, 0);
+            assert!(
+                matches!(read.answer, Answer::Account(Some(account)) if account.balance == height),
+                "{behavior:?}"
+            );
+        }
+        assert!(world.now - started_at < 20 * 160_000, "{behavior:?}: {}", world.now - started_at);
+    }
+}
+
+#[test]
+fn read_follows_a_moved_bucket() {
+    let mut world = World::new();
+    world.move_bucket(0, 1);
+    assert_eq!(read_account(&mut world, 0).shard, ShardId(1));
+    let call = world.core.read_shard(ShardId(0), Query::Account(build_account(1, 0)), world.now).unwrap();
+    let result = Err(ClientError::Refused(Refusal::WrongShard { owner: ShardId(1) }));
+    assert_eq!(world.wait(call), ClientEvent::Read { call, result });
+}
+
+#[test]
+fn read_outlasts_an_outage_of_the_whole_committee() {
+    let mut world = World::new();
+    world.set_behavior(10, Behavior::Down);
+    let call = world.core.read(Query::Header, world.now).unwrap();
+    world.run_for(5_000_000);
+    world.behaviors.clear();
+    assert!(matches!(world.wait(call), ClientEvent::Read { result: Ok(_), .. }));
+}
+
+#[test]
+fn read_at_a_pruned_height_fails() {
+    let mut world = World::new();
+    world.set_behavior(10, Behavior::Pruned(5));
+    let call = world.core.read_at(ShardId(0), 0, Query::Header, world.now).unwrap();
+    let result = Err(ClientError::HeightUnavailable { shard: ShardId(0), height: 0 });
+    assert_eq!(world.wait(call), ClientEvent::Read { call, result });
+}
+
+#[test]
+fn look_up_and_proof_follow_the_route() {
+    let mut world = World::new();
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+    let key = request.request.key;
+    let call = world.core.look_up(key, world.now).unwrap();
+    assert_eq!(world.wait(call), ClientEvent::LookedUp { call, result: Ok(None) });
+
+    let early_proof = world.core.prove(key, world.now).unwrap();
+    world.run_for(500_000);
+    world.core.send_duplicate(&request, world.now);
+    assert_eq!(world.wait_for_outcome(early_proof).unwrap().status(), Status::Settled);
+
+    let call = world.core.look_up(key, world.now).unwrap();
+    let ClientEvent::LookedUp { result: Ok(Some(found)), .. } = world.wait(call) else { panic!("no record") };
+    assert_eq!((found.account, found.record.status), (build_account(2, 1), Status::Settled));
+    let late_proof = world.core.prove(key, world.now).unwrap();
+    assert_eq!(world.wait_for_outcome(late_proof).unwrap().entry().step, Step::Replay);
+}

@@ -1,0 +1,328 @@
+//! One client core and the validators of two modelled shards, 25 ms apart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use mojave_client::{CallId, ClientConfig, ClientCore, ClientError, ClientEvent, Outcome};
+use mojave_crypto::MerkleTree;
+use mojave_types::testing::{build_genesis, derive_key};
+use mojave_types::*;
+
+use crate::ledger::{Ledger, build_entry};
+
+pub const ONE_WAY_DELAY: Micros = 25_000;
+const BLOCK_INTERVAL: Micros = 55_000;
+const TICK: Micros = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Silent,
+    /// Every frame for it causes a failed dial.
+    Down,
+    Refuse(Refusal),
+    /// Drops submissions, but reports their entries when another validator orders them.
+    OnlyWatch,
+    /// Answers at once with an invented outcome under invalid signatures.
+    ForgeCertificate,
+    /// Sends the true header and entries with invalid signatures, ahead of the honest validators.
+    CorruptSignatures,
+    /// Sends the true certificate with altered entries, and altered blocks.
+    AlterEntries,
+    /// Reports this height, and false answers.
+    LieAboutState(Height),
+    /// Has pruned the blocks and versions below this height.
+    Pruned(Height),
+}
+
+pub struct World {
+    pub network: Arc<Network>,
+    pub core: ClientCore,
+    pub now: Micros,
+    pub ownership: Ownership,
+    pub ledgers: Vec<Ledger>,
+    pub behaviors: BTreeMap<ValidatorId, Behavior>,
+    pub eligible: ValidatorSet,
+    /// No shard closes a block before this time.
+    pub stalled_until: Micros,
+    pub events: Vec<(Micros, ClientEvent)>,
+    pub sent: Vec<(ValidatorId, ClientMessage)>,
+    watches: BTreeMap<RequestKey, BTreeSet<(ValidatorId, AccountId)>>,
+    to_validators: BTreeMap<Micros, Vec<(ValidatorId, ClientMessage)>>,
+    to_client: BTreeMap<Micros, Vec<(ValidatorId, Option<ServerMessage>)>>,
+}
+
+/// Returns an account in `bucket`, which genesis gives to shard `bucket` modulo 2.
+pub fn build_account(prefix: u8, bucket: u16) -> AccountId {
+    AccountId([prefix; 16]).with_bucket(BucketId(bucket))
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::with_config(ClientConfig::default())
+    }
+
+    pub fn with_config(config: ClientConfig) -> Self {
+        let network = Arc::new(Network::new(build_genesis(2, 10)).unwrap());
+        Self {
+            core: ClientCore::new(network.clone(), config, [7; 32]),
+            network,
+            now: 1_000_000_000,
+            ownership: Ownership::for_genesis(2),
+            ledgers: vec![Ledger::default(), Ledger::default()],
+            behaviors: BTreeMap::new(),
+            eligible: ValidatorSet::full(10),
+            stalled_until: 0,
+            events: Vec::new(),
+            sent: Vec::new(),
+            watches: BTreeMap::new(),
+            to_validators: BTreeMap::new(),
+            to_client: BTreeMap::new(),
+        }
+    }
+
+    /// Gives `behavior` to the first `count` validators of each shard.
+    pub fn set_behavior(&mut self, count: usize, behavior: Behavior) {
+        let faulty = self.network.validators().filter(|id| id.index.index() < count);
+        self.behaviors = faulty.map(|id| (id, behavior)).collect();
+    }
+
+    pub fn move_bucket(&mut self, bucket: u16, destination: u16) {
+        self.ownership.owners[usize::from(bucket)] = ShardId(destination);
+        self.ownership.epoch += 1;
+    }
+
+    pub fn sign_transfer(&mut self, from: AccountId, to: AccountId) -> SignedRequest {
+        let key = RequestKey { account: from, id: self.core.create_request_id(self.now) };
+        let request = Request { key, expires_at_ms: None, operation: Operation::Transfer { to, amount: 5 } };
+        request.sign(&self.network, &derive_key("sender"))
+    }
+
+    /// Submits a transfer from shard 0 to shard 1.
+    pub fn submit_transfer(&mut self) -> CallId {
+        let request = self.sign_transfer(build_account(1, 0), build_account(2, 1));
+        self.core.submit(request, self.now).unwrap()
+    }
+
+    /// Submits one transfer per millisecond. Returns their latencies in ascending order, once all have settled.
+    pub fn run_transfers(&mut self, count: usize) -> Vec<Micros> {
+        let mut started_at = BTreeMap::new();
+        for _ in 0..count {
+            started_at.insert(self.submit_transfer(), self.now);
+            self.run_for(TICK);
+        }
+        self.run_until_idle();
+        let mut latencies = Vec::new();
+        for (time, event) in self.events.drain(..) {
+            if let ClientEvent::Finished { call, result } = event {
+                assert_eq!(result.unwrap().status(), Status::Settled);
+                latencies.push(time - started_at.remove(&call).unwrap());
+            }
+        }
+        assert_eq!(started_at.len(), 0);
+        latencies.sort_unstable();
+        latencies
+    }
+
+    /// Returns the last event of `call`.
+    pub fn wait(&mut self, call: CallId) -> ClientEvent {
+        self.run_until_idle();
+        self.events.iter().rfind(|(_, event)| event.call() == call).unwrap().1.clone()
+    }
+
+    pub fn wait_for_outcome(&mut self, call: CallId) -> Result<Outcome, ClientError> {
+        match self.wait(call) {
+            ClientEvent::Finished { result, .. } => result,
+            event => panic!("expected Finished, got {event:?}"),
+        }
+    }
+
+    pub fn count_sent(&self, is_counted: impl Fn(ValidatorId, &ClientMessage) -> bool) -> usize {
+        self.sent.iter().filter(|(to, message)| is_counted(*to, message)).count()
+    }
+
+    pub fn run_until_idle(&mut self) {
+        let limit = self.now + 120_000_000;
+        while self.core.count_in_flight() > 0 {
+            assert!(self.now < limit, "{} calls never end", self.core.count_in_flight());
+            self.run_for(TICK);
+        }
+    }
+
+    /// Polls the core only after input or at its deadline, so that a missing deadline fails the test.
+    pub fn run_for(&mut self, duration: Micros) {
+        for _ in 0..duration / TICK {
+            for (from, message) in self.to_client.remove(&self.now).unwrap_or_default() {
+                match message {
+                    Some(message) => self.core.handle_frame(from, &encode(&message), self.now),
+                    None => self.core.handle_disconnect(from, self.now),
+                }
+            }
+            if self.core.next_deadline().is_some_and(|deadline| deadline <= self.now) {
+                self.core.poll(self.now);
+            }
+            self.events.extend(std::iter::from_fn(|| self.core.next_event()).map(|event| (self.now, event)));
+            let arrivals = self.to_validators.entry(self.now + ONE_WAY_DELAY).or_default();
+            self.core.drain_frames(|to, frame| arrivals.push((to, decode(frame).unwrap())));
+            self.sent.extend(arrivals.iter().cloned());
+            for (to, message) in self.to_validators.remove(&self.now).unwrap_or_default() {
+                self.handle_message(to, message);
+            }
+            if self.now.is_multiple_of(BLOCK_INTERVAL) && self.now >= self.stalled_until {
+                self.network.shards().for_each(|shard| self.close_block(shard));
+            }
+            self.now += TICK;
+        }
+    }
+
+    fn reply(&mut self, from: ValidatorId, message: ServerMessage) {
+        let lead = if self.behaviors.contains_key(&from) { TICK } else { 0 };
+        self.to_client.entry(self.now + ONE_WAY_DELAY - lead).or_default().push((from, Some(message)));
+    }
+
+    fn handle_message(&mut self, to: ValidatorId, message: ClientMessage) {
+        let behavior = self.behaviors.get(&to).copied();
+        let ledger = &self.ledgers[to.shard.index()];
+        let reply = match (message, behavior) {
+            (_, Some(Behavior::Silent)) => return,
+            (_, Some(Behavior::Down)) => {
+                return self.to_client.entry(self.now + ONE_WAY_DELAY).or_default().push((to, None));
+            }
+            (ClientMessage::Submit(SignedRequest { request, .. }), _) => {
+                let (key, digest) = (request.key, request.compute_digest());
+                let step = Step::Request { expires_at_ms: None, operation: request.operation };
+                return self.subscribe(to, Entry { digest, ..build_entry(key, key.account, step) });
+            }
+            (ClientMessage::Watch { key, account }, _) => {
+                return self.subscribe(to, build_entry(key, account, Step::Replay));
+            }
+            (ClientMessage::ProbeHeight { id }, Some(Behavior::LieAboutState(executed))) => {
+                ServerMessage::Height { id, executed }
+            }
+            (ClientMessage::ProbeHeight { id }, _) => {
+                ServerMessage::Height { id, executed: ledger.blocks.len() as u64 }
+            }
+            (ClientMessage::Read { id, queries, .. }, Some(Behavior::LieAboutState(_))) => {
+                ServerMessage::Answers { id, answers: vec![Answer::Account(None); queries.len()] }
+            }
+            (ClientMessage::Read { id, height, .. }, Some(Behavior::Pruned(oldest))) if height < oldest => {
+                ServerMessage::ReadUnavailable { id }
+            }
+            (ClientMessage::Read { id, height, queries }, _) if height <= ledger.blocks.len() as u64 => {
+                let answers =
+                    queries.iter().map(|query| self.answer_query(to.shard, height, query)).collect();
+                ServerMessage::Answers { id, answers }
+            }
+            (ClientMessage::GetBlocks { id, first_height }, Some(Behavior::Pruned(oldest)))
+                if first_height < oldest =>
+            {
+                ServerMessage::BlocksUnavailable { id, next_height: Some(oldest) }
+            }
+            (ClientMessage::GetBlocks { id, first_height }, _)
+                if first_height <= ledger.blocks.len() as u64 =>
+            {
+                let mut blocks: Vec<_> =
+                    ledger.blocks[first_height as usize - 1..].iter().take(2).cloned().collect();
+                if behavior == Some(Behavior::AlterEntries) {
+                    blocks[0].entries.pop();
+                }
+                ServerMessage::Blocks { id, blocks: blocks.iter().map(encode).collect() }
+            }
+            _ => return,
+        };
+        self.reply(to, reply);
+    }
+
+    /// Every account exists, and its balance is the height of the read.
+    fn answer_query(&self, shard: ShardId, height: Height, query: &Query) -> Answer {
+        let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
+        match query {
+            _ if owner != shard => Answer::Refused(Refusal::WrongShard { owner }),
+            Query::Ownership => Answer::Ownership(self.ownership.clone()),
+            Query::Record { key, account } => {
+                Answer::Record(self.ledgers[shard.index()].records.get(&(*key, *account)).cloned())
+            }
+            _ => {
+                let key = self.network.genesis.operator_key;
+                Answer::Account(Some(Account { balance: height, key, recovery_key: None, is_frozen: false }))
+            }
+        }
+    }
+
+    /// `entry` is a request to order, or the replay that a watch may need.
+    fn subscribe(&mut self, to: ValidatorId, entry: Entry) {
+        let (key, account) = (entry.key, entry.account);
+        let owner = self.ownership.get_owner(account.bucket());
+        let ledger = &mut self.ledgers[to.shard.index()];
+        let record = ledger.records.get(&(key, account));
+        let needs_proof = record.is_some_and(|record| record.status.is_final() || account != key.account);
+        match self.behaviors.get(&to).copied() {
+            Some(Behavior::Refuse(refusal)) => {
+                return self.reply(to, ServerMessage::Refused { key, account, refusal });
+            }
+            Some(Behavior::ForgeCertificate) => return self.forge_outcome(to, entry),
+            _ if owner != to.shard => {
+                return self.reply(
+                    to,
+                    ServerMessage::Refused { key, account, refusal: Refusal::WrongShard { owner } },
+                );
+            }
+            Some(Behavior::OnlyWatch) => {}
+            _ if entry.step != Step::Replay || needs_proof => ledger.order(entry, self.now),
+            _ => {}
+        }
+        self.watches.entry(key).or_default().insert((to, account));
+    }
+
+    fn forge_outcome(&mut self, from: ValidatorId, entry: Entry) {
+        let entry = Entry { status: Status::Rejected(RejectCode::Expired), ..entry };
+        let tree = MerkleTree::new(vec![mojave_crypto::hash_leaf(&encode(&entry))]);
+        let mut certificate =
+            testing::certify_header(&self.network, BlockHeader { shard: from.shard, ..Default::default() });
+        certificate.header.entries_root = tree.root();
+        self.reply(
+            from,
+            ServerMessage::Entries {
+                certificate,
+                entries: vec![ProvenEntry { entry, path: tree.build_path(0) }],
+            },
+        );
+    }
+
+    fn close_block(&mut self, shard: ShardId) {
+        let header =
+            BlockHeader { shard, epoch: self.ownership.epoch, eligible: self.eligible, ..Default::default() };
+        let ledger = &mut self.ledgers[shard.index()];
+        let Some((tree, receipts)) = ledger.close_block(&self.network, header, &self.ownership, self.now)
+        else {
+            return;
+        };
+        let block = ledger.blocks.last().unwrap().clone();
+        let mut replies: BTreeMap<ValidatorId, Vec<ProvenEntry>> = BTreeMap::new();
+        for (index, entry) in block.entries.iter().enumerate().rev() {
+            let is_match = |(validator, account): &(ValidatorId, AccountId)| {
+                validator.shard == shard && (entry.status.is_final() || *account == entry.account)
+            };
+            for (validator, _) in self.watches.entry(entry.key).or_default().extract_if(.., is_match) {
+                replies
+                    .entry(validator)
+                    .or_default()
+                    .push(ProvenEntry { entry: entry.clone(), path: tree.build_path(index) });
+            }
+        }
+        for (validator, mut entries) in replies {
+            let mut certificate = block.certificate.clone();
+            match self.behaviors.get(&validator) {
+                Some(Behavior::Silent | Behavior::Down) => continue,
+                Some(Behavior::CorruptSignatures) => certificate.signatures[0].0[0] ^= 1,
+                Some(Behavior::AlterEntries) => {
+                    entries[0].entry.status = Status::Rejected(RejectCode::Expired)
+                }
+                _ => {}
+            }
+            self.reply(validator, ServerMessage::Entries { certificate, entries });
+        }
+        for receipt in receipts {
+            self.ledgers[self.ownership.get_owner(receipt.account.bucket()).index()].order(receipt, self.now);
+        }
+    }
+}
