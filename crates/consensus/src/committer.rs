@@ -3,10 +3,11 @@
 use mojave_crypto::{Digest, hash_parts};
 use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
+use crate::VertexId;
 use crate::dag::Dag;
 use crate::planted::PlantedBug;
 use crate::position::Position;
-use crate::{Vertex, VertexId};
+use crate::vertex::Node;
 
 /// Returns the coin of a round, or `None` while too few of its shares are known.
 pub(crate) type CoinSource<'a> = dyn FnMut(Round) -> Option<Digest> + 'a;
@@ -39,8 +40,8 @@ pub(crate) fn shuffle_authors(coin: Digest, purpose: &str, authors: ValidatorSet
     order
 }
 
-fn get_complete_vertex(dag: &Dag, id: VertexId) -> &Vertex {
-    dag.get_node(id).expect("the history of a complete vertex is held down to the floor").vertex()
+fn get_complete_node(dag: &Dag, id: VertexId) -> &Node {
+    dag.get_node(id).expect("the history of a complete vertex is held down to the floor")
 }
 
 fn has_strong_path(dag: &Dag, source: VertexId, target: VertexId) -> bool {
@@ -128,9 +129,11 @@ impl Committer {
         let first_index = self.open_block.len();
         let mut stack = vec![leader];
         while let Some(id) = stack.pop() {
-            if id.round >= self.position.floor && self.position.mark_committed(id) {
+            if id.round >= self.position.floor && !self.position.is_committed(id) {
+                let node = get_complete_node(dag, id);
+                self.position.mark_committed(id, node.parent_set);
                 self.open_block.push(id);
-                stack.extend(get_complete_vertex(dag, id).iter_links().map(|link| link.id));
+                stack.extend(node.vertex().iter_links().map(|link| link.id));
             }
         }
         let get_rank = |id: &VertexId| self.author_order.iter().position(|author| *author == id.author);
@@ -138,21 +141,13 @@ impl Committer {
     }
 
     fn close_block(&mut self, last_leader: VertexId, dag: &Dag) -> Block {
-        let parents = get_complete_vertex(dag, last_leader).iter_strong_links();
+        let parents = get_complete_node(dag, last_leader).vertex().iter_strong_links();
         let mut timestamps: Vec<_> =
-            parents.map(|link| get_complete_vertex(dag, link.id).timestamp_ms).collect();
+            parents.map(|link| get_complete_node(dag, link.id).vertex().timestamp_ms).collect();
         timestamps.sort_unstable();
         let timestamp_ms = timestamps.get(self.size.max_faulty()).copied().unwrap_or(0);
 
-        // A round is scored two rounds late, when nearly all of its vertices are committed.
-        let next_round = last_leader.round.max(self.position.round + 1);
-        for round in (self.position.round - 1).max(2)..next_round - 1 {
-            let children = self.position.get_committed_authors(round).iter();
-            let nodes = children.filter_map(|author| dag.get_node(VertexId { round, author }));
-            self.position.score_links(self.size, &nodes.map(|node| node.parent_set).collect::<Vec<_>>());
-        }
-        self.position.round = next_round;
-        self.position.raise_floor(next_round.saturating_sub(self.gc_depth));
+        self.position.advance_round(self.size, last_leader.round.max(self.position.round + 1), self.gc_depth);
         self.eligible = self.position.compute_eligible(self.size);
         Block { last_leader, timestamp_ms, vertices: std::mem::take(&mut self.open_block) }
     }

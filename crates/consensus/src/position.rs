@@ -24,11 +24,20 @@ pub(crate) struct Position {
     miss_scores: Vec<u32>,
     /// The committed authors of each round from the floor on.
     committed: BTreeMap<Round, ValidatorSet>,
+    /// The strong links of the committed vertices of each unscored round. They are kept here, because after a
+    /// state sync a block can close before the vertices of earlier blocks are held again.
+    unscored_links: BTreeMap<Round, Vec<ValidatorSet>>,
 }
 
 impl Position {
     pub fn create_genesis(size: CommitteeSize) -> Self {
-        Self { round: 1, floor: 1, miss_scores: vec![0; size.0], committed: BTreeMap::new() }
+        Self {
+            round: 1,
+            floor: 1,
+            miss_scores: vec![0; size.0],
+            committed: BTreeMap::new(),
+            unscored_links: BTreeMap::new(),
+        }
     }
 
     pub fn get_committed_authors(&self, round: Round) -> ValidatorSet {
@@ -39,18 +48,32 @@ impl Position {
         self.get_committed_authors(id.round).contains(id.author)
     }
 
-    /// Returns whether `id` was uncommitted.
-    pub fn mark_committed(&mut self, id: VertexId) -> bool {
-        self.committed.entry(id.round).or_default().insert(id.author)
+    /// Commits the vertex `id`, whose strong links are `parents`.
+    pub fn mark_committed(&mut self, id: VertexId, parents: ValidatorSet) {
+        self.committed.entry(id.round).or_default().insert(id.author);
+        if id.round >= self.get_first_unscored_round() {
+            self.unscored_links.entry(id.round).or_default().push(parents);
+        }
     }
 
-    pub fn raise_floor(&mut self, floor: Round) {
-        self.floor = self.floor.max(floor);
+    /// A round is scored two rounds late, when nearly all of its vertices are committed. Round 1 has no links.
+    fn get_first_unscored_round(&self) -> Round {
+        (self.round - 1).max(2)
+    }
+
+    /// Moves the decision to `next_round`, scores the rounds that it passes, and raises the floor.
+    pub fn advance_round(&mut self, size: CommitteeSize, next_round: Round, gc_depth: Round) {
+        for round in self.get_first_unscored_round()..next_round - 1 {
+            let parent_sets = self.unscored_links.remove(&round).unwrap_or_default();
+            self.score_links(size, &parent_sets);
+        }
+        self.round = next_round;
+        self.floor = self.floor.max(next_round.saturating_sub(gc_depth));
         self.committed = self.committed.split_off(&self.floor);
     }
 
     /// Scores one round, given the strong links of each of its committed vertices.
-    pub fn score_links(&mut self, size: CommitteeSize, parent_sets: &[ValidatorSet]) {
+    fn score_links(&mut self, size: CommitteeSize, parent_sets: &[ValidatorSet]) {
         for (author, score) in size.members().iter().zip(&mut self.miss_scores) {
             let miss_count = parent_sets.iter().filter(|parents| !parents.contains(author)).count();
             *score -= *score / MISS_DECAY_ROUNDS;

@@ -12,8 +12,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::planted::select_bug;
-use crate::vertex::Node;
-use crate::{GC_DEPTH, Proposal, VertexRef};
+
+use crate::{GC_DEPTH, Proposal, Vertex, VertexRef};
 
 fn compute_coin(seed: u64, round: Round) -> Digest {
     hash_parts(&[&seed.to_le_bytes(), &round.to_le_bytes()])
@@ -220,4 +220,34 @@ fn ledger_time_is_the_smallest_timestamp_that_f_authors_cannot_lower() {
     }
     let first_authors: ValidatorSet = view.blocks.iter().map(|(block, _)| block.vertices[0].author).collect();
     assert_eq!(first_authors.len(), 10, "every author is sometimes first in a block");
+}
+
+/// After a state sync the DAG is fetched again, and a vertex that an earlier block committed may arrive last.
+#[test]
+fn block_does_not_depend_on_committed_vertices_outside_its_history() {
+    let size = CommitteeSize(4);
+    let mut closed_count = 0;
+    for seed in 0..300 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let vertices = generate_dag(size, 30, &mut rng);
+        let blocks = run_view(View::new(size, 4, seed), &vertices, &mut rng);
+        for (previous, expected) in blocks.iter().zip(&blocks[1..]) {
+            let round = previous.1.round - 1;
+            for author in previous.1.get_committed_authors(round).iter() {
+                let mut view = View::new(size, 4, seed);
+                view.blocks.push(previous.clone());
+                view.restart();
+                let is_delivered = |id: VertexId| id != VertexId { round, author } && id.round <= round + 3;
+                for (node, is_certified) in vertices.iter().filter(|(node, _)| is_delivered(node.id())) {
+                    view.deliver_vertex(node, *is_certified);
+                }
+                assert!(
+                    view.blocks.get(1).is_none_or(|block| block == expected),
+                    "seed {seed}, round {round}"
+                );
+                closed_count += usize::from(view.blocks.len() > 1);
+            }
+        }
+    }
+    assert!(closed_count > 0, "no block closed without the withheld vertex");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use mojave_crypto::Digest;
 use mojave_types::storage::Log;
-use mojave_types::{Micros, Round, ValidatorSet};
+use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
 
 use super::{Consensus, IMMEDIATELY};
 use crate::position::Position;
@@ -19,7 +19,7 @@ const RESERVED_BATCH_COUNT: usize = 2;
 const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
 /// Further batches are not re-proposed. Clients and relayers send their contents again.
 const MAX_REQUEUED_BATCHES: usize = 1024;
-/// An ineligible author whose vertex is about to be certified gets this fraction of the grace period.
+/// An ineligible author whose vertex has f+1 votes gets this fraction of the grace period.
 const INELIGIBLE_GRACE_DIVISOR: u64 = 16;
 
 /// A time since which no round has run, and the first round whose parents are all newer.
@@ -78,7 +78,7 @@ impl Proposer {
     }
 
     /// Forgets what `position` has committed, and requeues the own batches that it never will commit.
-    pub fn apply_position(&mut self, position: &Position, own_index: mojave_types::ValidatorIndex) {
+    pub fn apply_position(&mut self, position: &Position, own_index: ValidatorIndex) {
         self.uncommitted_vertices.retain(|id| id.round >= position.floor && !position.is_committed(*id));
         self.uncertified.retain(|round, _| *round >= position.floor);
         self.uncommitted_batches.retain(|&round, digests| {
@@ -197,16 +197,10 @@ impl Consensus {
         if uncertified.0 & self.committer.eligible().0 & present != 0 {
             return self.timeouts.get_grace();
         }
-        let is_nearly_certified = |author| {
-            self.dag
-                .get_entry(VertexId { round, author })
-                .is_some_and(|entry| entry.votes.len() > self.size.weak_quorum() / 2)
-        };
-        if uncertified.iter().any(is_nearly_certified) {
-            self.timeouts.get_grace() / INELIGIBLE_GRACE_DIVISOR
-        } else {
-            0
-        }
+        let is_in_progress = self.dag.iter_entries(round).any(|(author, entry)| {
+            uncertified.contains(author) && entry.votes.len() >= self.size.weak_quorum()
+        });
+        if is_in_progress { self.timeouts.get_grace() / INELIGIBLE_GRACE_DIVISOR } else { 0 }
     }
 
     fn can_carry_payload(&mut self, round: Round) -> bool {

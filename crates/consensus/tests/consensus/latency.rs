@@ -73,10 +73,7 @@ fn print_latency_table() {
             scenarios.push(Scenario { crashed_count, withholder_count, packet_loss, bytes_per_millisecond });
         }
     }
-    let mut timing = Timing::default();
-    if let Ok(value) = std::env::var("GRACE") {
-        timing.grace_percent = value.parse().unwrap();
-    }
+    let timing = Timing::default();
     std::thread::scope(|scope| {
         let timing = &timing;
         let threads: Vec<_> = scenarios
