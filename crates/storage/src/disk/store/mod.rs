@@ -45,6 +45,11 @@ impl Failure {
     }
 }
 
+/// Prepares the removal of a database's files. A scan that is still running keeps its tables open.
+fn close_database(database: Arc<Database>) {
+    database.stop_compactions();
+}
+
 pub struct DiskStore {
     path: PathBuf,
     current: RwLock<Arc<Database>>,
@@ -187,7 +192,7 @@ impl StateStore for DiskStore {
         let path = self.path.join(DATABASES_NAME).join(id.to_string());
         let mut replacement = self.lock_replacement();
         if let Some(previous) = replacement.take_if(|previous| previous.get_path() != path) {
-            previous.stop_compactions();
+            close_database(previous);
         }
         replacement
             .get_or_insert_with(|| Arc::new(self.failure.check(self.open_replacement_database(&path))))
@@ -200,15 +205,14 @@ impl StateStore for DiskStore {
         let name = database.get_path().file_name().unwrap_or_default().to_string_lossy();
         self.failure.check(files::write_value(&self.path.join(CURRENT_NAME), name.as_ref()));
         let previous = std::mem::replace(&mut *self.current.write().expect(UNPOISONED), database);
-        // A scan that is still running keeps its tables open.
-        previous.stop_compactions();
+        close_database(previous);
         self.failure.check(self.remove_other_databases(None));
     }
 
     fn discard_replacement(&self) {
         let mut replacement = self.lock_replacement();
         if let Some(previous) = replacement.take() {
-            previous.stop_compactions();
+            close_database(previous);
         }
         self.failure.check(self.remove_other_databases(None));
     }
