@@ -8,6 +8,10 @@ use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, ge
 
 use crate::Subject;
 
+/// A chunk's buffer is allocated once, unless the chunk or its last row is unusually large.
+const MAX_RESERVED_BYTES: usize = 8 << 20;
+const LAST_ROW_RESERVE_BYTES: usize = 1 << 10;
+
 /// The rows of a checkpoint that belong to one subject.
 #[derive(Clone)]
 pub struct Selection {
@@ -35,7 +39,8 @@ impl Selection {
     /// then keeps the key range of future moves free.
     pub fn read_chunk(&self, reader: &dyn StateReader, first_key: &[u8], target_bytes: usize) -> Chunk {
         let start = [&self.omitted_prefix, first_key].concat();
-        let mut chunk = Chunk { bytes: Vec::new(), next_key: None };
+        let capacity = target_bytes.min(MAX_RESERVED_BYTES) + LAST_ROW_RESERVE_BYTES;
+        let mut chunk = Chunk { bytes: Vec::with_capacity(capacity), next_key: None };
         let mut first_group = None;
         for partition in self.partitions.iter().filter(|partition| partition.end()[..] > start[..]) {
             let group = partition.0 >> 16;

@@ -31,6 +31,9 @@ impl SyncService {
                 ..previous_stages.get(&id).copied().unwrap_or_default()
             };
             self.stages.insert(id, stage);
+            if !previous_stages.contains_key(&id) {
+                tracing::info!(%id, %source, size_bytes = manifest.size_bytes, "staging a bucket");
+            }
             if stage.is_complete || self.phase.blocks_execution() {
                 continue;
             }
@@ -81,6 +84,7 @@ impl SyncService {
     }
 
     pub(crate) fn complete_stage(&mut self, id: MoveId) {
+        tracing::info!(%id, "staged a bucket");
         self.stages.entry(id).and_modify(|stage| stage.is_complete = true);
     }
 

@@ -232,6 +232,7 @@ impl Server {
                 self.open_source(Subject::Move(id), catalog).and_then(Source::get_manifest_id)
             {
                 self.exports.entry(id).and_modify(|export| export.has_attested = true);
+                tracing::info!(%id, size_bytes = manifest.size_bytes, "exported a bucket");
                 outbox.push(Output::Attest(Attestation::Exported { id, manifest }));
             }
         }
