@@ -71,7 +71,7 @@ pub trait PayloadSource {
     fn take_batches(&mut self, max_count: usize) -> Vec<Batch>;
 }
 
-/// One closed block with payload.
+/// One closed block with payload. After 1,024 rounds without payload there is one without batches.
 #[derive(Clone, Debug)]
 pub struct Commit {
     /// The round of the block's last leader. It never decreases, but two commits may share it.

@@ -1,11 +1,11 @@
-//! The decisions with payload that the log retains, and the cursor of their consumer.
+//! The commits that the log retains, and the cursor of their consumer.
 
 use std::collections::VecDeque;
 
 use mojave_types::Round;
 use mojave_types::storage::{Log, LogPosition};
 
-use crate::record::{Decision, Record};
+use crate::record::{Decision, DecisionKind, Record};
 
 /// This many decisions after the cursor are in memory, and their batches are fetched. The rest wait on disk.
 const MAX_LOADED_DECISIONS: usize = 128;
@@ -38,8 +38,8 @@ impl CommitQueue {
         Self { entries: VecDeque::from([genesis]), cursor: 0, loaded: VecDeque::new() }
     }
 
-    /// Returns `position.round` of the newest decision with payload or jump.
-    pub fn get_payload_round(&self) -> Round {
+    /// Returns `position.round` of the newest commit or jump.
+    pub fn get_commit_round(&self) -> Round {
         self.entries[self.entries.len() - 1].round
     }
 
@@ -59,11 +59,10 @@ impl CommitQueue {
         record_position: LogPosition,
         record_end: LogPosition,
     ) {
-        let is_consecutive = decision.previous_round == Some(self.get_payload_round());
-        if decision.batches.is_empty() && decision.previous_round.is_some() {
+        if decision.kind == DecisionKind::Empty {
             return;
         }
-        if !is_consecutive {
+        if decision.kind == DecisionKind::Jump || decision.previous_round != self.get_commit_round() {
             self.entries.clear();
             self.loaded.clear();
             self.cursor = 0;

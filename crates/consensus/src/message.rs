@@ -80,8 +80,8 @@ pub struct Progress {
     pub round: Round,
     /// It needs the committee to propose up to this round.
     pub required_round: Round,
-    /// Its first undecided round after its newest block with payload.
-    pub payload_round: Round,
+    /// Its first undecided round after its newest commit.
+    pub commit_round: Round,
     /// Its log is incomplete below this round.
     pub oldest_round: Round,
 }
@@ -97,7 +97,7 @@ impl Evidence {
 
 impl Progress {
     fn is_well_formed(&self) -> bool {
-        self.round.max(self.required_round).max(self.payload_round).max(self.oldest_round) <= MAX_ROUND
+        self.round.max(self.required_round).max(self.commit_round).max(self.oldest_round) <= MAX_ROUND
     }
 }
 

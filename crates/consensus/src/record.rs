@@ -28,12 +28,22 @@ pub(crate) enum Record {
     Signing(SigningState),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum DecisionKind {
+    /// A block that becomes a `Commit`.
+    Commit,
+    /// A block without payload, which only moves the position.
+    Empty,
+    Jump,
+}
+
 /// A closed block, or a jump to a position that came from a snapshot.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Decision {
     pub position: Position,
-    /// `position.round` of the previous decision with payload or jump. `None` marks a jump.
-    pub previous_round: Option<Round>,
+    pub kind: DecisionKind,
+    /// `position.round` of the previous commit or jump.
+    pub previous_round: Round,
     pub leader_round: Round,
     pub timestamp_ms: u64,
     pub batches: Vec<(VertexId, Digest)>,

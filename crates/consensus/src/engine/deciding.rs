@@ -5,8 +5,12 @@ use mojave_types::{Round, encode};
 
 use super::Consensus;
 use crate::committer::Block;
-use crate::record::{Decision, Record};
+use crate::record::{Decision, DecisionKind, Record};
 use crate::{Commit, VertexId};
+
+/// After this many rounds without payload, a block becomes a commit anyway. The log is released only at
+/// snapshots, so a Byzantine validator could otherwise fill the disk by keeping an idle committee running.
+const MAX_EMPTY_ROUNDS: Round = 1024;
 
 impl Consensus {
     pub(super) fn complete_vertices(&mut self) {
@@ -39,13 +43,23 @@ impl Consensus {
                 (*id, self.dag.get_node(*id).into_iter().flat_map(|node| &node.vertex().batches));
             digests.map(move |digest| (id, *digest))
         };
-        let batches = block.into_iter().flat_map(|block| &block.vertices).flat_map(list_batches).collect();
+        let batches: Vec<_> =
+            block.into_iter().flat_map(|block| &block.vertices).flat_map(list_batches).collect();
         self.log_index.set_floor(position.floor);
         let replay_from =
             self.batches.raise_horizon(self.log_index.find_first_position().unwrap_or(log.get_end()));
+        let previous_round = self.commits.get_commit_round();
+        let kind = match block {
+            None => DecisionKind::Jump,
+            Some(_) if batches.is_empty() && position.round < previous_round + MAX_EMPTY_ROUNDS => {
+                DecisionKind::Empty
+            }
+            Some(_) => DecisionKind::Commit,
+        };
         let decision = Decision {
             position,
-            previous_round: block.map(|_| self.commits.get_payload_round()),
+            kind,
+            previous_round,
             leader_round: block.map_or(0, |block| block.last_leader.round),
             timestamp_ms: block.map_or(0, |block| block.timestamp_ms),
             batches,
@@ -65,7 +79,7 @@ impl Consensus {
     /// Evicts what the committer's position no longer needs.
     pub(super) fn apply_position(&mut self) {
         let position = self.committer.position();
-        let floor: Round = position.floor;
+        let floor = position.floor;
         self.proposer.apply_position(position, self.own_index);
         self.coins.evict_before(position.round);
         self.dag.raise_floor(floor);

@@ -116,7 +116,7 @@ impl Consensus {
             return;
         }
         self.deadline = None;
-        let payload_round = self.commits.get_payload_round();
+        let commit_round = self.commits.get_commit_round();
         self.poll_fence();
         self.poll_inbox(log);
         self.certify_vertices(log);
@@ -131,7 +131,7 @@ impl Consensus {
         }
         self.poll_progress();
         self.poll_fetcher(log);
-        if self.commits.get_payload_round() != payload_round {
+        if self.commits.get_commit_round() != commit_round {
             log.request_sync();
         }
     }

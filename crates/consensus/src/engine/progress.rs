@@ -91,7 +91,7 @@ impl Consensus {
             } else {
                 0
             },
-            payload_round: self.commits.get_payload_round(),
+            commit_round: self.commits.get_commit_round(),
             oldest_round: self.log_index.oldest_round(),
         }
     }
@@ -104,7 +104,7 @@ impl Consensus {
         self.tracker.observe_progress(from, progress);
         let required_round = progress.required_round.min(self.dag.quorum_round() + MAX_REQUIRED_LEAD_ROUNDS);
         self.proposer.required_round = self.proposer.required_round.max(required_round);
-        if progress.payload_round > self.commits.get_payload_round()
+        if progress.commit_round > self.commits.get_commit_round()
             || progress.round > self.dag.complete_round() + 1
         {
             self.tracker.peers_ahead.insert(from);
@@ -154,9 +154,9 @@ impl Consensus {
     /// While no round completes, tells the peers that have something to do: all of them if this validator needs
     /// more rounds, and otherwise those not known to have its newest block. Returns whether it needs more rounds.
     fn poll_stall_timer(&mut self) -> bool {
-        let (quorum_round, payload_round) = (self.dag.quorum_round(), self.commits.get_payload_round());
+        let (quorum_round, commit_round) = (self.dag.quorum_round(), self.commits.get_commit_round());
         let is_active = self.proposer.is_active;
-        let lagging = self.tracker.filter_peers(|claim| claim.payload_round.max(1) < payload_round);
+        let lagging = self.tracker.filter_peers(|claim| claim.commit_round.max(1) < commit_round);
         let targets = if is_active { self.peers } else { ValidatorSet(lagging.0 & self.peers.0) };
         if targets.is_empty() || self.tracker.stall_timer.0 != quorum_round {
             self.tracker.stall_timer = (quorum_round, Backoff::default());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use mojave_crypto::hash_parts;
 use mojave_types::storage::{DiskCondition, Log, LogPosition};
-use mojave_types::{Micros, ValidatorIndex, ValidatorSet, decode};
+use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet, decode};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -23,10 +23,16 @@ use crate::log_index::LogIndex;
 use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::position::Position;
-use crate::record::Record;
+use crate::record::{DecisionKind, Record};
 use crate::retry::{Backoff, Timeouts};
 use crate::vertex::Node;
 use crate::{Config, GC_DEPTH, Message, Signer, Votes};
+
+struct NewestDecision {
+    position: Position,
+    /// `position.round` of the newest commit or jump, which may have been deleted.
+    commit_round: Round,
+}
 
 impl Consensus {
     /// Replays `log`, which belongs to consensus alone. Commits continue after `position`, a `Commit::position`
@@ -39,21 +45,22 @@ impl Consensus {
         now: Micros,
     ) -> Self {
         let mut consensus = Self::create_empty(config, log.get_end(), now);
-        let decided = consensus.scan_log(log);
+        let newest = consensus.scan_log(log);
         if condition == DiskCondition::Lost {
             // This must be the first new record: any durable record makes the next start look intact.
             consensus.fence.state.is_recovering = true;
             consensus.log_signing_state(log);
         }
         let consumed = position.map_or_else(|| Position::create_genesis(consensus.size), decode_position);
-        // The log may have lost the start of genesis without holding any later decision with payload.
-        if consensus.commits.seek_round(consumed.round) && consensus.commits.get_payload_round() == decided.1
+        // The log continues the snapshot only if it has every commit between the two.
+        if consensus.commits.seek_round(consumed.round)
+            && consensus.commits.get_commit_round() == newest.commit_round
         {
-            consensus.load_dag(decided.0, log);
+            consensus.load_dag(newest.position, log);
         } else {
-            consensus.jump_to(consumed, decided.0.floor, log);
+            consensus.jump_to(consumed, newest.position.floor, log);
         }
-        consensus.replayed_round = consensus.commits.get_payload_round();
+        consensus.replayed_round = consensus.commits.get_commit_round();
         if !PlantedBug::NoRecoveryFence.is_selected() {
             let nonce = consensus.rng.random();
             consensus.fence.start_query(nonce);
@@ -101,9 +108,9 @@ impl Consensus {
         }
     }
 
-    /// Rebuilds the indexes and the signing state. Returns the newest position and its payload round.
-    fn scan_log(&mut self, log: &dyn Log) -> (Position, u64) {
-        let mut decided = (Position::create_genesis(self.size), 1);
+    /// Rebuilds the indexes and the signing state.
+    fn scan_log(&mut self, log: &dyn Log) -> NewestDecision {
+        let mut newest = NewestDecision { position: Position::create_genesis(self.size), commit_round: 1 };
         let (mut start, end, mut newest_round) = (None, log.get_end(), 0);
         log.replay(&mut |position, bytes| {
             start.get_or_insert(position);
@@ -131,9 +138,11 @@ impl Consensus {
                     self.log_index.set_floor(decision.position.floor);
                     self.batches.raise_horizon(LogPosition(decision.replay_from));
                     self.fence.state = decision.signing;
-                    let payload_round = decision.previous_round.filter(|_| decision.batches.is_empty());
-                    return decided =
-                        (decision.position.clone(), payload_round.unwrap_or(decision.position.round));
+                    let is_empty = decision.kind == DecisionKind::Empty;
+                    let commit_round =
+                        if is_empty { decision.previous_round } else { decision.position.round };
+                    newest = NewestDecision { position: decision.position, commit_round };
+                    return;
                 }
             };
             for bundle in bundles {
@@ -144,7 +153,7 @@ impl Consensus {
             }
         });
         self.log_index.set_oldest_round(self.commits.find_oldest_round(start.unwrap_or(end)));
-        decided
+        newest
     }
 
     /// Restarts the committer at `position`, with the logged vertices and votes from its floor on.
@@ -187,7 +196,7 @@ impl Consensus {
 
     /// Continues from a position that the log has no decision for. The votes below `previous_floor` are no
     /// longer indexed, so nothing is signed there even if `position` is older.
-    fn jump_to(&mut self, position: Position, previous_floor: u64, log: &mut dyn Log) {
+    fn jump_to(&mut self, position: Position, previous_floor: Round, log: &mut dyn Log) {
         if position.floor < previous_floor {
             self.fence.state.min_round = self.fence.state.min_round.max(previous_floor);
         }
@@ -208,7 +217,7 @@ impl Consensus {
         if !self.commits.seek_round(position.round) {
             self.jump_to(position, self.dag.floor(), log);
         }
-        self.replayed_round = self.replayed_round.min(self.commits.get_payload_round());
+        self.replayed_round = self.replayed_round.min(self.commits.get_commit_round());
         self.fetcher.restart_commit_requests();
         self.tracker.restart_rounds_request();
         self.request_poll();

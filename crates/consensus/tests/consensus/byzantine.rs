@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_consensus::{Batch, Message, Vertex, VertexId, VertexRef};
+use mojave_consensus::{Batch, Message, Progress, Vertex, VertexId, VertexRef};
 use mojave_crypto::Digest;
 use mojave_types::storage::Log;
 use mojave_types::{ValidatorIndex, ValidatorSet, decode, encode, hash_value};
@@ -160,6 +160,21 @@ fn unreferenced_batches_and_distant_votes_take_bounded_memory_and_no_disk() {
     cluster.run_for(SECOND);
     assert!(cluster.get_status(1).dag_bytes < 200_000, "{:?}", cluster.get_status(1));
     assert_eq!(cluster.get_process(1).log.get_end(), log_end);
+}
+
+#[test]
+fn rounds_without_payload_still_lead_to_commits_that_release_the_log() {
+    let mut cluster = Cluster::create(4, 8);
+    cluster.snapshot_interval = 1;
+    let progress = Progress { required_round: 1 << 40, ..Progress::default() };
+    while cluster.commits.len() < 3 {
+        assert!(cluster.get_status(1).round < 3200);
+        cluster.inject_message(0, 1, Message::Progress { progress, needs_reply: false }, cluster.now);
+        cluster.run_for(100 * MILLISECOND);
+    }
+    cluster.wait_until(5 * SECOND, Cluster::is_idle);
+    let log = &cluster.get_process(1).log;
+    assert!(log.get_size_bytes() < log.get_end().0 / 2);
 }
 
 #[test]
