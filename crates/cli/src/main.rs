@@ -1,5 +1,6 @@
 //! The `mojave` command.
 
+mod allocator;
 mod amount_text;
 mod commands;
 mod csv_input;
@@ -11,9 +12,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A sharded, asynchronous BFT ledger for payments and tickets.
 #[derive(Parser)]
 #[command(name = "mojave", version)]
@@ -23,6 +21,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     mojave_testbed::bind_lifetime_to_launcher();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,

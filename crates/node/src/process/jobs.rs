@@ -15,6 +15,9 @@ use super::input::{Input, InputSender};
 const THREAD_NAMES: [(JobQueue, &str); 3] =
     [(JobQueue::Compute, "compute"), (JobQueue::Flush, "flush"), (JobQueue::Bulk, "bulk")];
 
+/// No request waits for a flush or a copy, so they get a quarter of the protocol thread's share of a busy CPU.
+const BACKGROUND_NICE_INCREMENT: i32 = 6;
+
 /// Dropping it waits for the running jobs and discards the queued ones, which a restart repeats.
 #[derive(Default)]
 pub(super) struct JobThreads {
@@ -32,6 +35,10 @@ impl JobThreads {
                 (inputs.clone(), jobs.is_stopping.clone(), tracing::Span::current());
             let run_jobs = move || {
                 let _span = span.entered();
+                if queue != JobQueue::Compute {
+                    // On Linux the nice value belongs to the thread, and raising it needs no privilege.
+                    let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+                }
                 for job in receiver.iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
                     inputs.send(Input::Completion(job()));
                 }

@@ -17,8 +17,11 @@ use super::host::{self, ProcessUsage};
 const SUPERVISED_VARIABLE: &str = "MOJAVE_SUPERVISED";
 const LOG_TAIL_BYTES: u64 = 16 << 10;
 const LOG_TAIL_LINE_COUNT: usize = 20;
+/// The load generator stands for clients on other machines, so it must not queue for a CPU behind 160 validators.
+const CHILD_NICE_INCREMENT: i32 = 7;
 
-/// In a child of the launcher, asks the kernel for SIGKILL when the launcher dies. Call it first in `main`.
+/// In a child of the launcher, asks the kernel for SIGKILL when the launcher dies, and yields the CPU to the
+/// launcher. Call it in `main`, before any thread starts.
 ///
 /// Children also exit when their standard input closes, but a paused one cannot see that. Doing this in the child
 /// instead of a `pre_exec` hook lets the launcher use `vfork`, which does not copy the page tables of its history.
@@ -26,6 +29,8 @@ pub fn bind_lifetime_to_launcher() {
     if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
         // The call fails only for an invalid signal number.
         let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+        // Raising the own nice value needs no privilege.
+        let _ = rustix::process::nice(CHILD_NICE_INCREMENT);
     }
 }
 

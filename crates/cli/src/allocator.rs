@@ -1,0 +1,19 @@
+//! The memory allocator.
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay`, which the bindings do not name.
+const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+/// Longer than a snapshot interval, so that each flush reuses the buffers of the one before.
+const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+
+/// Makes the allocator keep freed memory. A virtual machine can take several CPU-seconds to fault in a gigabyte.
+/// Call it before any thread starts.
+pub fn configure_allocator() {
+    // SAFETY: the function only stores an integer, and no other thread reads the options yet.
+    #[allow(unsafe_code)]
+    unsafe {
+        libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS);
+    }
+}
