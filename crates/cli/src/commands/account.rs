@@ -5,7 +5,7 @@ use mojave_crypto::PublicKey;
 use mojave_types::{AccountId, Answer, Operation, Query};
 use serde_json::json;
 
-use crate::session::{NetworkArguments, Session, SignerArguments};
+use crate::session::{NetworkArguments, Session, SignerArguments, report_outcome};
 
 /// Open, show, freeze and unfreeze accounts, and rotate their keys
 ///
@@ -114,7 +114,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let (key, recovery_key) = create_keys(&session, account, &name, recovery_key.as_deref())?;
             let outcome =
                 signer.submit(&session, &from, Operation::OpenAccount { account, key, recovery_key })?;
-            signer.report(&session, &outcome, Some(account))
+            report_outcome(&session, &outcome, Some(account))
         }
         Command::Show { account } => show_account(&session, &account),
         Command::RotateKey { new_key, recovery_key, from, signer } => {

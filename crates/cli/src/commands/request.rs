@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     if let Some(path) = &arguments.proof {
         let outcome = session.client.prove(key).wait()?;
-        write_proof(path, &outcome)?;
+        write_proof(path, &outcome, None)?;
         let (text, json) = describe_entry(outcome.entry(), outcome.header())?;
         return session.options.print(text, json);
     }

@@ -1,12 +1,11 @@
 //! `mojave verify`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use mojave_types::{OutcomeProof, decode};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
-use crate::session::{NetworkArguments, describe_entry};
+use crate::session::{NetworkArguments, describe_entry, read_proof};
 
 /// Check the proof of an outcome against genesis, offline
 #[derive(clap::Args)]
@@ -17,29 +16,30 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-fn read_proof(path: &Path) -> Result<OutcomeProof> {
-    let bytes = std::fs::read(path)?;
-    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
-    if text.trim_start().starts_with('{') {
-        return Ok(serde_json::from_str(&text)?);
-    }
-    Ok(decode(&hex::decode(text.trim().trim_matches('"')).context("it is neither JSON nor hexadecimal")?)?)
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
     let network = arguments.network.load_network()?;
     let path = &arguments.file;
-    let proof = read_proof(path).with_context(|| format!("cannot read a proof from {}", path.display()))?;
+    let (proof, request) =
+        read_proof(path).with_context(|| format!("cannot read a proof from {}", path.display()))?;
     proof.verify(&network, &mut rand::rng()).with_context(|| {
         format!("the proof is NOT valid on network {:?} ({})", network.genesis.name, network.id)
     })?;
-
     let entry = &proof.proven.entry;
+    ensure!(
+        request.as_ref().is_none_or(|request| request.compute_digest() == entry.digest),
+        "the proof is NOT valid for the request in the file: it certifies the digest {}",
+        entry.digest
+    );
+
     let (mut text, mut json) = describe_entry(entry, &proof.certificate.header)?;
-    text += &format!("digest    {}\naccount   {}\n", entry.digest, entry.account);
-    text += &format!("step      {}\n", serde_json::to_string(&entry.step)?);
+    let operation = request.map(|request| request.operation);
+    if let Some(operation) = &operation {
+        text += &format!("operation {}\n", serde_json::to_string(operation)?);
+    }
+    text += &format!("digest    {}\n", entry.digest);
+    text += &format!("step      {} on {}\n", serde_json::to_string(&entry.step)?, entry.account);
     text += &format!("The proof is valid: {} validators signed its block.", proof.certificate.signers.len());
-    (json["digest"], json["account"], json["step"]) =
-        (json!(entry.digest), json!(entry.account), json!(entry.step));
+    (json["digest"], json["operation"]) = (json!(entry.digest), json!(operation));
+    (json["account"], json["step"]) = (json!(entry.account), json!(entry.step));
     arguments.network.print(text, json)
 }

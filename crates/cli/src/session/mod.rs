@@ -2,6 +2,7 @@
 
 mod names;
 mod outcome;
+mod proof_file;
 mod signer;
 
 use std::io::Write;
@@ -12,8 +13,9 @@ use anyhow::{Result, bail, ensure};
 use mojave_client::{Client, ClientConfig, ClientError};
 use mojave_types::Network;
 pub use names::Names;
-pub use outcome::{describe_entry, describe_status, write_proof};
-pub use signer::{SignerArguments, explain_error};
+pub use outcome::{describe_entry, describe_status};
+pub use proof_file::{read_proof, write_proof};
+pub use signer::{SignerArguments, explain_error, report_outcome};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]

@@ -1,10 +1,8 @@
 //! The text and JSON forms of a certified outcome.
 
 use std::fmt::Write;
-use std::path::Path;
 
-use anyhow::{Context, Result};
-use mojave_client::Outcome;
+use anyhow::Result;
 use mojave_types::{BlockHeader, Entry, Status};
 use serde_json::{Value, json};
 
@@ -34,10 +32,4 @@ pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Va
     json["height"] = json!(header.height);
     json["seats"] = json!(entry.seats);
     Ok((text, json))
-}
-
-/// Writes the file that `mojave verify` checks.
-pub fn write_proof(path: &Path, outcome: &Outcome) -> Result<()> {
-    std::fs::write(path, serde_json::to_string_pretty(&outcome.to_proof())? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -43,8 +43,8 @@ impl SignerArguments {
             Request { key: RequestKey { account, id }, expires_at_ms: self.expires_at_ms, operation };
         // It is printed first, so that it survives an interruption.
         eprintln!("sending with --id {id}");
-        let signed = request.sign(session.client.network(), &secret_key);
-        session.client.submit(signed).wait().map_err(|error| match error {
+        let signed = request.clone().sign(session.client.network(), &secret_key);
+        let outcome = session.client.submit(signed).wait().map_err(|error| match error {
             ClientError::IdConflict(_) | ClientError::Refused(Refusal::Malformed | Refusal::OutcomeUnknown) => {
                 anyhow!(explain_error(&error))
             }
@@ -52,25 +52,26 @@ impl SignerArguments {
                 "{}\nRepeat the command with --id {id}, which is safe, or run `mojave request {account} {id}`.",
                 explain_error(&error)
             ),
-        })
-    }
-
-    /// Prints `outcome`, with `account` if that is new, and fails if it is a rejection.
-    pub fn report(&self, session: &Session, outcome: &Outcome, account: Option<AccountId>) -> Result<()> {
-        let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
-        if let Some(account) = account {
-            text += &format!("account   {account}\n");
-            json["account"] = serde_json::json!(account);
-        }
-        session.options.print(text, json)?;
-        self.proof.as_deref().map(|path| write_proof(path, outcome)).transpose()?;
-        if let Status::Rejected(code) = outcome.status() {
-            bail!("the request was rejected: {code}");
-        }
-        Ok(())
+        })?;
+        self.proof.as_deref().map(|path| write_proof(path, &outcome, Some(request))).transpose()?;
+        Ok(outcome)
     }
 
     pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
-        self.report(session, &self.submit(session, signer, operation)?, None)
+        report_outcome(session, &self.submit(session, signer, operation)?, None)
     }
+}
+
+/// Prints `outcome`, with `account` if that is new, and fails if it is a rejection.
+pub fn report_outcome(session: &Session, outcome: &Outcome, account: Option<AccountId>) -> Result<()> {
+    let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
+    if let Some(account) = account {
+        text += &format!("account   {account}\n");
+        json["account"] = serde_json::json!(account);
+    }
+    session.options.print(text, json)?;
+    if let Status::Rejected(code) = outcome.status() {
+        bail!("the request was rejected: {code}");
+    }
+    Ok(())
 }

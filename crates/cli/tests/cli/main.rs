@@ -7,3 +7,4 @@ mod deployment;
 mod localnet;
 mod replay;
 mod support;
+mod user_commands;

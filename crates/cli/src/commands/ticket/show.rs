@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use mojave_types::{Amount, Answer, MAX_PAGE_SIZE, Query, Ticket, TicketState, TicketTerms};
 use serde_json::{Value, json};
 
@@ -58,7 +58,7 @@ pub fn show_event(session: &Session, name: &str) -> Result<()> {
     let (Answer::Event(Some(event)), Answer::UnsoldSeats(seats)) =
         (session.client.read(Query::Event(id)).wait()?.answer, seats.wait()?.answer)
     else {
-        anyhow::bail!("event {name} does not exist");
+        bail!("event {name} does not exist");
     };
     let mut text = format!("event     {}/{}\n", id.issuer, id.number);
     writeln!(text, "cancelled {}", if event.is_cancelled { "yes" } else { "no" })?;

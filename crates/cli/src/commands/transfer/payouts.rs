@@ -1,6 +1,6 @@
 //! Pays the rows of a CSV file, each at most once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::fmt::Write;
 use std::path::Path;
 
@@ -22,7 +22,7 @@ const MAX_LISTED_FAILURES: usize = 20;
 
 pub struct Payout {
     line: u64,
-    key: PaymentKey,
+    to: AccountId,
     amount: Amount,
 }
 
@@ -39,15 +39,12 @@ struct Summary {
 pub fn read_payouts(path: &Path, columns: &str, decimals: u8, names: &Names) -> Result<Vec<Payout>> {
     let columns: Vec<&str> = columns.split(',').collect();
     ensure!(columns.len() == 2, "--columns must name 2 columns, got {columns:?}");
-    let mut row_counts = BTreeMap::new();
     let mut payouts = Vec::new();
     for row in read_columns(path, &columns)? {
         let describe_line = || format!("cannot use {}: line {}", path.display(), row.line);
         let to = names.resolve_account(&row.fields[0]).with_context(describe_line)?;
         let amount = parse_amount(&row.fields[1], decimals).with_context(describe_line)?;
-        let row_count = row_counts.entry(to).or_insert(0);
-        payouts.push(Payout { line: row.line, key: (to, *row_count), amount });
-        *row_count += 1;
+        payouts.push(Payout { line: row.line, to, amount });
     }
     ensure!(!payouts.is_empty(), "{} has no rows below its header", path.display());
     Ok(payouts)
@@ -60,10 +57,10 @@ fn sum_amounts(payouts: &[Payout]) -> u128 {
 pub fn print_preview(payouts: &[Payout], options: &NetworkArguments) -> Result<()> {
     let mut text = String::new();
     for payout in payouts {
-        writeln!(text, "{} {:>20}", payout.key.0, payout.amount)?;
+        writeln!(text, "{} {:>20}", payout.to, payout.amount)?;
     }
     writeln!(text, "{} payments, {} minor units in total", payouts.len(), sum_amounts(payouts))?;
-    let to_json = |payout: &Payout| json!({ "line": payout.line, "to": payout.key.0, "amount": payout.amount.to_string() });
+    let to_json = |payout: &Payout| json!({ "line": payout.line, "to": payout.to, "amount": payout.amount.to_string() });
     options.print(text, payouts.iter().map(to_json).collect::<Vec<_>>())
 }
 
@@ -95,22 +92,23 @@ fn send_payments(
     journal: &mut Journal,
     payouts: &[Payout],
 ) -> Result<Summary> {
-    let submit = |journal: &Journal, payout: &Payout, attempt| {
-        let key = RequestKey { account: sender, id: journal.derive_request_id(payout.key, attempt) };
-        let operation = Operation::Transfer { to: payout.key.0, amount: payout.amount };
+    let submit = |journal: &Journal, payout: &Payout, payment: PaymentKey, attempt| {
+        let key = RequestKey { account: sender, id: journal.derive_request_id(payment, attempt) };
+        let operation = Operation::Transfer { to: payout.to, amount: payout.amount };
         let request = Request { key, expires_at_ms: None, operation };
         session.client.submit(request.sign(session.client.network(), secret_key))
     };
     let progress = ProgressBar::new(payouts.len() as u64);
     let mut summary = Summary::default();
-    let mut unsent = payouts.iter();
+    let rows: Vec<_> = payouts.iter().map(|payout| (payout.to, payout.amount)).collect();
+    let mut unsent = payouts.iter().zip(journal.assign_keys(&rows).context("cannot write the journal")?);
     let mut in_flight = VecDeque::new();
     let mut has_timed_out = false;
     loop {
         while in_flight.len() < MAX_PAYMENTS_IN_FLIGHT
-            && let Some(payout) = unsent.next()
+            && let Some((payout, payment)) = unsent.next()
         {
-            match journal.paid.get(&payout.key) {
+            match journal.paid.get(&payment) {
                 Some(amount) if *amount == payout.amount => summary.earlier_count += 1,
                 Some(amount) => {
                     summary.failures.push((payout.line, format!("an earlier run paid {amount} instead")))
@@ -118,11 +116,11 @@ fn send_payments(
                 None if has_timed_out => {
                     summary.failures.push((payout.line, "skipped after a timeout".to_owned()))
                 }
-                None => in_flight.push_back((payout, 0, submit(journal, payout, 0))),
+                None => in_flight.push_back((payout, payment, 0, submit(journal, payout, payment, 0))),
             }
         }
         progress.set_position((summary.paid_count + summary.earlier_count + summary.failures.len()) as u64);
-        let Some((payout, attempt, pending)) = in_flight.pop_front() else { break };
+        let Some((payout, payment, attempt, pending)) = in_flight.pop_front() else { break };
         let result = pending.wait();
         let status = match &result {
             Ok(outcome) => Some(outcome.status()),
@@ -132,13 +130,18 @@ fn send_payments(
         match (status, result) {
             // Each run adds one attempt, so a row that was rejected in an earlier run is tried again.
             (Some(Status::Rejected(_)), _) if attempt + 1 < journal.run_count => {
-                in_flight.push_back((payout, attempt + 1, submit(journal, payout, attempt + 1)));
+                in_flight.push_back((
+                    payout,
+                    payment,
+                    attempt + 1,
+                    submit(journal, payout, payment, attempt + 1),
+                ));
             }
             (Some(Status::Rejected(code)), _) => {
                 summary.failures.push((payout.line, format!("rejected: {code}")))
             }
             (_, Ok(_)) => {
-                journal.record_payment(payout.key, payout.amount)?;
+                journal.record_payment(payment, payout.amount)?;
                 summary.paid_count += 1;
                 summary.paid_amount += u128::from(payout.amount);
             }
