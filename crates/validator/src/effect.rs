@@ -6,7 +6,7 @@ use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorSet};
 
 use crate::PeerMessage;
 use crate::admission::CheckedSubmissions;
-use crate::verification::PreparedBatch;
+use crate::prepared_batch::PreparedBatch;
 
 /// Each queue runs its jobs in order on a thread of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -19,6 +19,7 @@ mod outbound_relay;
 mod outbox;
 mod payload;
 mod pipeline;
+mod prepared_batch;
 mod query_queue;
 mod statistics;
 mod validator;

@@ -10,7 +10,8 @@ use crate::admission::{Admission, Origin};
 use crate::inbound_relay::InboundRelay;
 use crate::item_check::attach_digest;
 use crate::outbox::Outbox;
-use crate::verification::{MAX_ITEMS_PER_BATCH, Verification};
+use crate::prepared_batch::MAX_ITEMS_PER_BATCH;
+use crate::verification::Verification;
 
 /// A batch takes no further request above this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;

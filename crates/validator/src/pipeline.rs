@@ -12,7 +12,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::certification::{Certification, PendingBlock, PendingSnapshot};
 use crate::chain::{CertifiedTip, RecentBlock};
 use crate::effect::JobResult;
-use crate::verification::{SharedItems, Wait};
+use crate::prepared_batch::SharedItems;
 use crate::{JobQueue, Validator};
 
 /// One turn starts no further commit after this many items, so that a validator that catches up keeps voting.
@@ -101,21 +101,6 @@ impl Validator {
         Some(commit)
     }
 
-    /// Returns the valid items of every batch in `commit`, or starts the work on all that lack them.
-    fn collect_items(&mut self, commit: &Commit, now: Micros) -> Option<Vec<SharedItems>> {
-        let mut batches = Vec::with_capacity(commit.batches.len());
-        for (author, batch) in &commit.batches {
-            match self.verification.get_valid_items(*author, batch, &mut self.outbox, now) {
-                Ok(items) => batches.push(items),
-                Err(Wait::ForJob) => {}
-                Err(Wait::ForAttestations { until }) => {
-                    self.execute_at = Some(self.execute_at.map_or(until, |earlier| earlier.min(until)));
-                }
-            }
-        }
-        (batches.len() == commit.batches.len()).then_some(batches)
-    }
-
     fn forget_batches(&mut self, commit: &Commit) {
         for (author, batch) in &commit.batches {
             self.verification.remove(*author, &batch.digest());
@@ -132,9 +117,12 @@ impl Validator {
                 (self.commit, self.execute_at) = (Some(commit), Some(now));
                 return;
             }
-            let Some(batches) = self.collect_items(&commit, now) else {
-                self.commit = Some(commit);
-                return;
+            let batches = match self.verification.get_valid_items(&commit.batches, &mut self.outbox, now) {
+                Ok(batches) => batches,
+                Err(retry_at) => {
+                    (self.commit, self.execute_at) = (Some(commit), retry_at);
+                    return;
+                }
             };
             item_count += batches.iter().map(|items| items.len() + 32).sum::<usize>();
             self.execute_commit(&commit, &batches, now);
@@ -192,6 +180,7 @@ impl Validator {
             self.inbound.prune(peer, &progress);
             self.outbound.update_progress(peer, &progress, eligible, &mut self.outbox, now);
         }
+        self.tick_deadline_ms = self.executor.get_tick_deadline_ms();
         let tasks = self.executor.list_move_tasks(self.config.id.index);
         self.sync.set_move_tasks(self.executor.get_height(), tasks, now);
     }

@@ -70,6 +70,8 @@ pub struct Validator {
     pub(crate) is_behind: bool,
     pub(crate) commit_time: CommitTime,
     pub(crate) statistics: Statistics,
+    /// The ledger time at which the executed state needs another block.
+    pub(crate) tick_deadline_ms: Option<u64>,
     /// The earliest time for another `Item::Tick`.
     next_tick_at: Micros,
     /// Whether the last turn left work that needs no further event.
@@ -126,6 +128,7 @@ impl Validator {
             is_behind: false,
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
+            tick_deadline_ms: None,
             next_tick_at: now,
             has_more_work: true,
             last_polled_at: now,
@@ -229,7 +232,7 @@ impl Validator {
         self.watches.sweep(now);
         self.serve_queries(now);
         self.outbox.release_durable(&mut *self.log);
-        self.verification.send_attestations(&mut self.outbox, now);
+        self.verification.poll(&mut self.outbox, now);
         let is_waiting = self.admission.count_pending() > 0 && self.is_ready;
         self.statistics.record_progress(has_certified, is_waiting, now);
         let has_new_payload =
@@ -250,7 +253,7 @@ impl Validator {
     }
 
     fn get_tick_time(&self) -> Option<Micros> {
-        let deadline_ms = self.executor.get_tick_deadline_ms().filter(|_| self.is_ready)?;
+        let deadline_ms = self.tick_deadline_ms.filter(|_| self.is_ready)?;
         Some(deadline_ms.saturating_mul(1000).max(self.next_tick_at))
     }
 

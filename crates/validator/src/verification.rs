@@ -11,71 +11,26 @@ use hashbrown::HashMap;
 use mojave_consensus::Batch;
 use mojave_crypto::Digest;
 use mojave_execution::VerifiedItem;
-use mojave_types::{Item, Micros, Network, ShardId, ValidatorIndex, ValidatorSet, decode};
+use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::effect::JobResult;
-use crate::item_check::{attach_digest, check_items, retain_valid};
 use crate::outbox::Outbox;
+use crate::prepared_batch::{
+    MAX_ITEMS_PER_BATCH, PreparedBatch, SharedItems, Verdict, count_items, verify_batches,
+};
 use crate::{Config, JobQueue, PeerMessage};
 
 /// How many of one peer's attestations are remembered.
-const MAX_ATTESTATIONS_PER_PEER: usize = 1024;
+const MAX_ATTESTATIONS_PER_PEER: usize = 256;
 /// The memory of one author's batches that are prepared ahead of their commit.
 const MAX_PREPARED_BYTES_PER_AUTHOR: usize = 24 << 20;
-/// A batch with more items is invalid. This bounds its decoded size, since an item can be a single byte.
-pub(crate) const MAX_ITEMS_PER_BATCH: usize = 4096;
 const MAX_PREPARED_BATCHES_PER_AUTHOR: usize = 256;
 /// Relayed bundles of this size take about as long to verify as one request.
 const BYTES_PER_ITEM_OF_WORK: usize = 1024;
 /// The most jobs in flight that no commit is waiting for.
 const MAX_EARLY_JOBS: usize = 64;
-
-pub(crate) type SharedItems = Arc<Vec<VerifiedItem>>;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
-    Unchecked,
-    AllValid,
-    /// The invalid items were removed.
-    SomeInvalid,
-}
-
-pub(crate) struct PreparedBatch {
-    digest: Digest,
-    items: SharedItems,
-    verdict: Verdict,
-}
-
-/// Returns the item count that `batch` declares.
-fn count_items(batch: &Batch) -> usize {
-    batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count) as usize)
-}
-
-/// Decodes `batch` and, given an `rng`, verifies it. A batch that does not decode has no items.
-fn prepare_batch(
-    batch: &Batch,
-    network: &Network,
-    shard: ShardId,
-    rng: Option<ChaCha20Rng>,
-) -> PreparedBatch {
-    let items = (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode::<Vec<Item>>(batch.bytes()));
-    let Some(Ok(items)) = items else {
-        return PreparedBatch {
-            digest: batch.digest(),
-            items: Arc::default(),
-            verdict: Verdict::SomeInvalid,
-        };
-    };
-    let mut items: Vec<_> = items.into_iter().map(attach_digest).collect();
-    let verdict = rng.map_or(Verdict::Unchecked, |mut rng| {
-        let validity = check_items(network, shard, items.iter(), &mut rng);
-        retain_valid(&mut items, &validity);
-        if items.len() == validity.len() { Verdict::AllValid } else { Verdict::SomeInvalid }
-    });
-    PreparedBatch { digest: batch.digest(), items: Arc::new(items), verdict }
-}
 
 struct Slot {
     received_at: Micros,
@@ -83,10 +38,10 @@ struct Slot {
     prepared: Option<PreparedBatch>,
 }
 
-/// Why a committed batch cannot be executed yet.
-pub(crate) enum Wait {
-    ForJob,
-    ForAttestations { until: Micros },
+impl Slot {
+    fn is_unchecked(&self) -> bool {
+        self.prepared.as_ref().is_some_and(|prepared| prepared.verdict == Verdict::Unchecked)
+    }
 }
 
 pub(crate) struct Verification {
@@ -98,6 +53,9 @@ pub(crate) struct Verification {
     attesters: HashMap<Digest, ValidatorSet>,
     /// Each peer's attestations, oldest first.
     attestation_order: Vec<VecDeque<Digest>>,
+    /// Small batches that wait for others to be verified with.
+    deferred: Vec<Digest>,
+    deferred_deadline: Option<Micros>,
     unsent_attestations: Vec<Digest>,
     attestation_deadline: Option<Micros>,
     job_count: usize,
@@ -115,6 +73,8 @@ impl Verification {
             early_batches: vec![VecDeque::new(); size],
             attesters: HashMap::new(),
             attestation_order: vec![VecDeque::new(); size],
+            deferred: Vec::new(),
+            deferred_deadline: None,
             unsent_attestations: Vec::new(),
             attestation_deadline: None,
             job_count: 0,
@@ -171,30 +131,58 @@ impl Verification {
         outbox: &mut Outbox,
         now: Micros,
     ) {
-        if self.job_count < MAX_EARLY_JOBS && !self.slots.contains_key(&batch.digest()) {
-            self.track_early_batch(author, batch);
-            self.start_preparation(batch, self.is_designated(author, eligible), outbox, now);
+        if self.job_count >= MAX_EARLY_JOBS || self.slots.contains_key(&batch.digest()) {
+            return;
+        }
+        self.track_early_batch(author, batch);
+        let is_designated = self.is_designated(author, eligible);
+        if self.is_large(batch) {
+            return self.start_job(batch, is_designated, outbox, now);
+        }
+        self.decode_batch(batch, now);
+        if is_designated {
+            self.deferred.push(batch.digest());
+            self.deferred_deadline.get_or_insert(now.saturating_add(self.config.tuning.attestation_delay));
         }
     }
 
-    fn start_preparation(&mut self, batch: &Batch, should_verify: bool, outbox: &mut Outbox, now: Micros) {
+    fn decode_batch(&mut self, batch: &Batch, now: Micros) {
+        let prepared = PreparedBatch::decode(batch);
+        self.decoded.push(prepared.items.clone());
+        self.slots.insert(batch.digest(), Slot { received_at: now, prepared: Some(prepared) });
+    }
+
+    fn start_job(&mut self, batch: &Batch, should_verify: bool, outbox: &mut Outbox, now: Micros) {
         self.slots.insert(batch.digest(), Slot { received_at: now, prepared: None });
-        let rng = should_verify.then(|| ChaCha20Rng::from_rng(&mut self.rng));
-        let shard = self.config.id.shard;
-        if self.is_large(batch) {
-            self.job_count += 1;
-            let (batch, network) = (batch.clone(), self.config.network.clone());
-            outbox.run(JobQueue::Compute, move || {
-                JobResult::Batch(prepare_batch(&batch, &network, shard, rng))
-            });
-        } else {
-            self.store_prepared(prepare_batch(batch, &self.config.network, shard, rng), now);
-        }
+        self.job_count += 1;
+        let (batch, config, mut rng) =
+            (batch.clone(), self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
+        outbox.run(JobQueue::Compute, move || {
+            let mut prepared = PreparedBatch::decode(&batch);
+            if should_verify {
+                verify_batches(std::slice::from_mut(&mut prepared), &config, &mut rng);
+            }
+            JobResult::Batch(prepared)
+        });
     }
 
     pub fn handle_job_result(&mut self, prepared: PreparedBatch, now: Micros) {
         self.job_count -= 1;
+        self.decoded.push(prepared.items.clone());
         self.store_prepared(prepared, now);
+    }
+
+    /// Verifies the deferred small batches on this thread, all together.
+    fn verify_deferred(&mut self, now: Micros) {
+        self.deferred_deadline = None;
+        let is_unchecked = |prepared: &mut PreparedBatch| prepared.verdict == Verdict::Unchecked;
+        let mut batches: Vec<_> = self
+            .deferred
+            .drain(..)
+            .filter_map(|digest| self.slots.get_mut(&digest)?.prepared.take_if(is_unchecked))
+            .collect();
+        verify_batches(&mut batches, &self.config, &mut self.rng);
+        batches.into_iter().for_each(|prepared| self.store_prepared(prepared, now));
     }
 
     fn store_prepared(&mut self, prepared: PreparedBatch, now: Micros) {
@@ -203,7 +191,6 @@ impl Verification {
             self.attestation_deadline.get_or_insert(now.saturating_add(self.config.tuning.attestation_delay));
         }
         if let Some(slot) = self.slots.get_mut(&prepared.digest) {
-            self.decoded.push(prepared.items.clone());
             slot.prepared = Some(prepared);
         }
     }
@@ -226,30 +213,50 @@ impl Verification {
         }
     }
 
-    /// Returns the valid items of a committed batch, or starts the work that yields them.
+    /// Returns the valid items of each committed batch, or starts the work on all that lack them. The error
+    /// is the time to try again even if no job finishes and no attestation arrives.
     pub fn get_valid_items(
         &mut self,
-        author: ValidatorIndex,
-        batch: &Batch,
+        batches: &[(ValidatorIndex, Batch)],
         outbox: &mut Outbox,
         now: Micros,
-    ) -> Result<SharedItems, Wait> {
-        let digest = batch.digest();
-        let is_attested = self.is_attested(author, &digest);
-        if let Some(slot) = self.slots.get(&digest) {
-            let prepared = slot.prepared.as_ref().ok_or(Wait::ForJob)?;
-            if is_attested || prepared.verdict != Verdict::Unchecked {
-                return Ok(prepared.items.clone());
+    ) -> Result<Vec<SharedItems>, Option<Micros>> {
+        let mut retry_at = None;
+        let mut needs_verification = false;
+        for (author, batch) in batches {
+            let (digest, is_large) = (batch.digest(), self.is_large(batch));
+            let is_attested = self.is_attested(*author, &digest);
+            match self.slots.get(&digest) {
+                None if is_large => self.start_job(batch, !is_attested, outbox, now),
+                None => self.decode_batch(batch, now),
+                Some(_) => {}
             }
-            // Verifying at once would make a busy committee busier: every late attestation would add n - f - 1 verifiers.
+            let Some(slot) = self.slots.get(&digest).filter(|slot| !is_attested && slot.is_unchecked())
+            else {
+                continue;
+            };
+            // Verifying a large batch at once would make a busy committee busier: each late attestation would add
+            // 2f verifiers.
             let until = slot.received_at.saturating_add(self.config.tuning.attestation_timeout);
-            if self.is_large(batch) && now < until {
-                return Err(Wait::ForAttestations { until });
+            if !is_large {
+                self.deferred.push(digest);
+                needs_verification = true;
+            } else if now < until {
+                retry_at = Some(until);
+            } else {
+                self.start_job(batch, true, outbox, now);
             }
         }
-        self.start_preparation(batch, !is_attested, outbox, now);
-        let prepared = self.slots.get(&digest).and_then(|slot| slot.prepared.as_ref());
-        prepared.map(|prepared| prepared.items.clone()).ok_or(Wait::ForJob)
+        if needs_verification {
+            self.verify_deferred(now);
+        }
+        let get_items = |(author, batch): &(ValidatorIndex, Batch)| {
+            let prepared = self.slots.get(&batch.digest())?.prepared.as_ref()?;
+            let is_valid =
+                prepared.verdict != Verdict::Unchecked || self.is_attested(*author, &prepared.digest);
+            is_valid.then(|| prepared.items.clone())
+        };
+        batches.iter().map(get_items).collect::<Option<_>>().ok_or(retry_at)
     }
 
     /// Forgets a batch that was executed or skipped.
@@ -262,7 +269,12 @@ impl Verification {
         std::mem::take(&mut self.decoded)
     }
 
-    pub fn send_attestations(&mut self, outbox: &mut Outbox, now: Micros) {
+    /// Verifies the deferred batches once there is one of each designated author, and sends the attestations.
+    pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
+        let is_complete = self.deferred.len() >= self.config.network.committee_size.max_faulty();
+        if self.deferred_deadline.is_some_and(|deadline| is_complete || now >= deadline) {
+            self.verify_deferred(now);
+        }
         if self.attestation_deadline.is_some_and(|deadline| now >= deadline || outbox.has_control_broadcast())
         {
             self.attestation_deadline = None;
@@ -271,6 +283,6 @@ impl Verification {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.attestation_deadline
+        self.attestation_deadline.into_iter().chain(self.deferred_deadline).min()
     }
 }
