@@ -51,3 +51,23 @@ pub(crate) fn start_connect(address: SocketAddr, dead_peer_timeout: Duration) ->
         _ => Ok(TcpStream::from_std(socket.into())),
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dialed_and_accepted_sockets_have_the_same_options() {
+        let dead_peer_timeout = Duration::from_secs(10);
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = configure_listener(listener, dead_peer_timeout).unwrap();
+        let dialed = start_connect(listener.local_addr().unwrap(), dead_peer_timeout).unwrap();
+        SockRef::from(&listener).set_nonblocking(false).unwrap();
+        for stream in [listener.accept().unwrap().0, dialed] {
+            let socket = SockRef::from(&stream);
+            assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
+            assert_eq!(socket.tcp_keepalive_time().unwrap(), dead_peer_timeout);
+            assert_eq!(socket.tcp_user_timeout().unwrap(), Some(Duration::from_secs(16)));
+        }
+    }
+}

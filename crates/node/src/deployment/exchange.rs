@@ -43,7 +43,7 @@ pub(super) struct EncryptedShare {
 }
 
 /// Step 3: the author has verified its shares and holds its coin secret.
-#[derive(PartialEq, BorshSerialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, Serialize, Deserialize)]
 pub(super) struct Confirmation {
     pub roster: Digest,
     /// By validator index.

@@ -142,3 +142,13 @@ fn genesis_rejects_an_identity_that_the_members_did_not_confirm() {
     ceremony.replace_keys(2);
     assert_error_contains(ceremony.assemble_network(), "confirmed other identity files");
 }
+
+#[test]
+fn dealer_whose_shares_contradict_its_commitment_is_named() {
+    let (ceremony, other_ceremony) = (Ceremony::start(4), Ceremony::start(4));
+    let get_secret_path = |ceremony: &Ceremony| {
+        ceremony.get_directory(1).get_key_path(make_id(1)).with_file_name("ceremony.key")
+    };
+    std::fs::copy(get_secret_path(&other_ceremony), get_secret_path(&ceremony)).unwrap();
+    assert_error_contains(ceremony.advance_all(), "validator 0-1 published invalid ceremony data");
+}
