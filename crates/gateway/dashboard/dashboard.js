@@ -112,12 +112,12 @@ function renderSummary({ shards, control, conservation }) {
 /** All shards share `peakRate`, so that a hot one stands out. @param {number} shardIndex @param {number} peakRate */
 function createRateChart(shardIndex, peakRate) {
   const createSvgElement = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
-  const start = HISTORY_LENGTH - rateHistory.length;
-  const points = rateHistory.map((rates, index) => `${start + index + 1},${1 - (rates[shardIndex] ?? 0) / peakRate}`);
+  const width = Math.max(rateHistory.length - 1, 1);
+  const points = rateHistory.map((rates, index) => `${index},${1 - (rates[shardIndex] ?? 0) / peakRate}`);
   const area = createSvgElement("polygon");
-  area.setAttribute("points", `${start + 1},1 ${points.join(" ")} ${HISTORY_LENGTH},1`);
+  area.setAttribute("points", `0,1 ${points.join(" ")} ${width},1`);
   const chart = createSvgElement("svg");
-  chart.setAttribute("viewBox", `0 0 ${HISTORY_LENGTH} 1`);
+  chart.setAttribute("viewBox", `0 0 ${width} 1`);
   chart.setAttribute("preserveAspectRatio", "none");
   chart.append(area);
   return chart;

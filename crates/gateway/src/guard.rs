@@ -18,8 +18,6 @@ use crate::error::{ApiError, Code};
 pub const MAX_BODY_BYTES: usize = 1 << 20;
 /// The most body bytes in all calls in progress.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
-/// What a call with a smaller body counts as. It limits the calls in progress to 16,384.
-const MIN_CALL_BYTES: usize = 16 << 10;
 /// Longer than any wait that a caller can ask for. It ends calls whose body never arrives.
 const MAX_CALL_DURATION: Duration = Duration::from_secs(70);
 
@@ -70,7 +68,7 @@ impl Guard {
     async fn run_call(&self, request: Request, next: Next) -> Result<Response, ApiError> {
         self.check_origin(request.headers())?;
         let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
-        let charged_bytes = body_bytes.clamp(MIN_CALL_BYTES as u64, MAX_BODY_BYTES as u64) as u32;
+        let charged_bytes = body_bytes.min(MAX_BODY_BYTES as u64) as u32;
         let _permit = self.admitted_bytes.try_acquire_many(charged_bytes).map_err(|_| {
             ApiError::new(
                 Code::Overloaded,

@@ -6,10 +6,13 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::serve::ListenerExt;
+use axum::Router;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::service::TowerToHyperService;
 use mojave_client::Client;
 use mojave_indexer::IndexReader;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::routes::build_router;
 
@@ -17,6 +20,12 @@ use crate::routes::build_router;
 const MAX_INDEX_QUERIES: usize = 16;
 /// The most threads that parse and serialize.
 const MAX_WORKER_THREADS: usize = 4;
+/// Further connections wait in the kernel's queue.
+const MAX_CONNECTIONS: usize = 8192;
+/// The buffer of one connection, and so the longest head of a call.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// A connection is closed if the head of its next call takes longer to arrive.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// How long calls in progress may take after a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,8 +41,27 @@ pub struct GatewayConfig {
 /// A running server. Dropping it stops the server.
 pub struct Gateway {
     address: SocketAddr,
-    stop_sender: watch::Sender<bool>,
+    /// Dropping it ends the accept loop.
+    stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
+}
+
+async fn accept_connections(
+    mut listener: tokio::net::TcpListener,
+    router: Router,
+    connections: Arc<GracefulShutdown>,
+) {
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        // Unlike tokio's, this method waits and retries after an error.
+        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
+        drop(stream.set_nodelay(true));
+        let service = TowerToHyperService::new(router.clone());
+        let connection = connections.watch(builder.serve_connection(TokioIo::new(stream), service));
+        tokio::spawn(async move { drop((connection.await, slot)) });
+    }
 }
 
 impl Gateway {
@@ -49,25 +77,25 @@ impl Gateway {
             .enable_all()
             .build()?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
         let index = config.index.map(Arc::new);
         let router = build_router(client, index.clone(), config.allowed_hosts);
-        let (stop_sender, stop_receiver) = watch::channel(false);
+        let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {
-            let wait_for_stop =
-                |mut receiver: watch::Receiver<bool>| async move { drop(receiver.changed().await) };
+            let connections = Arc::new(GracefulShutdown::new());
+            let accept_task = runtime.spawn(accept_connections(listener, router, connections.clone()));
             runtime.block_on(async {
-                let server = axum::serve(listener, router)
-                    .with_graceful_shutdown(wait_for_stop(stop_receiver.clone()));
-                let server_task = tokio::spawn(server.into_future());
-                wait_for_stop(stop_receiver).await;
-                drop(tokio::time::timeout(DRAIN_TIMEOUT, server_task).await);
+                drop(stop_receiver.await);
+                accept_task.abort();
+                drop(accept_task.await);
+                if let Some(connections) = Arc::into_inner(connections) {
+                    drop(tokio::time::timeout(DRAIN_TIMEOUT, connections.shutdown()).await);
+                }
             });
             // A PostgreSQL connection blocks when it is dropped, which is not allowed inside the runtime.
             drop(runtime);
             drop(index);
         });
-        Ok(Self { address, stop_sender, thread: Some(thread) })
+        Ok(Self { address, stop_sender: Some(stop_sender), thread: Some(thread) })
     }
 
     pub fn get_url(&self) -> String {
@@ -77,7 +105,7 @@ impl Gateway {
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        self.stop_sender.send_replace(true);
+        self.stop_sender = None;
         drop(self.thread.take().map(JoinHandle::join));
     }
 }
