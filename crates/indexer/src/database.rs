@@ -94,6 +94,8 @@ impl std::fmt::Display for DatabaseLocation {
 pub(crate) enum Parameter<'a> {
     Integer(i64),
     Bytes(&'a [u8]),
+    /// An array in PostgreSQL, and JSON text in SQLite.
+    Integers(&'a [i64]),
 }
 
 impl Parameter<'_> {
@@ -106,6 +108,7 @@ impl Parameter<'_> {
         match self {
             Self::Integer(value) => value,
             Self::Bytes(bytes) => bytes,
+            Self::Integers(values) => values,
         }
     }
 
@@ -113,6 +116,7 @@ impl Parameter<'_> {
         match self {
             Self::Integer(_) => Type::INT8,
             Self::Bytes(_) => Type::BYTEA,
+            Self::Integers(_) => Type::INT8_ARRAY,
         }
     }
 }
@@ -122,6 +126,7 @@ impl rusqlite::ToSql for Parameter<'_> {
         match self {
             Self::Integer(value) => rusqlite::ToSql::to_sql(value, target),
             Self::Bytes(bytes) => rusqlite::ToSql::to_sql(bytes, target),
+            Self::Integers(values) => rusqlite::ToSql::to_sql(&format!("{values:?}"), target),
         }
     }
 }
@@ -192,7 +197,7 @@ impl Connection {
         self.run_script(self.select_dialect(SQLITE_SCHEMA, POSTGRES_SCHEMA))
     }
 
-    fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
+    pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
         if matches!(self, Self::Sqlite(_)) { sqlite } else { postgres }
     }
 

@@ -86,6 +86,33 @@ pub(crate) fn list_posting_keys(entry: &Entry) -> impl Iterator<Item = PostingKe
     tickets.into_iter().map(PostingKey::for_ticket).chain([PostingKey::for_account(entry.account)])
 }
 
+/// Returns the page's postings above `after`, of which there is at least one.
+fn decode_page(bytes: &[u8], after: &Posting) -> Result<Vec<Posting>, IndexError> {
+    match bytes.as_chunks::<POSTING_BYTES>() {
+        (page, []) if page.last() > Some(after) => {
+            Ok(page[page.partition_point(|posting| posting <= after)..].to_vec())
+        }
+        _ => Err(IndexError::Damaged("table posting_pages has an invalid page".into())),
+    }
+}
+
+/// Reads the first page above `after` of each of `run_ids`, in one round trip.
+fn read_first_pages(
+    connection: &mut Connection,
+    run_ids: &[i64],
+    after: &Posting,
+) -> Result<Vec<(i64, Vec<Posting>)>, IndexError> {
+    let sql = connection.select_dialect(
+        "SELECT run, postings FROM json_each($1) AS ids CROSS JOIN posting_pages ON posting_pages.rowid = ( \
+         SELECT rowid FROM posting_pages WHERE run = ids.value AND last_posting > $2 ORDER BY last_posting LIMIT 1)",
+        "SELECT run, postings FROM unnest($1::bigint[]) AS ids(value) CROSS JOIN LATERAL ( \
+         SELECT * FROM posting_pages WHERE run = ids.value AND last_posting > $2 ORDER BY last_posting LIMIT 1) page",
+    );
+    connection.query_rows(sql, &[Parameter::Integers(run_ids), Parameter::Bytes(after)], |row| {
+        Ok((row.get_unsigned(0)? as i64, decode_page(row.get_bytes(1)?, after)?))
+    })
+}
+
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Run {
     id: u64,
@@ -119,12 +146,7 @@ impl Run {
         connection.query_rows(
             "SELECT postings FROM posting_pages WHERE run = $1 AND last_posting > $2 ORDER BY last_posting LIMIT $3",
             &[Parameter::from_unsigned(self.id), Parameter::Bytes(after), Parameter::Integer(page_count as i64)],
-            |row| match row.get_bytes(0)?.as_chunks::<POSTING_BYTES>() {
-                (page, []) if page.last() > Some(after) => {
-                    Ok(page[page.partition_point(|posting| posting <= after)..].to_vec())
-                }
-                _ => Err(IndexError::Damaged(format!("run {} has an invalid page", self.id))),
-            },
+            |row| decode_page(row.get_bytes(0)?, after),
         )
     }
 }
@@ -234,19 +256,23 @@ impl PostingIndex {
         limit: usize,
     ) -> Result<Vec<u64>, IndexError> {
         let merging_runs = self.merges.iter().flat_map(|merge| merge.inputs.iter().chain([&merge.output]));
-        let mut sequences = BTreeSet::new();
-        for run in self.runs.iter().chain(merging_runs) {
-            let mut after = key.build_posting(end_sequence);
-            let mut found_count = 0;
-            while found_count < limit && after.starts_with(&key.0) {
-                let Some(page) = run.read_pages(connection, &after, 1)?.pop() else { break };
-                for posting in page.iter().take_while(|posting| posting.starts_with(&key.0)) {
-                    sequences.insert(get_sequence(posting));
-                    found_count += 1;
+        let run_ids: Vec<_> = self.runs.iter().chain(merging_runs).map(|run| run.id as i64).collect();
+        let mut pages = read_first_pages(connection, &run_ids, &key.build_posting(end_sequence))?;
+        let mut postings = BTreeSet::new();
+        // The last posting read and the id of each run that may have more of `key`.
+        let mut open_runs = BTreeSet::new();
+        loop {
+            for (run_id, page) in pages {
+                open_runs
+                    .extend(page.last().filter(|last| last.starts_with(&key.0)).map(|last| (*last, run_id)));
+                postings.extend(page.into_iter().take_while(|posting| posting.starts_with(&key.0)));
+            }
+            match open_runs.pop_first() {
+                Some((last, run_id)) if postings.range(..=last).count() < limit => {
+                    pages = read_first_pages(connection, &[run_id], &last)?;
                 }
-                after = page[page.len() - 1];
+                _ => return Ok(postings.iter().take(limit).map(get_sequence).collect()),
             }
         }
-        Ok(sequences.into_iter().rev().take(limit).collect())
     }
 }

@@ -131,10 +131,7 @@ impl IndexReader {
             let end_sequence = resolve_cursor(cursor, &progress)?.unwrap_or(progress.cut.entry_count);
             let sequences =
                 progress.postings.find_sequences(connection, key, end_sequence, limit.saturating_add(1))?;
-            let mut entries = Vec::new();
-            for sequence in sequences.iter().take(limit) {
-                entries.extend(read_entries_from(connection, *sequence, 1)?);
-            }
+            let entries = read_listed_entries(connection, &sequences[..limit.min(sequences.len())])?;
             let last_entry = entries.last().filter(|_| sequences.len() > limit);
             let next_cursor =
                 last_entry.map(|last| Cursor { index_id: progress.index_id, sequence: last.sequence });
@@ -155,20 +152,36 @@ fn resolve_cursor(cursor: Option<Cursor>, progress: &Progress) -> Result<Option<
     }
 }
 
+fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
+    Ok(IndexedEntry {
+        sequence: row.get_unsigned(0)?,
+        shard: ShardId(row.get_unsigned(1)? as u16),
+        height: row.get_unsigned(2)?,
+        ledger_time_ms: row.get_unsigned(3)?,
+        entry: decode(row.get_bytes(4)?)?,
+    })
+}
+
+/// Returns the entries of `sequences`, newest first.
+fn read_listed_entries(
+    connection: &mut Connection,
+    sequences: &[u64],
+) -> Result<Vec<IndexedEntry>, IndexError> {
+    let sql = connection.select_dialect(
+        "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
+         WHERE sequence IN (SELECT value FROM json_each($1)) ORDER BY sequence DESC",
+        "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
+         WHERE sequence = ANY($1) ORDER BY sequence DESC",
+    );
+    let values: Vec<_> = sequences.iter().map(|sequence| *sequence as i64).collect();
+    connection.query_rows(sql, &[Parameter::Integers(&values)], convert_row)
+}
+
 pub(crate) fn read_entries_from(
     connection: &mut Connection,
     first_sequence: u64,
     limit: usize,
 ) -> Result<Vec<IndexedEntry>, IndexError> {
-    let convert_row = |row: Row<'_>| {
-        Ok(IndexedEntry {
-            sequence: row.get_unsigned(0)?,
-            shard: ShardId(row.get_unsigned(1)? as u16),
-            height: row.get_unsigned(2)?,
-            ledger_time_ms: row.get_unsigned(3)?,
-            entry: decode(row.get_bytes(4)?)?,
-        })
-    };
     let end_sequence = first_sequence.saturating_add(limit as u64).min(i64::MAX as u64);
     connection.query_rows(
         "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
