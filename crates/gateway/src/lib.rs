@@ -8,4 +8,4 @@ mod routes;
 mod server;
 mod text;
 
-pub use server::{Gateway, GatewayConfig};
+pub use server::{CLIENT_COUNT, Gateway, GatewayConfig};

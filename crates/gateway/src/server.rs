@@ -16,10 +16,13 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::routes::build_router;
 
+/// Batches take turns on this many clients. A block's results arrive all at once, and each client verifies its share
+/// on its own thread (`journal/gateway-latency.md`).
+pub const CLIENT_COUNT: usize = 4;
 /// The most index queries at a time, and so the most database connections.
 const MAX_INDEX_QUERIES: usize = 16;
 /// The most threads that parse and serialize.
-const MAX_WORKER_THREADS: usize = 4;
+const MAX_WORKER_THREADS: usize = 8;
 /// Further connections wait in the kernel's queue.
 const MAX_CONNECTIONS: usize = 8192;
 /// The buffer of one connection, and so the longest head of a call.
@@ -65,7 +68,12 @@ async fn accept_connections(
 }
 
 impl Gateway {
-    pub fn start(client: Client, config: GatewayConfig) -> anyhow::Result<Self> {
+    /// Calls `connect_client` [`CLIENT_COUNT`] times.
+    pub fn start(
+        connect_client: impl Fn() -> anyhow::Result<Client>,
+        config: GatewayConfig,
+    ) -> anyhow::Result<Self> {
+        let clients = (0..CLIENT_COUNT).map(|_| connect_client()).collect::<anyhow::Result<_>>()?;
         let listener = TcpListener::bind(&config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         listener.set_nonblocking(true)?;
@@ -78,7 +86,7 @@ impl Gateway {
             .build()?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         let index = config.index.map(Arc::new);
-        let router = build_router(client, index.clone(), config.allowed_hosts);
+        let router = build_router(clients, index.clone(), config.allowed_hosts);
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {
             let connections = Arc::new(GracefulShutdown::new());

@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use mojave_testbed::workload::Workload;
 use mojave_testbed::{Bench, BenchOptions, LiveSecond};
 
-use super::gateway::{ANY_LOOPBACK_PORT, start_gateway};
+use super::gateway::{ANY_LOOPBACK_PORT, start_local_gateway};
 use crate::terminal::Terminal;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/on-sale-small.toml");
@@ -121,7 +121,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         generator_thread_count: None,
     };
     let mut bench = Bench::start(workload, options, console)?;
-    let gateway = start_gateway(bench.local.connect_client()?, ANY_LOOPBACK_PORT, Vec::new(), None)?;
+    let gateway = start_local_gateway(&bench.local, ANY_LOOPBACK_PORT, None)?;
     terminal.clear();
     println!("The dashboard is at {} while the demo runs.\n", gateway.get_url());
     let recording = bench.run(console, &mut |second| {

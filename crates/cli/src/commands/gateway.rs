@@ -1,13 +1,15 @@
 //! `mojave gateway`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mojave_client::{Client, ClientConfig};
-use mojave_gateway::{Gateway, GatewayConfig};
+use mojave_gateway::{CLIENT_COUNT, Gateway, GatewayConfig};
 use mojave_indexer::{DatabaseLocation, IndexReader};
-use mojave_testbed::Interrupt;
+use mojave_testbed::{Interrupt, LocalNetwork};
+use mojave_types::Network;
 
 use crate::session::load_network;
 
@@ -42,26 +44,26 @@ pub struct ServerArguments {
 }
 
 impl ServerArguments {
-    pub fn connect_client(&self) -> Result<Client> {
-        let network = load_network(&self.network)?;
-        let config = ClientConfig { max_in_flight: MAX_CALLS_IN_FLIGHT, ..ClientConfig::default() };
-        Ok(Client::connect(network, config, None)?)
-    }
-
     /// Serves until Ctrl-C, or until `check_health` fails.
     pub fn serve_api(
         self,
-        listen_address: &str,
+        network: Arc<Network>,
+        listen_address: String,
         database: Option<DatabaseLocation>,
         mut check_health: impl FnMut() -> Result<()>,
     ) -> Result<()> {
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
         mojave_testbed::raise_file_limit();
         let interrupt = Interrupt::install()?;
-        let client = self.connect_client()?;
-        let network_id = client.network().id;
-        let gateway = start_gateway(client, listen_address, self.allowed_host, database)?;
-        println!("id        {network_id}");
+        let index = database.map(|database| open_index(database, &network)).transpose()?;
+        let config =
+            ClientConfig { max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT, ..ClientConfig::default() };
+        let connect_client = || Ok(Client::connect(network.clone(), config.clone(), None)?);
+        let gateway = Gateway::start(
+            connect_client,
+            GatewayConfig { listen_address, allowed_hosts: self.allowed_host, index },
+        )?;
+        println!("id        {}", network.id);
         println!("gateway   {}", gateway.get_url());
         while !interrupt.is_set() {
             check_health()?;
@@ -71,22 +73,24 @@ impl ServerArguments {
     }
 }
 
-pub fn start_gateway(
-    client: Client,
+fn open_index(database: DatabaseLocation, network: &Network) -> Result<IndexReader> {
+    IndexReader::open(database.clone(), network).with_context(|| format!("cannot read {database}"))
+}
+
+pub fn start_local_gateway(
+    local: &LocalNetwork,
     listen_address: &str,
-    allowed_hosts: Vec<String>,
     database: Option<DatabaseLocation>,
 ) -> Result<Gateway> {
-    let open_index = |location: DatabaseLocation| {
-        IndexReader::open(location.clone(), client.network())
-            .with_context(|| format!("cannot read {location}"))
-    };
-    let index = database.map(open_index).transpose()?;
-    Gateway::start(client, GatewayConfig { listen_address: listen_address.to_owned(), allowed_hosts, index })
+    let index = database.map(|database| open_index(database, local.get_network())).transpose()?;
+    let config =
+        GatewayConfig { listen_address: listen_address.to_owned(), allowed_hosts: Vec::new(), index };
+    Gateway::start(|| local.connect_client(), config)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     // Parsed here, since clap would print an invalid URL together with its password.
     let database = arguments.database.as_deref().map(str::parse).transpose()?;
-    arguments.server.serve_api(&arguments.listen, database, || Ok(()))
+    let network = load_network(&arguments.server.network)?;
+    arguments.server.serve_api(network, arguments.listen, database, || Ok(()))
 }

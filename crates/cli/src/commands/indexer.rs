@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use mojave_client::Client;
+use mojave_client::{Client, ClientConfig};
 use mojave_indexer::{DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 
 use super::gateway::ServerArguments;
-use crate::session::locate_network;
+use crate::session::{load_network, locate_network};
 
 pub const DEFAULT_DATABASE_NAME: &str = "index.sqlite";
 
@@ -48,6 +48,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
     };
     let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
-    let mut indexer = start_indexer(arguments.server.connect_client()?, &database, options)?;
-    arguments.server.serve_api(&arguments.listen, Some(database), || Ok(indexer.require_running()?))
+    let network = load_network(&arguments.server.network)?;
+    let client = Client::connect(network.clone(), ClientConfig::default(), None)?;
+    let mut indexer = start_indexer(client, &database, options)?;
+    arguments.server.serve_api(network, arguments.listen, Some(database), || Ok(indexer.require_running()?))
 }

@@ -9,7 +9,7 @@ use mojave_network::LinkEmulation;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 
-use super::gateway::{ANY_LOOPBACK_PORT, start_gateway};
+use super::gateway::{ANY_LOOPBACK_PORT, start_local_gateway};
 use super::indexer::{DEFAULT_DATABASE_NAME, start_indexer};
 use crate::terminal::Terminal;
 
@@ -109,7 +109,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let start =
         |database| start_indexer(local.connect_client()?, database, FollowerOptions { skip_gaps: true });
     let mut indexer = database.as_ref().map(start).transpose()?;
-    let gateway = start_gateway(local.connect_client()?, &arguments.listen, Vec::new(), database)?;
+    let gateway = start_local_gateway(&local, &arguments.listen, database)?;
     terminal.clear();
     println!("network   {}", local.directory.get_root().display());
     println!("shards    {} of {} validators", network.shard_count(), network.committee_size.0);

@@ -7,6 +7,7 @@ mod requests;
 mod tickets;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
@@ -36,7 +37,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 struct ApiDocument;
 
 pub struct Services {
+    /// Serves everything but batches.
     client: Client,
+    batch_clients: Vec<Client>,
+    batch_count: AtomicUsize,
     index: Option<Arc<IndexReader>>,
     overview: OverviewCache,
 }
@@ -51,6 +55,10 @@ async fn wait_for_read<T>(read: impl Future<Output = Result<T, ClientError>>) ->
 }
 
 impl Services {
+    fn select_batch_client(&self) -> &Client {
+        &self.batch_clients[self.batch_count.fetch_add(1, Ordering::Relaxed) % self.batch_clients.len()]
+    }
+
     /// Makes a linearizable read. `select` returns the contents of the variant that answers `query`.
     async fn read<T: Send + 'static>(
         &self,
@@ -65,8 +73,19 @@ fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter {
     get(async move || ([(header::CONTENT_TYPE, content_type)], text))
 }
 
-pub fn build_router(client: Client, index: Option<Arc<IndexReader>>, allowed_hosts: Vec<String>) -> Router {
-    let services = Services { client, index, overview: OverviewCache::default() };
+/// `clients` must not be empty.
+pub fn build_router(
+    clients: Vec<Client>,
+    index: Option<Arc<IndexReader>>,
+    allowed_hosts: Vec<String>,
+) -> Router {
+    let services = Services {
+        client: clients[0].clone(),
+        batch_clients: clients,
+        batch_count: AtomicUsize::new(0),
+        index,
+        overview: OverviewCache::default(),
+    };
     let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(requests::submit_request))
         .routes(routes!(requests::submit_batch))

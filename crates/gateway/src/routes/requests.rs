@@ -267,5 +267,5 @@ pub async fn submit_batch(
 ) -> ApiResult<BatchResult> {
     require_range(batch.requests.len() as u64, 1, MAX_BATCH_SIZE)
         .map_err(|error| ApiError::new(Code::InvalidParameter, format!("the length of requests {error}")))?;
-    Ok(Json(run_batch(&services.client, batch).await))
+    Ok(Json(run_batch(services.select_batch_client(), batch).await))
 }

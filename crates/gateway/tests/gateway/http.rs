@@ -40,7 +40,7 @@ impl Fixture {
         let allowed_hosts = vec!["ledger.example".to_owned()];
         let config = GatewayConfig { listen_address: "127.0.0.1:0".into(), allowed_hosts, index: None };
         Self {
-            gateway: Gateway::start(client.clone(), config).unwrap(),
+            gateway: Gateway::start(|| Ok(client.clone()), config).unwrap(),
             client,
             _silent_validator: silent_validator,
         }
