@@ -14,6 +14,7 @@ mod committer;
 mod dag;
 mod engine;
 mod fence;
+mod lateness;
 mod log_index;
 mod loss_monitor;
 mod message;

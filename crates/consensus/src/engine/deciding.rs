@@ -30,6 +30,7 @@ impl Consensus {
             else {
                 return;
             };
+            tracing::debug!(round = block.last_leader.round, vertex_count = block.vertices.len(), eligible = %format_args!("{:b}", self.committer.eligible().0), "decided");
             self.log_decision(Some(&block), log);
             self.apply_position();
         }

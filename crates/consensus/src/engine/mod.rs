@@ -23,6 +23,7 @@ use crate::commit_queue::CommitQueue;
 use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
+use crate::lateness::Lateness;
 use crate::log_index::LogIndex;
 use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
@@ -43,6 +44,7 @@ pub struct Consensus {
     rng: ChaCha20Rng,
     timeouts: Timeouts,
     loss_monitor: LossMonitor,
+    lateness: Lateness,
 
     dag: Dag,
     coins: Coins,

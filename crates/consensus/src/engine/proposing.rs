@@ -1,5 +1,6 @@
 //! Proposing: when, in which round, and with which links and batches.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -114,6 +115,13 @@ impl Consensus {
     }
 
     pub(super) fn observe_certificate(&mut self, id: VertexId) {
+        let (quorum_round, quorum_time) = self.proposer.quorum_time;
+        let lateness = match id.round.cmp(&quorum_round) {
+            Ordering::Greater => 0,
+            Ordering::Equal => self.now.saturating_sub(quorum_time),
+            Ordering::Less => Micros::MAX,
+        };
+        self.lateness.record_sample(id.author, lateness.min(self.timeouts.get_grace()));
         if id.author == self.own_index
             && self.proposer.uncertified.remove(&id.round).is_some()
             && id.round == self.proposer.proposed_round
@@ -188,19 +196,20 @@ impl Consensus {
 
     /// Returns how long to wait for the uncertified vertices of `round`.
     fn compute_grace(&self, round: Round) -> Micros {
-        let trusted = self.size.members().0 & !self.misbehaving.0;
+        let grace = self.timeouts.get_grace();
+        let trusted = self.lateness.list_punctual(grace).0 & !self.misbehaving.0;
         let uncertified = ValidatorSet(trusted & !self.dag.get_certified_authors(round).0);
         let proposed = self.dag.get_proposed_authors(round);
         // An author that has missed two rounds is down, although it stays eligible until its slot is decided.
         let present =
             proposed.0 | self.dag.get_certified_authors(round - 1).0 | if round == 1 { u32::MAX } else { 0 };
         if uncertified.0 & self.committer.eligible().0 & present != 0 {
-            return self.timeouts.get_grace();
+            return grace;
         }
         let is_in_progress = self.dag.iter_entries(round).any(|(author, entry)| {
             uncertified.contains(author) && entry.votes.len() >= self.size.weak_quorum()
         });
-        if is_in_progress { self.timeouts.get_grace() / INELIGIBLE_GRACE_DIVISOR } else { 0 }
+        if is_in_progress { grace / INELIGIBLE_GRACE_DIVISOR } else { 0 }
     }
 
     fn can_carry_payload(&mut self, round: Round) -> bool {
@@ -260,6 +269,8 @@ impl Consensus {
         };
         let node = Node::new(Arc::new(self.signer.sign_vertex(vertex, self.fence.allocate_sequence(round))));
         self.append_record(Record::OwnProposal(node.proposal.clone()), log);
+        let wait_us = if round > 1 { self.now.saturating_sub(self.proposer.quorum_time.1) } else { 0 };
+        tracing::debug!(round, parents = %format_args!("{:b}", node.parent_set.0), wait_us, batch_count = batches.len(), "proposed");
         self.proposer.track_own_vertex(node.vertex());
         self.proposer.proposal_time = Some(self.now);
         if self.dag.insert_vertex(&node) {

@@ -19,6 +19,7 @@ use crate::commit_queue::CommitQueue;
 use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
+use crate::lateness::Lateness;
 use crate::log_index::LogIndex;
 use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
@@ -84,6 +85,7 @@ impl Consensus {
             rng: ChaCha20Rng::from_seed(hash_parts(&[b"mojave/consensus", &seed, &now.to_le_bytes()]).0),
             timeouts: Timeouts::new(timing),
             loss_monitor: LossMonitor::new(size),
+            lateness: Lateness::new(size),
             dag: Dag::new(size, 1),
             coins: Coins::new((network.id, id.shard), committee, coin_secret),
             committer: Committer::new(size, GC_DEPTH, Position::create_genesis(size)),

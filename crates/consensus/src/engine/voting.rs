@@ -47,6 +47,7 @@ impl Consensus {
             }
         }
         let Some(highest_round) = references.last().map(|reference| reference.id.round) else { return false };
+        tracing::debug!(round = highest_round, vote_count = references.len(), "voted");
         let votes = Arc::new(self.signer.sign_votes(references, self.fence.allocate_sequence(highest_round)));
         self.append_record(Record::OwnVotes(votes.clone()), log);
         self.adopt_own_votes(&votes);

@@ -1,6 +1,6 @@
 //! Commit latency in simulated time, from the arrival of a request to its durable commit on that validator.
 
-use mojave_consensus::Timing;
+use mojave_consensus::{Message, Timing};
 use mojave_types::Micros;
 
 use crate::byzantine::create_withholding_interceptor;
@@ -10,6 +10,8 @@ use crate::cluster::{Cluster, MILLISECOND, SECOND};
 struct Scenario {
     crashed_count: usize,
     withholder_count: usize,
+    /// The first validator sends each proposal this late, and is otherwise honest.
+    proposal_delay: Micros,
     packet_loss: f64,
     /// Per validator. 400 bytes per millisecond are 25,000 transfers per second for the committee.
     bytes_per_millisecond: usize,
@@ -33,8 +35,19 @@ fn measure_latency(scenario: Scenario, timing: Timing, duration: Micros) -> Meas
     cluster.request_bytes = (scenario.bytes_per_millisecond * REQUEST_INTERVAL_MS).max(8);
     cluster.snapshot_interval = 100;
     cluster.interceptor = create_withholding_interceptor(&cluster, scenario.withholder_count);
+    if scenario.proposal_delay > 0 {
+        cluster.interceptor = Box::new(move |from, _, message| {
+            Some(if from == 0 && matches!(message, Message::Proposal(_)) {
+                scenario.proposal_delay
+            } else {
+                0
+            })
+        });
+    }
     (scenario.crashed_count..10).for_each(|index| cluster.start_validator(index));
-    let honest: Vec<_> = (scenario.crashed_count + scenario.withholder_count..10).collect();
+    let honest: Vec<_> =
+        (scenario.crashed_count + scenario.withholder_count + usize::from(scenario.proposal_delay > 0)..10)
+            .collect();
     cluster.run_load(&honest, REQUEST_INTERVAL_MS as u64 * MILLISECOND, duration);
     cluster.assert_progress(&honest, 20 * SECOND);
 
@@ -65,12 +78,25 @@ fn commit_takes_under_six_one_way_delays_without_loss() {
 }
 
 #[test]
+fn author_that_is_always_late_within_the_grace_period_does_not_slow_the_committee() {
+    let scenario = Scenario { proposal_delay: 70 * MILLISECOND, ..Scenario::default() };
+    let measurement = measure_latency(scenario, Timing::default(), 10 * SECOND);
+    assert!(measurement.p50_ms <= 125, "{measurement:?}");
+}
+
+#[test]
 #[ignore = "prints the table in journal/consensus-latency.md"]
 fn print_latency_table() {
     let mut scenarios = Vec::new();
     for (crashed_count, withholder_count) in [(0, 0), (0, 2), (3, 0)] {
         for (packet_loss, bytes_per_millisecond) in [(0.0, 400), (0.005, 100), (0.005, 400)] {
-            scenarios.push(Scenario { crashed_count, withholder_count, packet_loss, bytes_per_millisecond });
+            scenarios.push(Scenario {
+                crashed_count,
+                withholder_count,
+                packet_loss,
+                bytes_per_millisecond,
+                ..Scenario::default()
+            });
         }
     }
     let timing = Timing::default();

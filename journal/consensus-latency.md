@@ -1,0 +1,58 @@
+# Commit latency under packet loss and slow authors
+
+## Problem
+
+A lost packet stalls its TCP stream for 1.5 round trips. At 25,000 transfers/s a proposal and its batch are 15 packets, so
+0.5% loss stalls 7% of them. With 2 of 10 validators silent, a vertex needs 6 of the 7 other honest votes, and in about half
+of the rounds some vertex meets two stalls. Every validator then waits for it.
+
+All numbers are p50 / p99 in ms from arrival at a validator to its durable commit, from `print_latency_table`: the real
+consensus code in simulated time, 10 validators, a 50 ms round trip, 1 ms per log sync, 40 s, one seed. Repeating a
+configuration with another message order moved p99 by up to 50 ms. Without loss every scenario gives about 114 / 142.
+
+## Options
+
+Each row changes one thing from the first, unless it says otherwise. Loss is 0.5%, and rates are per validator.
+
+| Option | No faults, 100 kB/s | No faults, 400 kB/s | 2 withholding, 100 kB/s | 2 withholding, 400 kB/s |
+|---|---|---|---|---|
+| Grace of 1.75 round trips, fetch after 5 ms | 123 / 173 | 170 / 300 | 167 / 283 | 229 / 362 |
+| Grace of 30 ms | 122 / 168 | 173 / 465 | 185 / 474 | 508 / 933 |
+| Grace of 0.75 round trips | 123 / 172 | 177 / 472 | 187 / 496 | 462 / 836 |
+| Grace of 4 round trips | 123 / 173 | 168 / 290 | 164 / 284 | 230 / 577 |
+| Fetch after 100 ms | 123 / 172 | 162 / 285 | 168 / 341 | 230 / 392 |
+| Always copy the proposal and batches to a second connection | 113 / 140 | 115 / 154 | 118 / 168 | 135 / 255 |
+| That, and a grace of 0.75 round trips | 113 / 140 | 115 / 154 | 118 / 167 | 142 / 319 |
+| That, and also copy the votes (grace 1.75) | 112 / 139 | 114 / 150 | 116 / 167 | 131 / 211 |
+| **Copy proposals only while the measured loss threatens the quorum** | 123 / 173 | 116 / 205 | 118 / 178 | 135 / 212 |
+
+- **The grace must outlast one retransmission.** The starting design had 0.75 round trips. A vertex that misses its round
+  leaves an unsupported slot, and the fallback leader costs three more rounds, so waiting is cheaper. A round ends when its
+  last eligible vertex is certified, so a long grace costs nothing without faults.
+- **Fetching from a voter does not help against a stall.** We expected it to be the main remedy. The votes arrive one delay
+  after the proposal was due, and the fetch takes two more, which is just when the retransmission arrives. It stays for
+  messages that are really lost and for withheld batches.
+- **A second copy removes most of the tail**, since both streams must stall. It doubles the bytes (64 to 116 kB per validator
+  and round at 100 kB/s) and adds nine messages, each of which may wake a peer.
+- **Copies of votes** gain little for another nine messages, because the next round's links already make up for a lost vote.
+  They matter only with no spare voter: with 3 crashed at 100 kB/s, 133 / 240 became 117 / 207. We left them out. Repeating
+  votes with the next proposal was not built, because they would arrive together with those links.
+
+## Choice
+
+Copies are sent only while they are needed. A validator counts the proposals that reach it long after f+1 votes for them,
+which works with copies on or off, and compares that rate with the number of spare voters. A clean network sends none. The
+price is the first column: with three spare voters and small batches it saves the bytes, and accepts a p99 of 173 ms instead
+of 140. Proposals above 64 KiB are never copied, so peak throughput does not pay for it.
+
+We rejected the simpler trigger of a slow own certificate. Copies hide that signal, so they would switch off again and again.
+
+## An author that is always a little late
+
+The long grace opened a weakness. An author that sends each proposal 70 ms late never misses a link, stays eligible, and
+makes everyone wait. One such author raised the latency from 113 / 141 to **218 / 279**. Validators now stop waiting for an
+author that uses more than a fifth of the grace on average. It then misses links and becomes ineligible, and the latency is
+113 / 141 again. The other scenarios did not change.
+
+For ineligible authors we also tried a short wait whenever the validator itself had voted for the vertex. Late withholders
+then caused extra waits and bundles: 117 / 147 and 2.8 log syncs per round with 2 withholding. The wait now needs f+1 votes.
