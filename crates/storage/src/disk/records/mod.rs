@@ -72,6 +72,7 @@ impl RecordSequence {
             salt,
             segment: OpenSegment { file: last_file, start, file_bytes: SEGMENT_HEADER_BYTES + end - start },
             written_end: end,
+            mean_append_bytes: 0,
             spare_paths: Vec::new(),
             on_durable,
         };

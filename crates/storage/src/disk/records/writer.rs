@@ -14,8 +14,8 @@ use crate::disk::{files, system};
 
 /// A sync that grows a file must also write its metadata, so a small append adds these zeros for later ones.
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
-/// Above this size, an append amortizes the metadata write by itself.
-const MAX_PREWRITING_APPEND_BYTES: usize = 64 << 10;
+/// Above this size, the zeros would cost more bandwidth than the metadata write of 4 KiB that they save.
+const MAX_PREWRITING_APPEND_BYTES: usize = 4 << 10;
 const UNPOISONED: &str = "no thread panics while it holds the lock";
 
 /// Whole records, from position `start`.
@@ -117,6 +117,7 @@ pub struct Writer {
     pub salt: Salt,
     pub segment: OpenSegment,
     pub written_end: u64,
+    pub mean_append_bytes: usize,
     pub spare_paths: Vec<PathBuf>,
     pub on_durable: Box<dyn Fn() + Send + Sync>,
 }
@@ -178,10 +179,11 @@ impl Writer {
         let offset = SEGMENT_HEADER_BYTES + self.written_end - self.segment.start;
         self.check_result("write", self.segment.file.write_all_at(bytes, offset))?;
         self.written_end += bytes.len() as u64;
+        self.mean_append_bytes = (15 * self.mean_append_bytes + bytes.len()) / 16;
         let end_offset = offset + bytes.len() as u64;
         if end_offset > self.segment.file_bytes {
             self.segment.file_bytes = end_offset;
-            if self.profile.prewrites_zeros && bytes.len() <= MAX_PREWRITING_APPEND_BYTES {
+            if self.profile.prewrites_zeros && self.mean_append_bytes <= MAX_PREWRITING_APPEND_BYTES {
                 self.check_result("write", self.segment.file.write_all_at(&ZEROS, end_offset))?;
                 self.segment.file_bytes += ZEROS.len() as u64;
             }
