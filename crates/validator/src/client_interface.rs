@@ -184,7 +184,7 @@ impl Validator {
             epoch: self.executor.get_header().epoch,
             eligible: consensus.eligible,
             misbehaving: ValidatorSet(consensus.misbehaving.0 | self.certification.misbehaving.0),
-            dag_bytes: consensus.dag_bytes as u64,
+            dag_bytes: consensus.dag_bytes,
             log_bytes: self.log.get_size_bytes(),
             pending_request_count: self.admission.count_pending() as u64,
             unacknowledged_segment_count: progress

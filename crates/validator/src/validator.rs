@@ -247,7 +247,7 @@ impl Validator {
             status.has_replayed && status.pending_commit_count == 0 && self.commit.is_none();
         self.can_report_height |= status.is_ready && has_executed_all;
         self.is_behind =
-            status.pending_commit_count as usize + self.certification.count_pending() > MAX_CERTIFICATION_LAG;
+            status.pending_commit_count + self.certification.count_pending() > MAX_CERTIFICATION_LAG;
         self.consensus.set_execution_lag(self.is_behind);
         self.is_ready = self.can_report_height && status.is_ready && !self.sync.is_execution_blocked();
     }
