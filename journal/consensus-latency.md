@@ -7,8 +7,8 @@ A lost packet stalls its TCP stream for 1.5 round trips. At 25,000 transfers/s a
 of the rounds some vertex meets two stalls. Every validator then waits for it.
 
 All numbers are p50 / p99 in ms from arrival at a validator to its durable commit, from `print_latency_table`: the real
-consensus code in simulated time, 10 validators, a 50 ms round trip, 1 ms per log sync, 40 s, one seed. Repeating a
-configuration with another message order moved p99 by up to 50 ms. Without loss every scenario gives about 114 / 142.
+consensus code in simulated time, 10 validators, a 50 ms round trip, 1 ms per log sync, 40 s, one seed. A run has
+only 400 to 700 rounds, so a p99 rests on a few of them. Without loss every scenario gives about 114 / 142.
 
 ## Options
 
