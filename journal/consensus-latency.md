@@ -56,3 +56,18 @@ author that uses more than a fifth of the grace on average. It then misses links
 
 For ineligible authors we also tried a short wait whenever the validator itself had voted for the vertex. Late withholders
 then caused extra waits and bundles: 117 / 147 and 2.8 log syncs per round with 2 withholding. The wait now needs f+1 votes.
+
+## Votes for a withholder's vertices
+
+A trace of real processes with 2 withholding and 0.5% loss showed 2.3 vote bundles per round instead of 1. Late proposals
+each got a bundle, a signature and a log sync of their own. Votes for an author that has recently sent an invalid message now
+wait for the next bundle. With 2 withholding, simulated:
+
+| | No loss, 400 kB/s | 0.5% loss, 100 kB/s | 0.5% loss, 400 kB/s |
+|---|---|---|---|
+| Before | 116 / 144, 2.31 syncs | 118 / 178, 2.45 syncs | 135 / 212, 2.89 syncs |
+| After | 114 / 141, 2.01 syncs | 116 / 169, 2.16 syncs | 132 / 208, 2.62 syncs |
+
+The same trace showed what the steady state hides. While the withholders were still eligible, their skipped slots stopped
+commits for 473 ms at the longest after the first decision, and the run's longest commit gap was 857 ms. After its first 1.3 s,
+the traced validator had no gap above 160 ms.

@@ -14,13 +14,13 @@ mod committer;
 mod dag;
 mod engine;
 mod fence;
-mod lateness;
 mod log_index;
 mod loss_monitor;
 mod message;
 pub mod planted;
 mod position;
 mod record;
+mod reputation;
 mod retry;
 mod vertex;
 

@@ -23,11 +23,11 @@ use crate::commit_queue::CommitQueue;
 use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
-use crate::lateness::Lateness;
 use crate::log_index::LogIndex;
 use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::record::Record;
+use crate::reputation::Reputation;
 use crate::retry::{Backoff, Timeouts};
 use crate::{Message, Output, PayloadSource, Signer, Status, VertexId, Votes};
 
@@ -44,7 +44,7 @@ pub struct Consensus {
     rng: ChaCha20Rng,
     timeouts: Timeouts,
     loss_monitor: LossMonitor,
-    lateness: Lateness,
+    reputation: Reputation,
 
     dag: Dag,
     coins: Coins,
@@ -69,7 +69,7 @@ pub struct Consensus {
     /// The newest decision that was in the log at the start.
     replayed_round: Round,
     is_execution_behind: bool,
-    misbehaving: ValidatorSet,
+
     outputs: Vec<Output>,
     /// When `poll` next has work. Zero after an input that needs it.
     deadline: Option<Micros>,
@@ -158,7 +158,7 @@ impl Consensus {
         Status {
             round: self.proposer.proposed_round.max(self.dag.quorum_round()),
             eligible: self.committer.eligible(),
-            misbehaving: self.misbehaving,
+            misbehaving: self.reputation.list_offenders(),
             dag_bytes: (self.dag.estimate_bytes() + self.batches.get_memory_bytes()) as u64,
             pending_commit_count: self.commits.count_pending(),
             is_ready: self.fence.can_sign(self.dag.quorum_round() + 1) && !self.is_catching_up(),
@@ -192,8 +192,12 @@ impl Consensus {
         self.send_to_all(ValidatorSet::from_iter([to]), message, after);
     }
 
+    fn list_suspects(&self) -> ValidatorSet {
+        self.reputation.list_suspects(self.dag.quorum_round())
+    }
+
     fn report_misbehavior(&mut self, peer: ValidatorIndex, offense: &str) {
-        if self.misbehaving.insert(peer) {
+        if self.reputation.record_offense(peer, self.dag.quorum_round()) {
             tracing::warn!(%peer, "a committee member sent {offense}");
         }
     }

@@ -121,7 +121,7 @@ impl Consensus {
             Ordering::Equal => self.now.saturating_sub(quorum_time),
             Ordering::Less => Micros::MAX,
         };
-        self.lateness.record_sample(id.author, lateness.min(self.timeouts.get_grace()));
+        self.reputation.record_lateness(id.author, lateness.min(self.timeouts.get_grace()));
         if id.author == self.own_index
             && self.proposer.uncertified.remove(&id.round).is_some()
             && id.round == self.proposer.proposed_round
@@ -197,7 +197,7 @@ impl Consensus {
     /// Returns how long to wait for the uncertified vertices of `round`.
     fn compute_grace(&self, round: Round) -> Micros {
         let grace = self.timeouts.get_grace();
-        let trusted = self.lateness.list_punctual(grace).0 & !self.misbehaving.0;
+        let trusted = self.reputation.list_punctual(grace).0 & !self.list_suspects().0;
         let uncertified = ValidatorSet(trusted & !self.dag.get_certified_authors(round).0);
         let proposed = self.dag.get_proposed_authors(round);
         // An author that has missed two rounds is down, although it stays eligible until its slot is decided.

@@ -110,9 +110,8 @@ impl Consensus {
         let waiting: ValidatorSet =
             self.inbox.proposals.range(VertexId::first_of(round)..).map(|(id, _)| id.author).collect();
         let arrived = ValidatorSet(waiting.0 | self.dag.get_proposed_authors(round).0);
-        let expected = ValidatorSet(
-            (self.committer.eligible().0 | self.dag.get_certified_authors(round - 1).0) & self.peers.0,
-        );
+        let active = self.committer.eligible().0 | self.dag.get_certified_authors(round - 1).0;
+        let expected = ValidatorSet(active & self.peers.0 & !self.list_suspects().0);
         if !expected.is_subset(arrived)
             && !self.poll_elapsed(self.inbox.first_arrival, self.timeouts.get_vote_delay())
         {
@@ -186,6 +185,7 @@ impl Consensus {
 
     /// Returns few unverified bundles that, if valid, certify all of `references`.
     fn select_bundles(&self, references: &BTreeSet<VertexRef>) -> Vec<Arc<Votes>> {
+        let suspects = self.list_suspects();
         let mut selected: Vec<Arc<Votes>> = Vec::new();
         for reference in references {
             let Some(entry) =
@@ -199,7 +199,7 @@ impl Consensus {
             });
             let missing_count = self.size.quorum().saturating_sub(counted.len());
             if others.len() >= missing_count {
-                others.sort_by_key(|vote| self.misbehaving.contains(vote.bundle.voter));
+                others.sort_by_key(|vote| suspects.contains(vote.bundle.voter));
                 selected.extend(others[..missing_count].iter().map(|vote| vote.bundle.clone()));
             }
         }

@@ -19,12 +19,12 @@ use crate::commit_queue::CommitQueue;
 use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
-use crate::lateness::Lateness;
 use crate::log_index::LogIndex;
 use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::position::Position;
 use crate::record::{DecisionKind, Record};
+use crate::reputation::Reputation;
 use crate::retry::{Backoff, Timeouts};
 use crate::vertex::Node;
 use crate::{Config, GC_DEPTH, Message, Signer, Votes};
@@ -85,7 +85,7 @@ impl Consensus {
             rng: ChaCha20Rng::from_seed(hash_parts(&[b"mojave/consensus", &seed, &now.to_le_bytes()]).0),
             timeouts: Timeouts::new(timing),
             loss_monitor: LossMonitor::new(size),
-            lateness: Lateness::new(size),
+            reputation: Reputation::new(size),
             dag: Dag::new(size, 1),
             coins: Coins::new((network.id, id.shard), committee, coin_secret),
             committer: Committer::new(size, GC_DEPTH, Position::create_genesis(size)),
@@ -103,7 +103,7 @@ impl Consensus {
             signed_end: log_end,
             replayed_round: 0,
             is_execution_behind: false,
-            misbehaving: ValidatorSet::default(),
+
             outputs: Vec::new(),
             deadline: Some(0),
             now,
