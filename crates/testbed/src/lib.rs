@@ -1,5 +1,6 @@
 //! Test networks on real processes, sockets and disks: launching, load, faults and reports. Linux only.
 
+mod background_file;
 mod bench;
 mod console;
 mod load;

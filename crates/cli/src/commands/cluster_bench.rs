@@ -75,7 +75,7 @@ struct PartArguments {
     /// The most by which the clocks of two generators differ. The check allows for it
     #[arg(long, value_name = "MS", default_value_t = 100)]
     clock_error_ms: u32,
-    /// Load generator threads [default: one per 20,000 requests/s]
+    /// Load generator threads [default: one per 15,000 requests/s]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     generator_threads: Option<u16>,
     /// Delay what the clients send. The workload's [wan] is not applied

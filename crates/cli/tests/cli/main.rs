@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bench;
+mod cluster_bench;
 mod deployment;
 mod localnet;
 mod replay;

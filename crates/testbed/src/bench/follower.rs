@@ -3,7 +3,6 @@
 //! It does not use `mojave-client`, because it knows which validators are faulty and must never wait for one of
 //! them: the arrival times of blocks measure moves and commit gaps.
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,6 +19,7 @@ use mojave_types::{
 };
 
 use super::chain::{BlockPrefix, Chain};
+use crate::background_file::BackgroundFile;
 use crate::local::host;
 use crate::lock;
 
@@ -79,11 +79,12 @@ impl Follower {
             should_verify,
             should_stop: AtomicBool::new(false),
         });
-        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut file = BackgroundFile::create(path)?;
         let (network, thread_shared, cpus) = (network.clone(), shared.clone(), cpus.to_vec());
         let thread = std::thread::Builder::new().name("follower".into()).spawn(move || {
             host::pin_thread(&cpus)?;
-            follow_blocks(&network, &thread_shared, clock, file)
+            let result = follow_blocks(&network, &thread_shared, clock, &mut file);
+            file.close().and(result)
         })?;
         Ok(Self { shared, thread: Some(thread) })
     }
@@ -129,7 +130,12 @@ fn is_valid_block(network: &Network, shard: ShardId, bytes: &[u8]) -> bool {
     })
 }
 
-fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file: File) -> Result<()> {
+fn follow_blocks(
+    network: &Arc<Network>,
+    shared: &Shared,
+    clock: Clock,
+    file: &mut BackgroundFile,
+) -> Result<()> {
     let mut endpoint = open_observer_endpoint(network)?;
     let mut cursors = vec![Cursor::default(); network.shard_count()];
     let mut log = BlockLog::default();
@@ -154,7 +160,7 @@ fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file
                 cursor.asked_at = Some(now);
             }
         }
-        log.drain_to(&mut file).context("cannot write the blocks")?;
+        log.drain_to(file).context("cannot write the blocks")?;
         for (from, message) in receive_messages(&mut endpoint, POLL_TIMEOUT)? {
             let ServerMessage::Blocks { blocks, .. } = message else { continue };
             if !lock(&shared.sources)[from.shard.index()].contains(from.index) {
@@ -175,5 +181,5 @@ fn follow_blocks(network: &Arc<Network>, shared: &Shared, clock: Clock, mut file
             }
         }
     }
-    log.drain_to(&mut file).context("cannot write the blocks")
+    log.drain_to(file).context("cannot write the blocks")
 }

@@ -1,7 +1,6 @@
 //! One thread of the open-loop load generator: it sends each arrival on schedule and records what returns.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -18,6 +17,7 @@ use super::sample::{INFINITE_LATENCY_US, LoadResult, RequestKind, Resolution, Sa
 use super::sampling::{Arrival, ArrivalProcess};
 use super::traffic::{Action, TicketEffect, Traffic, Write};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
+use crate::background_file::BackgroundFile;
 
 /// A thread wakes at most this often, so that one write per connection carries several requests.
 const TURN_INTERVAL: Micros = 2000;
@@ -42,7 +42,7 @@ pub(super) struct Generator<'a> {
     driver: Driver,
     traffic: Traffic<'a>,
     history: History,
-    history_file: File,
+    history_file: &'a mut BackgroundFile,
     started_at: Micros,
     /// The time of the current step on the clock that all threads share.
     now: Micros,
@@ -62,7 +62,7 @@ impl<'a> Generator<'a> {
     pub fn new(
         shared: &'a SharedLoad,
         driver: Driver,
-        history_file: File,
+        history_file: &'a mut BackgroundFile,
         seed: u64,
         started_at: Micros,
     ) -> Self {
@@ -130,7 +130,7 @@ impl<'a> Generator<'a> {
     }
 
     fn write_history(&mut self) -> Result<()> {
-        self.history.drain_to(&mut self.history_file).context("cannot write the history")
+        self.history.drain_to(self.history_file).context("cannot write the history")
     }
 
     fn finish(mut self) -> Result<LoadResult> {

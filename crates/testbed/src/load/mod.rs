@@ -5,14 +5,13 @@ mod sample;
 mod sampling;
 mod traffic;
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use mojave_client::{ClientConfig, ClientEvent, Driver};
 use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
@@ -21,13 +20,14 @@ use self::generator::Generator;
 pub use self::sample::{INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample};
 pub use self::sampling::Arrival;
 pub use self::traffic::{Actor, TrafficModel};
+use crate::background_file::BackgroundFile;
 use crate::local::host;
 use crate::lock;
 
 /// A client gives up after this time.
 pub const CLIENT_TIMEOUT: Micros = 60_000_000;
 /// The rate per thread for which threads are provisioned. It leaves room for a machine that is busy.
-const RATE_PER_THREAD: f64 = 20_000.0;
+const RATE_PER_THREAD: f64 = 15_000.0;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Progress since the previous call of [`Load::take_live_counts`].
@@ -141,8 +141,7 @@ impl Load {
         for thread_index in 0..thread_count {
             let name = format!("{}-{thread_index}", options.part_index);
             let path = options.output_directory.join(format!("{name}.history"));
-            let file =
-                File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
+            let mut file = BackgroundFile::create(&path)?;
             let seed =
                 model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
             let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
@@ -150,9 +149,9 @@ impl Load {
                 host::pin_thread(&cpus)?;
                 let mut driver = Driver::new(shared.network.clone(), config, emulation)?;
                 let started_at = shared.wait_for_start(&mut driver)?;
-                let mut result = Generator::new(&shared, driver, file, seed, started_at).run(share)?;
-                result.cpu_us = host::read_thread_cpu_time().as_micros() as u64;
-                Ok(result)
+                let result = Generator::new(&shared, driver, &mut file, seed, started_at).run(share);
+                file.close()?;
+                Ok(LoadResult { cpu_us: host::read_thread_cpu_time().as_micros() as u64, ..result? })
             };
             load.threads.push(std::thread::Builder::new().name(format!("load-{name}")).spawn(run)?);
         }

@@ -72,8 +72,8 @@ impl Report {
         )?;
         writeln!(
             out,
-            "testbed     {:.1} cores on {} generator threads, genesis in {:.1} s",
-            resources.generator_cpu_s / self.duration_s,
+            "testbed     {:.0} us per request on {} generator threads, genesis in {:.1} s",
+            resources.generator_cpu_s * 1e6 / self.requests.offered.max(1) as f64,
             resources.generator_thread_count,
             resources.genesis_s
         )

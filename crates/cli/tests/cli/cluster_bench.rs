@@ -1,0 +1,72 @@
+//! `mojave cluster-bench`, with loopback addresses standing for machines.
+
+use std::net::TcpListener;
+use std::time::SystemTime;
+
+use crate::support::*;
+
+const WORKLOAD: &str = r#"
+name = "cluster"
+seed = 1
+network = { shards = 2, validators_per_shard = 4 }
+population = { wallets = 500, initial_balance = 1_000_000, zipf_exponent = 0.9 }
+promoters = [{ name = "a", accounts = 2, tickets = 100, placement = "one_shard" }]
+moves = [{ at_s = 1, promoter = "a" }]
+phases = [{ duration_s = 4, rate_start = 400, rate_end = 400, background_mix = { transfer = 3, read = 1 } }]
+"#;
+/// Below the ephemeral ports and those of `mojave localnet`.
+const CANDIDATE_PORTS: std::ops::Range<u16> = 7400..10_000;
+const START_DELAY_S: u64 = 8;
+
+fn split_words(text: &str) -> Vec<&str> {
+    text.split(' ').collect()
+}
+
+#[test]
+fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let directory = directory.path();
+    let is_free = |port: &u16| (*port..*port + 8).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let first_port = CANDIDATE_PORTS.step_by(8).find(is_free).unwrap();
+    let mut hosts = "name = 'test'\nshards = 2\nvalidators_per_shard = 4\n".to_owned();
+    for index in 0..4 {
+        let port = first_port + 2 * index;
+        hosts += &format!(
+            "[[hosts]]\naddress = '127.0.0.1'\nname = 'h{index}'\nsite = 's{index}'\nfirst_port = {port}\n"
+        );
+    }
+    std::fs::write(directory.join("hosts.toml"), hosts).unwrap();
+    std::fs::write(directory.join("w.toml"), WORKLOAD).unwrap();
+
+    let prepare = "cluster-bench prepare w.toml --hosts hosts.toml --directory";
+    expect_success(directory, &split_words(&format!("{prepare} client")));
+    let start_host = |index| {
+        expect_success(directory, &split_words(&format!("{prepare} h{index} --host h{index}")));
+        let command = format!("host --directory h{index} --behavior equivocate --byzantine-count 1");
+        Background::start(directory, &split_words(&command))
+    };
+    let _hosts = [0, 1, 2, 3].map(start_host);
+
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
+    let start_part = |index| {
+        let command = format!(
+            "cluster-bench load w.toml --directory client --part {index} --part-count 2 --start-at {start_at} \
+             --output part{index}"
+        );
+        Background::start(directory, &split_words(&command))
+    };
+    for mut part in [0, 1].map(start_part) {
+        let (has_succeeded, output) = part.wait();
+        assert!(has_succeeded, "{output}");
+    }
+
+    let check = "cluster-bench check w.toml --directory client --report r.json --parts part0";
+    expect_failure(directory, &split_words(check), "the directories hold parts [0]");
+    expect_success(directory, &split_words(&format!("{check} part1")));
+    let report: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(directory.join("r.json")).unwrap()).unwrap();
+    assert!((1400..1800).contains(&report["requests"]["offered"].as_u64().unwrap()));
+    assert_eq!(report["requests"]["unresolved"], 0);
+    assert_eq!(report["moves"].as_array().unwrap().len(), 1);
+    assert!(report["validator_cpu_s"].is_null());
+}
