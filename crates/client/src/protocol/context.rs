@@ -25,7 +25,7 @@ pub struct ShardState {
     pub read_health: Health,
     /// From the newest verified header, which has `newest_height`.
     pub eligible: ValidatorSet,
-    newest_height: Height,
+    pub newest_height: Height,
     pub last_heard_at: Option<Micros>,
     /// From a submission to its first certificate.
     pub save_latency: LatencyEstimate,

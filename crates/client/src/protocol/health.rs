@@ -57,24 +57,18 @@ impl Health {
         Some(self.last_chosen)
     }
 
-    /// Returns whether `validator`, or any validator for `None`, answered a message sent at `sent_at` or later.
-    pub fn has_answered_since(&self, validator: Option<ValidatorIndex>, sent_at: Micros) -> bool {
-        let has_answered = |health: &ValidatorHealth| health.answered_sent_at >= Some(sent_at);
-        match validator {
-            Some(validator) => has_answered(&self.validators[validator.index()]),
-            None => self.validators.iter().any(has_answered),
-        }
+    /// Returns the validators that answered a message sent at `sent_at` or later.
+    pub fn list_answered_since(&self, sent_at: Micros) -> ValidatorSet {
+        let members = self.size.members().iter();
+        members.filter(|member| self.validators[member.index()].answered_sent_at >= Some(sent_at)).collect()
     }
 
     /// Returns the validators that answered a message sent over `margin` after the last one that `validator` did.
     pub fn list_more_recent(&self, validator: ValidatorIndex, margin: Micros) -> ValidatorSet {
-        let threshold =
-            self.validators[validator.index()].answered_sent_at.map(|time| time.saturating_add(margin));
-        self.size
-            .members()
-            .iter()
-            .filter(|other| self.validators[other.index()].answered_sent_at > threshold)
-            .collect()
+        let answered_sent_at = self.validators[validator.index()].answered_sent_at;
+        self.list_answered_since(
+            answered_sent_at.map_or(0, |time| time.saturating_add(margin).saturating_add(1)),
+        )
     }
 
     pub fn record_answer(&mut self, validator: ValidatorIndex, sent_at: Micros, now: Micros) {

@@ -120,7 +120,7 @@ impl Batch {
         }
         let (answers, voters) = votes.swap_remove(index);
         let state = &mut context.shards[self.shard.index()];
-        if !*has_timed_out || !state.read_health.has_answered_since(None, *sent_at) {
+        if !*has_timed_out || state.read_health.list_answered_since(*sent_at).is_empty() {
             state.read_latency.record(context.now.saturating_sub(*sent_at));
         }
         for voter in voters.iter() {

@@ -137,7 +137,7 @@ impl Submissions {
             while let Some((call, outcome)) = next.take() {
                 let Some(submission) = self.calls.get_mut(&call) else { break };
                 next = submission.next_with_key.map(|older| (older, outcome.clone()));
-                submission.record_answer(from, outcome.entry(), context);
+                submission.record_answer(from, &outcome, context);
                 if outcome.entry().digest != submission.digest {
                     self.finish(call, Err(ClientError::IdConflict(Box::new(outcome))), context);
                 } else if outcome.status().is_final() {

@@ -2,7 +2,7 @@
 
 use mojave_crypto::Digest;
 use mojave_types::{
-    AccountId, ClientMessage, Entry, Micros, Refusal, RequestKey, ShardId, SignedRequest, Step, ValidatorId,
+    AccountId, ClientMessage, Micros, Refusal, RequestKey, ShardId, SignedRequest, Step, ValidatorId,
     ValidatorSet,
 };
 
@@ -10,7 +10,7 @@ use super::leg::{Leg, LegState, ROLES, Role, increment};
 use crate::protocol::context::Context;
 use crate::protocol::latency::{LatencyEstimate, MAX_RETRY_TIMEOUT, compute_backoff};
 use crate::protocol::timers::Timer;
-use crate::{CallId, ClientError};
+use crate::{CallId, ClientError, Outcome};
 
 /// A shard that answers nothing gets one resend per this interval. The first answer releases the others.
 const STALLED_RESEND_INTERVAL: Micros = 10_000;
@@ -213,7 +213,7 @@ impl Submission {
         let leg = &mut self.legs[Role::Sender as usize];
         let state = &mut context.shards[leg.current.validator.shard.index()];
         let margin = state.save_latency.get_margin(&context.config);
-        if state.write_health.has_answered_since(None, leg.current.sent_at) {
+        if !state.write_health.list_answered_since(leg.current.sent_at).is_empty() {
             leg.state = LegState::Overtaken;
             return self.set_due_time(Role::Sender, context.add_to_now(margin), context);
         }
@@ -234,7 +234,13 @@ impl Submission {
         let attempt = self.legs[Role::Sender as usize].current;
         let index = attempt.validator.index;
         let health = &mut context.shards[attempt.validator.shard.index()].write_health;
-        if health.has_answered_since(Some(index), attempt.sent_at.saturating_add(1)) {
+        if health.list_answered_since(attempt.sent_at.saturating_add(1)).contains(index) {
+            return health.record_miss(index, context.now);
+        }
+        // A slow commit can hold back the vertices of several honest validators, so silence counts only once
+        // 2f validators have answered later submissions.
+        let answered_count = health.list_answered_since(attempt.sent_at).len();
+        if answered_count < 2 * context.network.committee_size.max_faulty() {
             health.record_miss(index, context.now);
         } else if health.suspect(index, context.now) {
             context.failed_validators.insert(attempt.validator);
@@ -347,11 +353,11 @@ impl Submission {
     }
 
     /// Updates the latency estimates and the health of validators with a verified entry of this key.
-    pub fn record_answer(&self, from: ValidatorId, entry: &Entry, context: &mut Context) {
+    pub fn record_answer(&self, from: ValidatorId, outcome: &Outcome, context: &mut Context) {
         let Some(role) = ROLES.into_iter().find(|role| self.legs[*role as usize].was_sent_to(from)) else {
             return;
         };
-        let (leg, now) = (&self.legs[role as usize], context.now);
+        let (leg, entry, now) = (&self.legs[role as usize], outcome.entry(), context.now);
         let state = &mut context.shards[from.shard.index()];
         // An answer this soon after the newest attempt was not ordered because of it.
         let age = now.saturating_sub(leg.current.sent_at);
@@ -370,7 +376,8 @@ impl Submission {
             _ => {}
         }
         // The previous validator refused what this one served, or had the watched entry and kept it.
-        let is_watch_missed = !self.is_submit(role) && (is_replay || is_prompt);
+        let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;
+        let is_watch_missed = !self.is_submit(role) && is_old;
         if let Some(previous) =
             leg.previous.filter(|previous| is_current && previous.validator.shard == from.shard)
             && (previous.was_refused || is_watch_missed)
