@@ -92,7 +92,14 @@ impl Health {
     pub fn record_miss(&mut self, validator: ValidatorIndex, now: Micros) {
         let health = &mut self.validators[validator.index()];
         health.miss_score = (health.miss_score + MISS_SCORE).min(SUSPECT_SCORE);
-        if health.miss_score == SUSPECT_SCORE && self.suspects.len() < self.size.max_faulty() {
+        if health.miss_score == SUSPECT_SCORE {
+            self.suspect_tentatively(validator, now);
+        }
+    }
+
+    /// Acts on weak evidence, which never raises the number of suspects above f.
+    pub fn suspect_tentatively(&mut self, validator: ValidatorIndex, now: Micros) {
+        if self.suspects.len() < self.size.max_faulty() {
             self.suspect(validator, now);
         }
     }

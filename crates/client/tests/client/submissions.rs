@@ -153,6 +153,15 @@ fn outcome_never_holds_an_unverified_copy_of_a_cached_certificate() {
 }
 
 #[test]
+fn sequential_client_learns_which_validators_are_silent() {
+    let mut world = World::new();
+    world.set_behavior(1, Behavior::Silent);
+    world.behaviors.retain(|id, _| id.shard == ShardId(0));
+    let latencies: Vec<_> = (0..50).flat_map(|_| world.run_transfers(1)).collect();
+    assert_eq!(count_slow(&latencies), 1);
+}
+
+#[test]
 fn recovered_validator_gets_traffic_again() {
     let mut world = World::new();
     world.set_behavior(2, Behavior::Silent);

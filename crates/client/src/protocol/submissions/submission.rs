@@ -365,7 +365,14 @@ impl Submission {
         let is_replay = entry.step == Step::Replay;
         let is_current = leg.current.validator == from;
         match leg.previous {
-            _ if self.is_submit(role) && is_current => {
+            previous if self.is_submit(role) && is_current => {
+                // A client with one request at a time has no other evidence of silence than a successful resend.
+                if let Some(previous) = previous.filter(|previous| previous.validator.shard == from.shard)
+                    && !(previous.was_refused || is_prompt)
+                    && state.write_health.list_answered_since(previous.sent_at).is_empty()
+                {
+                    state.write_health.suspect_tentatively(previous.validator.index, now);
+                }
                 state.save_latency.record(age);
                 state.write_health.record_answer(from.index, leg.current.sent_at, now);
             }

@@ -1,0 +1,64 @@
+# When a client resends, and to whom
+
+**Problem.** With 2 of 10 validators accepting and dropping requests, a fifth of the submissions and a fifth of the
+watches vanish, and the p99 is whatever the client does about it. A short fixed timeout fixes that, but it multiplies the
+load exactly when a shard stalls.
+
+**Choice.** The timeout follows the measured latency, but it fires only with evidence that the shard is moving: it has
+answered a request that was sent later. Without that evidence, resends are limited to 100 per second and shard, and the
+first answer releases the rest. A silent validator becomes a suspect, loses all its requests at once, and is tested with
+duplicates only.
+
+## Each part by itself
+
+Measured in the model of `crates/client/tests/client` (virtual time, 50 ms round trip, 2 shards of 10, 2,000 cross-shard
+transfers/s). Two validators per shard fall silent 0.5 s into a 10 s window. Without faults, p50 is 362 ms and p99 389 ms.
+Each row removes one part. These runs precede the stricter evidence of the next section.
+
+| Variant | p99, ms | Max, ms | Resends |
+|---|---|---|---|
+| All parts | 628 | 720 | 411 |
+| No suspects; timeouts only | 1,200 | 1,994 | 8,273 |
+| A suspect's other requests wait for their own timeouts | 650 | 1,138 | 415 |
+| A resend may go to a validator that has not answered recently | 630 | 861 | 415 |
+
+When a shard stalls for 5 s under 6,000 requests, the client sends 6,535 submissions. Without the rate limit it sends
+17,520.
+
+## Wrong guess: silence is rare among honest validators
+
+The first rule suspected a validator as soon as any peer had answered a later request. On real processes (2 shards of 10,
+4,000 requests/s, 0.5% loss, 2 withholding from 10 s on, 30 s) a slow commit often delivers one author's vertex and holds
+back those of six others. All six became suspects, and all their requests were resent. Watches that were merely late
+added further suspects.
+
+Now silence counts only once 2f peers have answered, and a watch counts as missed only if its block is at least two
+heights old. One run each, on a machine that was shared and oversubscribed:
+
+| Rule | Suspicions | Resends away from honest suspects | p99 per 10 s window, ms |
+|---|---|---|---|
+| Any peer has answered | 58 | 6,432 | 947, 894, 509 |
+| 2f peers have answered | 37 | 3,823 | 780, 784, 516 |
+
+A second run of the first rule had 11,604 such resends. A second run of the new rule met a load average of 190, with a
+commit p99 of 4.3 s, and says nothing about the rule. The remaining false suspicions cost about 3% extra messages.
+Waiting another 100 ms before the mass resend would save some of them and add that time to the p99 at the onset of a
+fault; it was not tried.
+
+## Watching the recipient at once or after the first certificate
+
+Sending the watch only once the request is saved gave the same p50 in the model, because one round trip is shorter than
+the second hop. Its p99 in the window above was lower, 404 against 628 ms, and its maximum higher, 773 against 720 ms:
+fewer watches are open on a validator at the moment it falls silent, which moves their share just under 1%. The early watch
+stayed, because the final answer then does not depend on the sender's validator answering promptly. The two were not
+compared on real processes.
+
+## CPU
+
+A cross-shard transfer costs the core 5.6 to 8.5 µs besides signing, at 50,000 requests/s, and a read 0.65 to 1.0 µs. These
+are wall times on a machine with a load average of 40 to 130. The aim was 3 µs per request. The largest item is SHA-256 for
+two Merkle paths. Hashing each path only up to where it joins the previous one in its reply brought 8.1 to 9.8 µs down to
+5.6 to 6.2 µs in consecutive runs. Hashing 16 paths at a time is the next step; signing costs more than all of this.
+
+One committee of 10 served 100,000 reads/s at a p99 of 133 ms (50 ms round trip) on 1.7 cores, with 0.7 cores for the
+clients.
