@@ -49,6 +49,7 @@ pub enum ClientMessage {
 pub const MAX_READ_WEIGHT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "the largest variant is also the most frequent")]
 pub enum ServerMessage {
     /// The watched entries of one block.
     Entries {

@@ -120,6 +120,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::RotateKey { new_key, recovery_key, from, signer } => {
             ensure!(new_key != from, "the new key must differ from --from {from:?}");
             let (account, _) = session.names.load_signer(&from)?;
+            // An existing file may hold the very key that is being replaced because it was stolen.
+            for path in recovery_key.iter().chain([&new_key]).map(|name| session.names.get_key_path(name)) {
+                ensure!(
+                    signer.id.is_some() || !path.exists(),
+                    "{} exists; name a new key, or pass --id to repeat an earlier rotation",
+                    path.display()
+                );
+            }
             let (key, recovery_key) = create_keys(&session, account, &new_key, recovery_key.as_deref())?;
             signer.execute(&session, &from, Operation::RotateKey { key, recovery_key })
         }

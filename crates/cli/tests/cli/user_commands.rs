@@ -127,6 +127,7 @@ fn check_tickets(shell: &Shell) {
 fn check_keys(shell: &Shell) {
     shell.run("account freeze --from alice");
     shell.expect_error("transfer --from alice --to bob --amount 1", "frozen");
+    shell.expect_error("account rotate-key alice --from alice-recovery", "name a new key");
     shell.run("account rotate-key alice-2 --from alice-recovery");
     shell.run("account unfreeze --from alice-recovery");
     shell.expect_error("transfer --from alice --to bob --amount 1", "not executed so far");

@@ -1,6 +1,7 @@
 //! All submissions in flight, and the dispatch of certified entries and refusals to them.
 
 mod leg;
+mod replies;
 mod submission;
 
 use std::collections::BTreeMap;

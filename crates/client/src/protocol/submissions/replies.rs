@@ -1,0 +1,140 @@
+//! How a submission reacts to refusals and verified entries.
+
+use mojave_types::{AccountId, Refusal, Step, ValidatorId};
+
+use super::Submission;
+use super::leg::{LegState, ROLES, Role, increment};
+use crate::protocol::context::Context;
+use crate::{ClientError, Outcome};
+
+impl Submission {
+    /// Returns an error if the refusal ends the call.
+    pub fn handle_refusal(
+        &mut self,
+        from: ValidatorId,
+        account: AccountId,
+        refusal: Refusal,
+        context: &mut Context,
+    ) -> Result<(), ClientError> {
+        let is_refused = |role: &Role| {
+            let leg = &self.legs[*role as usize];
+            leg.account == account && leg.is_waiting_for(from)
+        };
+        let Some(role) = ROLES.into_iter().find(is_refused) else { return Ok(()) };
+        context.counters.refusals += 1;
+        if self.is_refusal_confirmed(role, from, refusal, context) {
+            return Err(ClientError::Refused(refusal));
+        }
+        if role == Role::Sender {
+            self.last_refusal = Some(refusal);
+        }
+        let leg = &mut self.legs[role as usize];
+        leg.current.was_refused = true;
+        if let Refusal::WrongShard { owner } = refusal {
+            leg.hint = context.network.get_committee(owner).map(|_| owner);
+            context.routes.request_refresh(from.shard);
+        }
+        let delay = context.compute_refusal_delay(refusal, increment(&mut leg.refusal_count));
+        self.send_after(role, delay, context);
+        Ok(())
+    }
+
+    fn is_refusal_confirmed(
+        &mut self,
+        role: Role,
+        from: ValidatorId,
+        refusal: Refusal,
+        context: &Context,
+    ) -> bool {
+        let request = self.request.as_ref().filter(|_| role == Role::Sender);
+        match (refusal, request) {
+            (Refusal::BadSignature, Some(request)) => !request.verify(&context.network),
+            (Refusal::Malformed, Some(request)) => !request.request.operation.is_well_formed(),
+            (Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown, Some(_)) => {
+                self.add_permanent_refusal(from, refusal, context)
+            }
+            (Refusal::OutcomeUnknown, None) if self.is_saved() => {
+                self.add_permanent_refusal(from, refusal, context)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether f+1 validators of one committee have now sent `refusal`.
+    fn add_permanent_refusal(&mut self, from: ValidatorId, refusal: Refusal, context: &Context) -> bool {
+        if !self.permanent_refusals.contains(&(from, refusal)) {
+            self.permanent_refusals.push((from, refusal));
+        }
+        let is_match =
+            |(validator, other): &&(ValidatorId, Refusal)| validator.shard == from.shard && *other == refusal;
+        self.permanent_refusals.iter().filter(is_match).count()
+            >= context.network.committee_size.weak_quorum()
+    }
+
+    /// Updates the latency estimates and the health of validators with a verified entry of this key.
+    pub fn record_answer(&self, from: ValidatorId, outcome: &Outcome, context: &mut Context) {
+        let Some(role) = ROLES.into_iter().find(|role| self.legs[*role as usize].was_sent_to(from)) else {
+            return;
+        };
+        let (leg, entry, now) = (&self.legs[role as usize], outcome.entry(), context.now);
+        let state = &mut context.shards[from.shard.index()];
+        // An answer this soon after the newest attempt was not ordered because of it.
+        let age = now.saturating_sub(leg.current.sent_at);
+        let is_prompt = state.save_latency.get_mean().is_none_or(|mean| age < mean * 3 / 4);
+        let is_replay = entry.step == Step::Replay;
+        let is_current = leg.current.validator == from;
+        match leg.previous {
+            previous if self.is_submit(role) && is_current => {
+                // A client with one request at a time has no other evidence of silence than a successful resend.
+                if let Some(previous) = previous.filter(|previous| previous.validator.shard == from.shard)
+                    && !(previous.was_refused || is_prompt)
+                    && state.write_health.list_answered_since(previous.sent_at).is_empty()
+                {
+                    state.write_health.suspect_tentatively(previous.validator.index, now);
+                }
+                state.save_latency.record(age);
+                state.write_health.record_answer(from.index, leg.current.sent_at, now);
+            }
+            Some(previous) if self.is_submit(role) && is_prompt => {
+                state.save_latency.record(now.saturating_sub(previous.sent_at));
+                state.write_health.record_late_answer(from.index, now);
+            }
+            _ => {}
+        }
+        // The previous validator refused what this one served, or had the watched entry and kept it.
+        let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;
+        let is_watch_missed = !self.is_submit(role) && is_old;
+        if let Some(previous) =
+            leg.previous.filter(|previous| is_current && previous.validator.shard == from.shard)
+            && (previous.was_refused || is_watch_missed)
+        {
+            state.write_health.record_miss(previous.validator.index, now);
+        } else if self.is_saved() && entry.status.is_final() && !is_replay {
+            self.get_completion_latency(context).record(now.saturating_sub(self.saved_at));
+        }
+    }
+
+    /// Follows the route after a verified entry that is not final. Returns whether it is the first entry.
+    pub fn handle_saved(&mut self, account: AccountId, context: &mut Context) -> bool {
+        let is_first = self.request.take().is_some();
+        if is_first {
+            (self.saved_at, self.last_refusal) = (context.now, None);
+            let [sender, recipient] = &mut self.legs;
+            if self.has_recipient || !sender.is_waiting() {
+                sender.stop();
+            } else {
+                (sender.state, sender.timeout_count, sender.previous) = (LegState::Sent, 0, None);
+            }
+            let waiting = [sender.is_waiting(), recipient.is_waiting()];
+            for role in ROLES.into_iter().filter(|role| waiting[*role as usize]) {
+                self.start_watch_timer(role, context);
+            }
+        }
+        if self.has_recipient && account == self.legs[Role::Recipient as usize].account {
+            // The recipient returned the value, so the sender's account has the last hop.
+            self.has_recipient = false;
+            self.legs[Role::Recipient as usize].stop();
+        }
+        is_first
+    }
+}
