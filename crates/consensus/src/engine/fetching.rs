@@ -12,7 +12,7 @@ use crate::retry::{PeerChooser, Request, find_deadline};
 use crate::vertex::Node;
 use crate::{Batch, Message, Output, VertexId};
 
-/// Batches of decided blocks are requested while fewer than this many requests are open.
+/// The most open requests for batches of decided blocks.
 const MAX_BATCH_REQUESTS: usize = 192;
 /// Batches of older rounds are requested only when their block is near the cursor, and on the bulk lane.
 const RECENT_ROUNDS: Round = 8;
@@ -158,7 +158,7 @@ impl Consensus {
     }
 
     pub(super) fn poll_fetcher(&mut self, log: &dyn Log) {
-        if self.fetcher.needs_commit_scan && self.fetcher.batches.len() <= MAX_BATCH_REQUESTS / 2 {
+        if self.fetcher.needs_commit_scan {
             self.request_committed_batches(log);
         }
         self.send_vertex_requests();
@@ -168,14 +168,21 @@ impl Consensus {
     }
 
     fn request_committed_batches(&mut self, log: &dyn Log) {
+        // Requests for undecided vertices do not count: a Byzantine author could keep the limit exhausted.
+        let mut request_count = self.fetcher.batches.values().filter(|(_, need)| need.is_committed).count();
+        if request_count > MAX_BATCH_REQUESTS / 2 {
+            return;
+        }
         self.fetcher.needs_commit_scan = false;
         let needed = self.commits.load_decisions(log).iter().flat_map(|decision| &decision.batches);
         for &(vertex, digest) in needed.filter(|(_, digest)| !self.batches.is_logged(digest)) {
-            if self.fetcher.batches.len() >= MAX_BATCH_REQUESTS {
+            if request_count >= MAX_BATCH_REQUESTS {
                 return self.fetcher.needs_commit_scan = true;
             }
-            let need = BatchNeed { vertex, is_committed: true };
-            self.fetcher.batches.entry(digest).or_insert((Request::start_at(self.now), need)).1 = need;
+            let new_request = (Request::start_at(self.now), BatchNeed { vertex, is_committed: false });
+            let need = &mut self.fetcher.batches.entry(digest).or_insert(new_request).1;
+            request_count += usize::from(!need.is_committed);
+            *need = BatchNeed { vertex, is_committed: true };
         }
     }
 

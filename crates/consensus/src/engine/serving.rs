@@ -49,8 +49,8 @@ impl Consensus {
         self.reply_budgets[peer.index()].has_credit(self.now)
     }
 
-    fn charge_evidence(&mut self, peer: ValidatorIndex, evidence: &Evidence) {
-        let cost_bytes = (1 + evidence.proposals.len() + evidence.votes.len()) * STATEMENT_COST_BYTES;
+    fn charge_statements(&mut self, peer: ValidatorIndex, statement_count: usize) {
+        let cost_bytes = (1 + statement_count) * STATEMENT_COST_BYTES;
         self.reply_budgets[peer.index()].debt_bytes += cost_bytes as u64;
     }
 
@@ -73,7 +73,7 @@ impl Consensus {
         if ids.iter().any(|id| id.round < self.log_index.oldest_round()) {
             self.send_progress(ValidatorSet::from_iter([peer]), false);
         }
-        self.charge_evidence(peer, &evidence);
+        self.charge_statements(peer, evidence.proposals.len() + evidence.votes.len());
         if evidence != Evidence::default() {
             self.send_to(peer, Message::Vertices(evidence), self.signed_end);
         }
@@ -103,7 +103,7 @@ impl Consensus {
             }
         }
         evidence.proposals.truncate(MAX_PROPOSALS_PER_EVIDENCE);
-        self.charge_evidence(peer, &evidence);
+        self.charge_statements(peer, evidence.proposals.len() + evidence.votes.len());
         self.send_to(peer, Message::Rounds { evidence, progress: self.build_progress() }, self.signed_end);
     }
 
@@ -129,7 +129,11 @@ impl Consensus {
     }
 
     pub(super) fn serve_fence_query(&mut self, peer: ValidatorIndex, nonce: [u8; 16]) {
+        if !self.has_credit(peer) {
+            return;
+        }
         let (votes, progress) = (self.fence.build_reply(peer), self.build_progress());
+        self.charge_statements(peer, votes.len());
         self.send_to(peer, Message::FenceReply { nonce, votes, progress }, self.signed_end);
         // The querier has just started, so it has probably missed this validator's own query.
         if let Some((nonce, _)) = self.fence.get_query().filter(|(_, repliers)| !repliers.contains(peer))

@@ -178,6 +178,40 @@ fn rounds_without_payload_still_lead_to_commits_that_release_the_log() {
 }
 
 #[test]
+fn repeated_proposals_with_invented_batches_do_not_starve_a_catch_up() {
+    let mut cluster = Cluster::create(4, 9);
+    cluster.interceptor = Box::new(|_, to, message| {
+        let has_batch = matches!(message, Message::Batch(_) | Message::FetchedBatch { .. });
+        (to != 3 || !has_batch).then_some(0)
+    });
+    cluster.run_load(&[1], 20 * MILLISECOND, 15 * SECOND);
+    cluster.run_for(SECOND);
+    let (round, signer) = (cluster.get_status(3).round, cluster.keys.create_signer(0));
+    let create_proposal = |round: u64| {
+        let vertex = Vertex {
+            id: VertexId { round, author: ValidatorIndex(0) },
+            parents: (0..3).map(|author| (ValidatorIndex(author), Digest::default())).collect(),
+            weak_links: Vec::new(),
+            batches: (0..8_u8).map(|index| hash_value("invented", &(round, index))).collect(),
+            timestamp_ms: 0,
+            has_pending_payload: false,
+            coin_share: cluster.keys.create_coin_share(0, round),
+        };
+        Message::Proposal(Arc::new(signer.sign_vertex(vertex, round)))
+    };
+    let proposals: Vec<_> = (round + 10..round + 50).map(create_proposal).collect();
+    for step in 0..50 {
+        proposals.iter().for_each(|proposal| cluster.inject_message(0, 3, proposal.clone(), cluster.now));
+        cluster.run_for(100 * MILLISECOND);
+        if step == 2 {
+            cluster.heal_network();
+        }
+    }
+    assert!(cluster.get_status(3).misbehaving.is_empty(), "the proposals are well-formed");
+    assert_eq!(cluster.get_process(3).height, cluster.commits.len());
+}
+
+#[test]
 fn corrupted_messages_cause_no_panic() {
     let mut cluster = Cluster::create(4, 7);
     let mut rng = ChaCha8Rng::seed_from_u64(7);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use mojave_consensus::Signer;
 use mojave_crypto::SecretKey;
-use mojave_crypto::coin::{CoinSecret, deal};
+use mojave_crypto::coin::{CoinBase, CoinSecret, CoinShare, deal};
 use mojave_types::{
-    AccountId, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount, Network, ValidatorIndex,
-    ValidatorInfo,
+    AccountId, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount, Network, Round, ShardId,
+    ValidatorIndex, ValidatorInfo, hash_value,
 };
 use rand::{CryptoRng, RngExt};
 
@@ -42,6 +42,11 @@ impl Keys {
             population: None,
         };
         Self { network: Arc::new(Network::new(genesis).unwrap()), secret_keys, coin_secrets }
+    }
+
+    pub fn create_coin_share(&self, index: usize, round: Round) -> CoinShare {
+        let base = CoinBase::new(hash_value("mojave/coin:", &(self.network.id, ShardId(0), round)));
+        self.coin_secrets[index].create_share(&base).0
     }
 
     pub fn create_signer(&self, index: usize) -> Signer {
