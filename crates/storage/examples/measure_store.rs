@@ -90,6 +90,13 @@ fn measure_reads(store: &dyn StateStore) {
         assert!(store.get(&key).is_some());
     }
     print!("read {:.2} us, ", start.elapsed().as_secs_f64() * 1e6 / READ_COUNT as f64);
+    let start = Instant::now();
+    for random in (0..READ_COUNT).map(mix_bits) {
+        let mut key = create_account_key((random >> 40) as u32 % PARTITION_COUNT, 0);
+        key[4..12].copy_from_slice(&(random | 1 << 63).to_be_bytes());
+        assert!(store.get(&key).is_none());
+    }
+    print!("miss {:.2} us, ", start.elapsed().as_secs_f64() * 1e6 / READ_COUNT as f64);
     let (start, mut row_count) = (Instant::now(), 0_u32);
     store.scan(&[0], &[0xff], &mut |_, _| {
         row_count += 1;

@@ -1,5 +1,6 @@
 //! One RocksDB instance. It changes only by the ingestion of tables, so its memtable and its WAL stay empty.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,6 +17,15 @@ use crate::disk::files;
 
 /// The subdirectory of tables that are not yet ingested.
 const INCOMING_NAME: &str = "incoming";
+/// One in this many point reads fills the block cache. That reloads filters and indexes after a restart or an
+/// eviction, and keeps out most data blocks, whose rows the executor caches.
+const CACHE_FILL_INTERVAL: u64 = 32;
+
+fn create_read_options(fills_cache: bool) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.fill_cache(fills_cache);
+    options
+}
 
 pub struct Database {
     database: DB,
@@ -156,9 +166,12 @@ impl Database {
 impl StateReader for Database {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         thread_local! {
-            static OPTIONS: ReadOptions = ReadOptions::default();
+            static OPTIONS: [ReadOptions; 2] = [false, true].map(create_read_options);
+            static READ_COUNT: Cell<u64> = const { Cell::new(0) };
         }
-        let result = OPTIONS.with(|options| self.database.get_pinned_opt(key, options));
+        let fills_cache = READ_COUNT.replace(READ_COUNT.get() + 1).is_multiple_of(CACHE_FILL_INTERVAL);
+        let result =
+            OPTIONS.with(|options| self.database.get_pinned_opt(key, &options[usize::from(fills_cache)]));
         self.failure.check(result.context("read", self.get_path())).map(|value| value.to_vec())
     }
 
@@ -166,7 +179,7 @@ impl StateReader for Database {
         if start >= end {
             return;
         }
-        let mut options = ReadOptions::default();
+        let mut options = create_read_options(false);
         options.set_iterate_upper_bound(end);
         let mut iterator = self.database.raw_iterator_opt(options);
         iterator.seek(start);

@@ -1,12 +1,15 @@
 //! The RocksDB options. journal/state-store.md has the measurements behind them.
 
 use std::ffi::CStr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use mojave_types::storage::{Partition, get_row_time_ms};
 use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
-use rocksdb::{BlockBasedOptions, CompactionDecision, DBCompressionType, InfoLogger, LogLevel, Options};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompressionType, InfoLogger,
+    LogLevel, Options,
+};
 
 /// Options that the Rust binding has no setter for, and those that belong with them.
 ///
@@ -28,18 +31,28 @@ const DATABASE_OPTIONS: &str = "
     level0_stop_writes_trigger=1000;
     periodic_compaction_seconds=0;
     ttl=0;
+    uncache_aggressiveness=1000;
     sst_partitioner_factory={id=SstPartitionerFixedPrefixFactory;length=2}";
 
 const BLOCK_BYTES: usize = 4096;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
+
+const METADATA_BLOCK_BYTES: usize = 8192;
+const BLOCK_CACHE_BYTES: usize = 192 << 20;
+
+/// Bounds the filters and indexes of all databases in the process, at about 2 bytes per row.
+static BLOCK_CACHE: LazyLock<Cache> = LazyLock::new(|| Cache::new_lru_cache(BLOCK_CACHE_BYTES));
 
 fn create_options(has_filters: bool) -> Options {
     let mut options = Options::default()
         .get_options_from_string(DATABASE_OPTIONS.split_whitespace().collect::<String>())
         .expect("the options are constant");
     let mut table_options = BlockBasedOptions::default();
-    // The executor caches rows and the kernel caches blocks.
-    table_options.disable_cache();
+    table_options.set_block_cache(&BLOCK_CACHE);
+    table_options.set_cache_index_and_filter_blocks(true);
+    table_options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table_options.set_partition_filters(true);
+    table_options.set_metadata_block_size(METADATA_BLOCK_BYTES);
     table_options.set_block_size(BLOCK_BYTES);
     if has_filters {
         table_options.set_bloom_filter(FILTER_BITS_PER_KEY, false);
