@@ -16,7 +16,7 @@ One thread at 15,000 requests/s, 8 shards of 4 validators, 2 million wallets, 50
 
 | Option | Decision |
 |---|---|
-| Cache the keys of the 2 million busiest wallets | Built. By calculation it covers 34% of the draws at 30 million wallets and an exponent of 0.6, and every wallet of the one-committee workloads. Its gain was not measured alone. |
+| Cache the keys of the 2 million busiest wallets | Built. By calculation it covers 34% of the draws at 30 million wallets and an exponent of 0.6, and every wallet of `one-committee-peak.toml`. Its gain was not measured alone. |
 | Sign ahead of time | Not built. It can save at most the 37%, under 1 core at 60,000/s. It needs the start time before signing, gigabytes of memory, and a second path for requests that depend on a settled purchase. |
 | Consecutive nonces with batched point compression | Not built. The signatures would verify, but the benchmark would no longer use the signer that clients use. |
 
@@ -37,7 +37,7 @@ within 45 s and the check passed, with 1.0 GB resident in the generator and chec
 refusals per request, and the generator's cost rose to 77 µs per request. A thread holds arrivals back at 400,000 calls
 in flight. Dropping them instead would have shortened the latencies.
 
-That run also fixed the definition of `peak_settled_per_s`. By scheduled time its first window has 56,000 settled per
+That run shows why `peak_settled_per_s` is not counted by scheduled time. That way its first window has 56,000 settled per
 second, more than twice what the committee did. The report therefore counts outcomes when they arrive.
 
 ## Observing blocks

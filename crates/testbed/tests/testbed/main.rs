@@ -32,7 +32,8 @@ promoter_mix = { purchase = 1 }
 fn every_workload_in_the_repository_is_valid() {
     let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
     let paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().unwrap() == "toml");
-    assert!(paths.map(|path| Workload::load(&path).unwrap()).count() >= 8);
+    let names: Vec<String> = paths.map(|path| Workload::load(&path).unwrap().name).collect();
+    assert!(names.iter().any(|name| name == "on-sale"), "{names:?}");
 }
 
 #[test]
