@@ -21,6 +21,7 @@ use rand_chacha::ChaCha8Rng;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const KEY: PublicKey = PublicKey([1; 32]);
+const ACCOUNT_TABLE: u8 = 1;
 const ZIPF_EXPONENT: f64 = 0.8;
 const BLOCK_INTERVAL_MS: u64 = 55;
 const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -34,6 +35,9 @@ impl StateReader for WalletStore {
     }
 
     fn scan(&self, start: &[u8], _: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if start[4..] != [ACCOUNT_TABLE] {
+            return;
+        }
         let account =
             Account { balance: self.0.initial_balance, key: KEY, recovery_key: None, is_frozen: false };
         let value = encode(&account);

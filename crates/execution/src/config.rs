@@ -23,7 +23,7 @@ impl Default for CacheConfig {
             account_bytes: 256 << 20,
             record_bytes: 192 << 20,
             record_age_ms: 30_000,
-            row_bytes: 32 << 20,
+            row_bytes: 64 << 20,
             version_retention_ms: 5000,
             version_bytes: 32 << 20,
         }

@@ -1,10 +1,10 @@
 //! The executor: turns each commit into blocks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use mojave_crypto::{MerkleTree, hash_leaf};
-use mojave_types::storage::SharedReader;
+use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{
     BlockHeader, BucketId, ChannelState, Height, Item, Network, Parameters, Refusal, ShardId, SignedRequest,
     ValidatorIndex, encode, hash_events,
@@ -35,6 +35,8 @@ pub struct Executor {
     pub(crate) snapshot_progress: SnapshotProgress,
     /// The readable heights in ascending order. The last is that of the newest block.
     pub(crate) versions: VecDeque<Version>,
+    /// Copies that moves have made live and that no preload has been planned for.
+    pub(crate) unloaded_copies: BTreeMap<BucketId, Partition>,
 
     // The remaining fields are empty between commits.
     pub(crate) block: OpenBlock,
@@ -53,10 +55,17 @@ impl Executor {
     pub fn open(network: Arc<Network>, shard: ShardId, store: SharedReader, config: CacheConfig) -> Self {
         let (shard_state, buckets) = ShardState::load(&network, shard, &*store);
         let header = &shard_state.header;
+        let mut state = State::open(store, config, buckets, header.height, header.totals.held);
+        state.preload_buckets();
         Self {
             network,
             shard,
-            state: State::open(store, config, buckets, header.height, header.totals.held),
+            state,
+            unloaded_copies: shard_state
+                .incoming_moves
+                .iter()
+                .filter_map(|(id, state)| state.get_live_copy(*id))
+                .collect(),
             snapshot_progress: SnapshotProgress::new(header.ledger_time_ms),
             versions: VecDeque::from([Version::new(&shard_state)]),
             shard_state,

@@ -80,6 +80,18 @@ impl Validator {
         }
     }
 
+    /// Loads the buckets that move in, so that executing them reads nothing from the store.
+    fn preload_moved_buckets(&mut self) {
+        while self.prefetch_job_count < MAX_PREFETCH_JOBS / 2
+            && !self.sync.is_syncing()
+            && let Some(plan) = self.executor.plan_preload()
+        {
+            self.prefetch_job_count += 1;
+            let generation = self.executor_generation;
+            self.outbox.run(JobQueue::Bulk, move || JobResult::Prefetch { generation, rows: plan.run() });
+        }
+    }
+
     fn can_execute(&self) -> bool {
         !self.certification.is_full()
             && !self.sync.is_execution_blocked()
@@ -148,6 +160,7 @@ impl Validator {
             items: &items,
         });
         self.follow_execution(now);
+        self.preload_moved_buckets();
 
         let mut snapshot = execution.snapshot.map(|changes| {
             let pinned_heights = self.executor.list_move_tasks(self.config.id.index).into_iter().filter_map(

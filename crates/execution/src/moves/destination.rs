@@ -51,8 +51,9 @@ impl IncomingMove {
         })
     }
 
-    pub(super) fn get_partition(&self, id: MoveId) -> Option<Partition> {
-        (self.phase == Phase::Live).then(|| Partition::for_move(id))
+    /// Returns the bucket and the partition of the copy from its first delta until its handoff.
+    pub fn get_live_copy(&self, id: MoveId) -> Option<(BucketId, Partition)> {
+        (self.phase == Phase::Live).then(|| (self.route.bucket, Partition::for_move(id)))
     }
 
     pub(super) fn is_activated(&self) -> bool {
@@ -92,7 +93,7 @@ impl Executor {
         let moves =
             self.shard_state.incoming_moves.extract_if(..min_id, |_, state| state.route.bucket == bucket);
         for (id, _) in moves.collect::<Vec<_>>() {
-            self.state.discard_cached_accounts(bucket);
+            self.state.discard_cached_bucket(bucket);
             self.drop_partition(Partition::for_move(id));
         }
     }
@@ -121,6 +122,7 @@ impl Executor {
         if std::mem::replace(&mut state.phase, phase) == Phase::Ready {
             // A validator that can no longer download the copy needs a snapshot that contains it.
             self.schedule_snapshot();
+            self.unloaded_copies.insert(route.bucket, Partition::for_move(id));
         }
         Some(route)
     }

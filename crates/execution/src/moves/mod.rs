@@ -41,8 +41,11 @@ impl Executor {
     pub(crate) fn list_move_partitions(&self) -> Vec<Partition> {
         let outgoing =
             self.shard_state.outgoing_moves.iter().flat_map(|(id, state)| state.list_partitions(*id));
-        let incoming =
-            self.shard_state.incoming_moves.iter().filter_map(|(id, state)| state.get_partition(*id));
+        let incoming = self
+            .shard_state
+            .incoming_moves
+            .iter()
+            .filter_map(|(id, state)| Some(state.get_live_copy(*id)?.1));
         outgoing.chain(incoming).collect()
     }
 

@@ -13,7 +13,7 @@ use crate::Executor;
 use crate::channels::Message;
 use crate::planted_bugs::{self, PlantedBug};
 use crate::state::BucketSummary;
-use crate::state::keys::{RowKey, get_backlog_partition, parse_partition};
+use crate::state::keys::{BALANCE_TABLE, RowKey, get_backlog_partition, parse_partition};
 
 /// The backlog rows that one commit sends for all moves together, besides making up for new ones.
 const MAX_BACKLOG_BYTES_PER_COMMIT: usize = 512 << 10;
@@ -152,6 +152,12 @@ impl Executor {
                 changed_rows.insert(RowKey::from_bytes(key), (*id, value.map(<[u8]>::to_vec)));
             }
         });
+        let balance_rows: Vec<_> =
+            changed_rows.extract_if(.., |key, _| key.get_table() == BALANCE_TABLE).collect();
+        for (balance_key, (id, _)) in balance_rows {
+            let (key, value) = self.state.expand_balance_row(&balance_key);
+            changed_rows.insert(key, (id, Some(value)));
+        }
         for (key, (id, value)) in changed_rows {
             let state = self.shard_state.outgoing_moves.get_mut(&id).expect("the move was listed above");
             let suffix = key.get_suffix();

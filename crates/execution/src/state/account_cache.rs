@@ -187,18 +187,21 @@ impl AccountCache {
         &self.complete_flags
     }
 
-    /// Allocates the empty table of `bucket` for all its `account_count` accounts, which the caller then inserts.
-    /// Returns false if they would leave less than a quarter of the budget.
-    pub fn start_preload(&mut self, bucket: BucketId, account_count: usize) -> bool {
-        let fits = self.row_count + account_count <= self.max_row_count / 4 * 3;
-        if fits {
-            self.tables[bucket.index()] = Table {
-                index: HashTable::with_capacity(account_count),
-                rows: Vec::with_capacity(account_count),
-            };
-            self.complete_flags[bucket.index()] = true;
-        }
-        fits
+    /// Returns whether `account_count` more rows leave a quarter of the budget free.
+    pub fn can_preload(&self, account_count: usize) -> bool {
+        self.row_count + account_count < self.max_row_count / 4 * 3
+    }
+
+    /// Makes room for `account_count` rows in all in the table of `bucket`.
+    pub fn reserve(&mut self, bucket: BucketId, account_count: usize) {
+        let Table { index, rows } = &mut self.tables[bucket.index()];
+        let additional_count = account_count.saturating_sub(rows.len());
+        rows.reserve_exact(additional_count);
+        index.reserve(additional_count, |index| hash_id(&self.hasher, rows[*index as usize].id));
+    }
+
+    pub fn mark_complete(&mut self, bucket: BucketId) {
+        self.complete_flags[bucket.index()] = true;
     }
 
     pub fn clear_bucket(&mut self, bucket: BucketId) {

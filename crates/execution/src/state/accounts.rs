@@ -2,33 +2,39 @@
 
 use std::ops::Bound;
 
+use mojave_types::storage::{Partition, StateReader};
 use mojave_types::{Account, AccountId, Amount, BucketId, Height, Value, encode};
 
 use super::keys::{ACCOUNT_TABLE, RowKey, decode_row};
+use super::values::{TrailingInteger, decode_trailing_integer};
 use super::{AccountSlot, State};
 
-/// Larger buckets are cached account by account.
-const MAX_PRELOADED_BUCKET_ACCOUNTS: u64 = 1 << 18;
+pub fn read_stored_account(store: &dyn StateReader, partition: Partition, id: AccountId) -> Option<Account> {
+    let mut account: Account = decode_row(&store.get(RowKey::for_account(partition, id).as_bytes())?);
+    if let Some(value) = store.get(RowKey::for_balance(partition, id).as_bytes()) {
+        account.balance = decode_trailing_integer(&value);
+    }
+    Some(account)
+}
 
-impl State {
-    /// Caches whole buckets, because a scan costs a fortieth of a random read per row.
-    pub(super) fn preload_accounts(&mut self) {
-        for bucket in self.list_active_buckets().collect::<Vec<_>>() {
-            let account_count = self.buckets[bucket.index()].summary.account_count;
-            if account_count <= MAX_PRELOADED_BUCKET_ACCOUNTS
-                && self.accounts.start_preload(bucket, account_count as usize)
-                && account_count > 0
-            {
-                let prefix = RowKey::for_table(self.get_partition(bucket), ACCOUNT_TABLE);
-                self.store.scan(prefix.as_bytes(), prefix.get_prefix_end().as_bytes(), &mut |key, value| {
-                    let id = RowKey::from_bytes(key).parse_account_id();
-                    self.accounts.insert(bucket, id, Some(&decode_row(value)));
-                    true
-                });
+/// Applies the stored balance rows to `accounts`, which are in ascending order.
+pub fn scan_balances(store: &dyn StateReader, partition: Partition, accounts: &mut [(AccountId, Account)]) {
+    let (Some(first), Some(last)) = (accounts.first(), accounts.last()) else { return };
+    let (start, end) =
+        (RowKey::for_balance(partition, first.0), RowKey::for_balance(partition, last.0).get_successor());
+    let mut accounts = accounts.iter_mut().peekable();
+    store.scan(start.as_bytes(), end.as_bytes(), &mut |key, value| {
+        let balance_id = RowKey::from_bytes(key).parse_account_id();
+        while let Some((id, account)) = accounts.next_if(|(id, _)| *id <= balance_id) {
+            if *id == balance_id {
+                account.balance = decode_trailing_integer(value);
             }
         }
-    }
+        true
+    });
+}
 
+impl State {
     /// Returns the slot of `id` if the account exists. `bucket` is its bucket and must be active.
     #[inline]
     pub fn load_account(&mut self, bucket: BucketId, id: AccountId) -> Option<AccountSlot> {
@@ -46,10 +52,7 @@ impl State {
     }
 
     fn read_stored_account(&self, bucket: BucketId, id: AccountId) -> Option<Account> {
-        self.store
-            .get(RowKey::for_account(self.get_partition(bucket), id).as_bytes())
-            .as_deref()
-            .map(decode_row)
+        read_stored_account(&*self.store, self.get_partition(bucket), id)
     }
 
     /// Returns whether every account of every active bucket is cached.
@@ -112,7 +115,9 @@ impl State {
             let row = self.accounts.get_row_mut(slot);
             row.balance = row.balance.checked_add_signed(change).expect("a balance stays within the supply");
             self.change_held(slot.bucket, Value { money: change as u64, tickets: 0 });
-            self.write_log.append_value(&self.get_account_key(slot), &self.accounts.get_account(slot));
+            let row = self.accounts.get_row(slot);
+            let key = RowKey::for_balance(self.get_partition(slot.bucket), row.id);
+            self.write_log.append_value(&key, &TrailingInteger(row.balance));
         }
         self.get_balance(slot)
     }
@@ -141,16 +146,30 @@ impl State {
         self.buckets[bucket.index()].summary.account_count += 1;
     }
 
-    pub(super) fn install_account(&mut self, bucket: BucketId, key: &RowKey, value: &[u8]) {
-        let slot = self.reserve_slot(bucket, key.parse_account_id());
-        self.accounts.set_account(slot, &decode_row(value));
-        self.accounts.get_row_mut(slot).set_written_height(self.write_height);
-        self.write_log.append(key, Some(value));
+    /// Returns the key and the encoding of the whole account whose balance row `key` was written in this commit.
+    /// A delta carries that, so that the destination need not read its copy.
+    pub fn expand_balance_row(&self, key: &RowKey) -> (RowKey, Vec<u8>) {
+        let id = key.parse_account_id();
+        let slot =
+            self.accounts.find(id.bucket(), id).expect("a written account stays cached until it is flushed");
+        (RowKey::for_account(key.get_partition(), id), encode(&self.get_account(slot)))
     }
 
-    /// Forgets the accounts of a copy of `bucket` that will never be read again.
-    pub fn discard_cached_accounts(&mut self, bucket: BucketId) {
+    pub(super) fn install_account(&mut self, bucket: BucketId, key: &RowKey, value: &[u8]) {
+        let (id, account): (_, Account) = (key.parse_account_id(), decode_row(value));
+        let slot = self.reserve_slot(bucket, id);
+        self.accounts.set_account(slot, &account);
+        self.accounts.get_row_mut(slot).set_written_height(self.write_height);
+        self.write_log.append(key, Some(value));
+        // The staged copy may have an older balance row.
+        self.write_log
+            .append_value(&RowKey::for_balance(key.get_partition(), id), &TrailingInteger(account.balance));
+    }
+
+    /// Forgets a copy of `bucket` that will never be read again.
+    pub fn discard_cached_bucket(&mut self, bucket: BucketId) {
         self.accounts.clear_bucket(bucket);
+        self.cache_info[bucket.index()].loaded_records_from_ms = None;
         let range = (bucket, AccountId::default())..=(bucket, AccountId([u8::MAX; 16]));
         self.new_accounts.extract_if(range, |_, _| true).for_each(drop);
     }
@@ -197,6 +216,14 @@ impl State {
             accounts.extend(account.map(|account| (id, account)));
             accounts.len() < limit
         });
+
+        scan_balances(&*self.store, partition, &mut accounts);
+        for (id, account) in &mut accounts {
+            // A cached balance is newer than the stored one.
+            if let Some(slot) = self.accounts.find(bucket, *id) {
+                *account = self.resolve_account_at(height, slot).unwrap_or(*account);
+            }
+        }
 
         let mut lower_bound =
             after.map_or(Bound::Included((bucket, AccountId::default())), |id| Bound::Excluded((bucket, id)));

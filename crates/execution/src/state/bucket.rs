@@ -18,7 +18,7 @@ pub enum BucketStatus {
 pub struct BucketSummary {
     pub held: Value,
     pub account_count: u64,
-    /// The size of all rows but records.
+    /// The size of all rows but records and balances.
     pub row_bytes: u64,
     /// The size of the records written in the current and in the previous retention period.
     pub record_bytes: [u64; 2],
@@ -69,6 +69,8 @@ impl Bucket {
 pub struct BucketCacheInfo {
     /// The `record_end_ms` when this process got the bucket. It wrote all records from that time on itself.
     pub inherited_record_end_ms: u64,
+    /// The id time from which the records of the current copy were loaded from the store.
+    pub loaded_records_from_ms: Option<u64>,
     /// The last block that changed the status. Earlier heights cannot be read.
     pub status_height: Height,
     /// The last block that has the bucket's total in its undo list.

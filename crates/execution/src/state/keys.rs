@@ -16,6 +16,8 @@ const EVENT_TABLE: u8 = 2;
 const RANGE_PROGRESS_TABLE: u8 = 3;
 const SEAT_PAGE_TABLE: u8 = 4;
 const TICKET_TABLE: u8 = 5;
+/// A row here overrides the balance in the account's row, so that a transfer does not rewrite the keys.
+pub const BALANCE_TABLE: u8 = 6;
 pub const RECORD_TABLE: u8 = FIRST_EXPIRING_TABLE;
 
 // The tables of `Partition::SHARD`.
@@ -84,6 +86,26 @@ impl RowKey {
     #[inline]
     pub fn for_account(partition: Partition, id: AccountId) -> Self {
         Self::for_table(partition, ACCOUNT_TABLE).append(&id.0)
+    }
+
+    #[inline]
+    pub fn for_balance(partition: Partition, id: AccountId) -> Self {
+        Self::for_table(partition, BALANCE_TABLE).append(&id.0)
+    }
+
+    /// Returns the start and the end of the records whose id time is at least `from_ms`.
+    pub fn get_record_range(partition: Partition, from_ms: u64) -> (Self, Self) {
+        let prefix = Self::for_table(partition, RECORD_TABLE);
+        (prefix.append(&from_ms.to_be_bytes()[2..]), prefix.get_prefix_end())
+    }
+
+    /// Returns the start and the end of the events, seats and tickets.
+    pub fn get_ticketing_range(partition: Partition) -> (Self, Self) {
+        (Self::for_table(partition, EVENT_TABLE), Self::for_table(partition, TICKET_TABLE).get_prefix_end())
+    }
+
+    pub fn is_ticketing_row(&self) -> bool {
+        (EVENT_TABLE..=TICKET_TABLE).contains(&self.get_table())
     }
 
     #[inline]

@@ -7,11 +7,13 @@ mod account_cache;
 mod accounts;
 mod bucket;
 pub mod keys;
+mod preload;
 mod record_cache;
 mod records;
 mod row_cache;
 mod rows;
 mod undo;
+mod values;
 mod write_log;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,9 +24,11 @@ use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Height, Value};
 
 use self::account_cache::AccountCache;
 pub use self::account_cache::AccountSlot;
+pub use self::accounts::read_stored_account;
 use self::bucket::BucketCacheInfo;
 pub use self::bucket::{Bucket, BucketStatus, BucketSummary};
 use self::keys::{ACCOUNT_TABLE, RECORD_TABLE, RowKey};
+pub use self::preload::BucketRows;
 use self::record_cache::RecordCache;
 use self::row_cache::RowCache;
 use self::undo::UndoLog;
@@ -70,7 +74,7 @@ impl State {
             inherited_record_end_ms: bucket.summary.record_end_ms,
             ..BucketCacheInfo::default()
         };
-        let mut state = Self {
+        Self {
             store,
             held,
             write_log: WriteLog::default(),
@@ -86,9 +90,7 @@ impl State {
             evictable_height: height,
             flushed_heights: VecDeque::new(),
             config,
-        };
-        state.preload_accounts();
-        state
+        }
     }
 
     #[inline]
@@ -153,7 +155,7 @@ impl State {
         self.set_status(bucket, BucketStatus::Absent);
         let summary = std::mem::take(&mut self.buckets[bucket.index()].summary);
         self.held = self.held.wrapping_sub(summary.held);
-        self.discard_cached_accounts(bucket);
+        self.discard_cached_bucket(bucket);
     }
 
     /// Writes a row that the source of a move changed after its snapshot. `bucket` is not active yet.
@@ -190,7 +192,7 @@ impl State {
         if height > previous_height {
             self.records.evict(height, ledger_time_ms, self.config.record_age_ms, self.config.record_bytes);
             self.new_accounts.retain(|_, written_height| *written_height > height);
-            self.rows.evict(height);
+            self.rows.remove_transient_rows(height);
         }
         self.evict_loaded_rows();
         self.accounts.evict(height);

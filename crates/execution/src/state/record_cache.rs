@@ -10,6 +10,8 @@ use hashbrown::{HashMap, HashTable};
 use mojave_types::storage::Partition;
 use mojave_types::{Height, RequestKey};
 
+use super::keys::RowKey;
+
 const SLICE_MS: u64 = 128;
 /// Clients are expected to send ids younger than this, so evicting them makes new requests read the disk.
 const MIN_AGE_MS: u64 = 2000;
@@ -118,6 +120,8 @@ pub struct RecordCache {
     hasher: RandomState,
     /// No record with this id time or a later one was evicted.
     complete_from_ms: u64,
+    /// The size of the rows from `insert_stored` since the last eviction.
+    loaded_bytes: usize,
 }
 
 impl RecordCache {
@@ -150,6 +154,23 @@ impl RecordCache {
         self.slices.insert(slice_index, slice);
     }
 
+    /// Adds the `rows` from the store that are not cached. Returns false, and adds none, once the stored rows added
+    /// since the last eviction would pass `max_bytes`.
+    pub fn insert_stored(&mut self, rows: &[(RowKey, Box<[u8]>)], max_bytes: usize) -> bool {
+        let size_bytes: usize = rows.iter().map(|(_, value)| size_of::<RecordRow>() + value.len()).sum();
+        if self.loaded_bytes + size_bytes > max_bytes {
+            return false;
+        }
+        self.loaded_bytes += size_bytes;
+        for (row_key, value) in rows {
+            let (partition, key) = (row_key.get_partition(), row_key.parse_request_key());
+            if self.find(partition, key).is_none() {
+                self.write(partition, key, value, 0, 0);
+            }
+        }
+        true
+    }
+
     pub fn get_complete_from_ms(&self) -> u64 {
         self.complete_from_ms
     }
@@ -163,6 +184,7 @@ impl RecordCache {
         max_age_ms: u64,
         max_bytes: usize,
     ) {
+        self.loaded_bytes = 0;
         let mut size_bytes: usize = self.slices.values().map(Slice::get_size_bytes).sum();
         let mut slices: Vec<_> = self.slices.iter_mut().collect();
         slices.sort_unstable_by_key(|(slice_index, _)| **slice_index);

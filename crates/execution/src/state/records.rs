@@ -3,7 +3,8 @@
 use mojave_types::{BucketId, Height, Record, RequestKey, encode};
 
 use super::State;
-use super::keys::{RowKey, decode_row};
+use super::keys::RowKey;
+use super::values::{RecordValue, decode_record};
 
 impl State {
     /// Returns the newest record of `key` in the active `bucket`.
@@ -15,13 +16,15 @@ impl State {
             return None;
         }
         if let Some((_, value)) = self.records.find(state.partition, key) {
-            return Some(decode_row(value));
+            return Some(decode_record(value));
         }
-        let inherited_end_ms = self.cache_info[bucket.index()].inherited_record_end_ms;
-        if time_ms >= inherited_end_ms.max(self.records.get_complete_from_ms()) {
+        let info = &self.cache_info[bucket.index()];
+        let cached_from_ms =
+            info.inherited_record_end_ms.min(info.loaded_records_from_ms.unwrap_or(u64::MAX));
+        if time_ms >= cached_from_ms.max(self.records.get_complete_from_ms()) {
             return None;
         }
-        self.store.get(RowKey::for_record(state.partition, key).as_bytes()).as_deref().map(decode_row)
+        self.store.get(RowKey::for_record(state.partition, key).as_bytes()).as_deref().map(decode_record)
     }
 
     pub fn get_record_at(&mut self, height: Height, bucket: BucketId, key: RequestKey) -> Option<Record> {
@@ -33,7 +36,7 @@ impl State {
             if row.written_height > height
                 && let Some(old_value) = self.undo.find_row(height, &RowKey::for_record(partition, key))
             {
-                return old_value.as_deref().map(decode_row);
+                return old_value.as_deref().map(decode_record);
             }
         }
         self.get_record(bucket, key)
@@ -44,7 +47,7 @@ impl State {
     pub fn insert_record(&mut self, bucket: BucketId, key: RequestKey, record: &Record) {
         let state = &mut self.buckets[bucket.index()];
         let row_key = RowKey::for_record(state.partition, key);
-        let value = self.write_log.append_value(&row_key, record);
+        let value = self.write_log.append_value(&row_key, &RecordValue(record));
         self.records.write(state.partition, key, value, self.write_height, self.write_height);
         state.summary.record_bytes[0] += (row_key.as_bytes().len() + value.len()) as u64;
         state.summary.record_end_ms = state.summary.record_end_ms.max(key.id.timestamp_ms() + 1);
@@ -59,8 +62,8 @@ impl State {
     ) {
         let partition = self.get_partition(bucket);
         let row_key = RowKey::for_record(partition, key);
-        self.undo.current.rows.push(row_key, Some(encode(old_record).into()));
-        let value = self.write_log.append_value(&row_key, record);
+        self.undo.current.rows.push(row_key, Some(encode(&RecordValue(old_record)).into()));
+        let value = self.write_log.append_value(&row_key, &RecordValue(record));
         self.records.write(partition, key, value, 0, self.write_height);
     }
 

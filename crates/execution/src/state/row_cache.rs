@@ -1,9 +1,10 @@
 //! An ordered overlay on the store for everything but accounts and records.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::Height;
-use mojave_types::storage::StateReader;
+use mojave_types::storage::{Partition, StateReader};
 
 use super::keys::RowKey;
 
@@ -20,8 +21,14 @@ pub struct CachedRow {
 #[derive(Default)]
 pub struct RowCache {
     rows: BTreeMap<RowKey, CachedRow>,
-    /// The size of the rows read from the store since the last eviction.
+    /// The size of the cached rows that the store has too, as of the last eviction, plus those loaded since.
     loaded_bytes: usize,
+    /// The partitions whose events, seats and tickets are all cached.
+    complete_partitions: BTreeSet<Partition>,
+}
+
+fn measure_row(value: Option<&[u8]>) -> usize {
+    ROW_OVERHEAD_BYTES + value.map_or(0, <[u8]>::len)
 }
 
 impl RowCache {
@@ -29,14 +36,35 @@ impl RowCache {
         self.rows.get(key)
     }
 
-    /// Returns the value of `key`, and caches it if it comes from `store`.
+    /// Returns the event, seat or ticket row `key`, and caches it if it comes from `store`.
     pub fn load(&mut self, store: &dyn StateReader, key: RowKey) -> Option<&[u8]> {
-        let row = self.rows.entry(key).or_insert_with(|| {
-            let value = store.get(key.as_bytes());
-            self.loaded_bytes += ROW_OVERHEAD_BYTES + value.as_ref().map_or(0, Vec::len);
-            CachedRow { value: value.map(Vec::into_boxed_slice), written_height: 0 }
-        });
+        let row = match self.rows.entry(key) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(_) if self.complete_partitions.contains(&key.get_partition()) => return None,
+            Entry::Vacant(entry) => {
+                let value = store.get(key.as_bytes()).map(Vec::into_boxed_slice);
+                self.loaded_bytes += measure_row(value.as_deref());
+                entry.insert(CachedRow { value, written_height: 0 })
+            }
+        };
         row.value.as_deref()
+    }
+
+    /// Caches `rows`, all events, seats and tickets of `partition` in the store, unless that passes `max_bytes`.
+    pub fn insert_partition(
+        &mut self,
+        partition: Partition,
+        rows: Vec<(RowKey, Box<[u8]>)>,
+        max_bytes: usize,
+    ) {
+        let size_bytes: usize = rows.iter().map(|(_, value)| measure_row(Some(value))).sum();
+        if self.loaded_bytes + size_bytes <= max_bytes {
+            self.loaded_bytes += size_bytes;
+            for (key, value) in rows {
+                self.rows.entry(key).or_insert(CachedRow { value: Some(value), written_height: 0 });
+            }
+            self.complete_partitions.insert(partition);
+        }
     }
 
     /// Returns the previous value if it was cached.
@@ -80,11 +108,25 @@ impl RowCache {
         self.loaded_bytes
     }
 
-    /// Removes the rows written at or below `evictable_height`.
+    /// Removes the rows written at or below `evictable_height` that are absent or belong to no bucket.
+    pub fn remove_transient_rows(&mut self, evictable_height: Height) {
+        self.loaded_bytes = 0;
+        self.rows.retain(|key, row| {
+            if row.written_height > evictable_height {
+                return true;
+            }
+            let is_kept = row.value.is_some() && key.is_ticketing_row();
+            self.loaded_bytes += if is_kept { measure_row(row.value.as_deref()) } else { 0 };
+            is_kept
+        });
+    }
+
+    /// Removes all rows written at or below `evictable_height`.
     pub fn evict(&mut self, evictable_height: Height) {
         // Rebuilding from sorted input is linear, unlike removing rows one by one.
         let rows = std::mem::take(&mut self.rows).into_iter();
         self.rows = rows.filter(|(_, row)| row.written_height > evictable_height).collect();
         self.loaded_bytes = 0;
+        self.complete_partitions.clear();
     }
 }

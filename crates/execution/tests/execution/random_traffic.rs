@@ -1,5 +1,6 @@
 //! Random operations while buckets move, bundles are delayed, repeated and reordered, and replicas restart.
 
+use mojave_execution::CacheConfig;
 use mojave_types::testing::derive_key;
 use mojave_types::*;
 use rand::seq::IndexedRandom;
@@ -42,6 +43,20 @@ impl Run {
             parameters,
             ..build_test_genesis(shard_count, WALLET_COUNT)
         });
+        if seed % 2 == 1 {
+            // Budgets that fit some buckets, so that preloaded rows are evicted too.
+            let config = CacheConfig {
+                account_bytes: 900,
+                record_bytes: 20_000,
+                record_age_ms: 700,
+                row_bytes: 4000,
+                version_retention_ms: 40,
+                ..CacheConfig::default()
+            };
+            for (shard, state) in test.network.shards().zip(&mut test.shards) {
+                state.secondary = Replica::new(&test.network, shard, config.clone());
+            }
+        }
         test.clock_lags_ms.fill_with(|| rng.random_range(0..300));
         let mut accounts: Vec<_> = (0..WALLET_COUNT).map(|index| test.get_wallet(index)).collect();
         accounts.extend([test.get_genesis_event().issuer, test.network.genesis.registrar]);

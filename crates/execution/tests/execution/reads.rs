@@ -1,5 +1,6 @@
 //! Reads at earlier heights, and prefetching.
 
+use mojave_sync::StateStore;
 use mojave_types::testing::derive_key;
 use mojave_types::*;
 
@@ -107,4 +108,24 @@ fn reads_do_not_grow_the_cache_of_an_idle_shard_without_bound() {
     }
     assert!(matches!(executor.read(0, &Query::Account(sender)), Some(Answer::Account(Some(_)))));
     assert!(!executor.plan_prefetch(items.iter()).is_empty(), "the full cache took another account");
+}
+
+#[test]
+fn moved_bucket_is_executed_without_the_store() {
+    let mut test = TestNetwork::new(2);
+    let [buyer, holder] = test.get_wallets();
+    let ticket = test.buy_ticket(holder, 0);
+    let old_request = test.sign(holder, Operation::Transfer { to: buyer, amount: 1 });
+    test.settle(&old_request);
+    test.start_move(holder.bucket(), 0);
+    test.drain();
+    test.wait_for_snapshots();
+    (0..20).for_each(|_| _ = test.commit(0, vec![Item::Tick]));
+
+    // The secondary keeps its store, and the harness compares the headers of both.
+    let primary = &test.shards[0].primary;
+    primary.store.delete_partitions(&primary.live_partitions[..primary.live_partitions.len() - 1]);
+    assert_eq!(test.submit(&old_request).unwrap().step, Step::Replay);
+    assert_eq!(test.run(holder, Operation::TransferTicket { ticket, to: buyer }), Status::Settled);
+    test.buy_ticket(buyer, 1);
 }

@@ -58,7 +58,7 @@ fn prove_emits_only_existing_records() {
     assert_eq!(
         test.commit(0, vec![prove])[0].refusals,
         [mojave_execution::RefusedItem {
-            key: key,
+            key,
             account: recipient,
             signature: None,
             refusal: Refusal::WrongShard { owner: ShardId(1) }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mojave_execution::{BlockInput, CacheConfig, ExecutedBlock, Executor, VerifiedItem, genesis};
+use mojave_execution::{BlockInput, CacheConfig, ExecutedBlock, Executor, Prefetched, VerifiedItem, genesis};
 use mojave_storage::memory::{MemoryDisk, MemoryStore};
 use mojave_sync::{RowStore, StateStore};
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, StateReader};
@@ -31,6 +31,8 @@ pub struct Replica {
     /// Those of the newest flush.
     pub live_partitions: Vec<Partition>,
     staged_moves: BTreeSet<MoveId>,
+    /// Buckets that were read, each with the commit count at which it is inserted.
+    preloads: Vec<(usize, Prefetched)>,
     network: Arc<Network>,
     config: CacheConfig,
 }
@@ -44,6 +46,7 @@ impl Replica {
             pending_flushes: VecDeque::new(),
             live_partitions: Vec::new(),
             staged_moves: BTreeSet::new(),
+            preloads: Vec::new(),
             network: network.clone(),
             config,
         }
@@ -75,6 +78,13 @@ impl Replica {
             items: &items,
         });
         self.pending_flushes.extend(execution.snapshot);
+        let commit_count = self.count_commits();
+        while let Some(plan) = self.executor.plan_preload() {
+            self.preloads.push((commit_count + commit_count % 4 * 5, plan.run()));
+        }
+        for (_, rows) in self.preloads.extract_if(.., |(due_count, _)| *due_count <= commit_count) {
+            self.executor.insert_prefetched(rows);
+        }
         execution.blocks
     }
 
@@ -109,6 +119,7 @@ impl Replica {
     pub fn restart(&mut self) {
         let shard = self.executor.get_header().shard;
         self.pending_flushes.clear();
+        self.preloads.clear();
         self.executor = Executor::open(self.network.clone(), shard, self.store.clone(), self.config.clone());
     }
 
