@@ -66,9 +66,25 @@ An empty block takes 5 µs with 16 channels and 14 µs with 64.
   slowest block fell from 174 to 64 ms, and RSS grew by 10% (one run each). Memory that is touched for the first time
   still costs 3 to 5 s per GB on this machine; it is a quarter of the 16-shard profile.
 
+## The disk
+
+The on-sale at full rate turned out to be bound by the one disk that its 160 validators share, where a read can take
+milliseconds. Three changes followed. The sizes are those of the encodings; their effect on that run was not measured
+separately, and the tables above predate them.
+
+| Change | Before | After |
+|---|---|---|
+| A balance change writes a row that overrides the account's, so an uncached account takes two reads | 63 B | 25 B |
+| A record has a flag byte and a trimmed height (sender, recipient) | 99 B, 83 B | 89 B, 73 B |
+| Tickets stay cached after a flush, and the bulk thread loads a bucket that moves in | One read per first use | None |
+
+A cross-shard transfer thus flushes 212 bytes of rows instead of 308. Most of the rest is the request key and the digest
+in two records. Segments that are acknowledged before a snapshot leave only a tombstone, so they were left alone.
+
 ## Known costs
 
-- Tickets and events are not prefetched. The first use of a flushed ticket reads RocksDB on the protocol thread.
-- An id more than 30 s old (less once records pass their budget), or one that is older than a restart or a move of its bucket, reads RocksDB. So does every id
-  in a bucket for up to `max_id_lead_ms` after a restart or a move, if someone sent it an id that far in the future.
+- An id more than 30 s old (less once records pass their budget), or older than a restart, reads RocksDB on the protocol
+  thread. So does every id in a bucket for up to `max_id_lead_ms` after a restart, if someone sent it an id that far in
+  the future.
+- Once flushed tickets pass their budget of 64 MiB, all are evicted, and each first use reads RocksDB.
 - A bucket is one table, so one with millions of *active* accounts pauses the thread when its index grows.
