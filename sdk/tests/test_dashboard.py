@@ -24,7 +24,7 @@ def page():
         assert errors == []
 
 
-def test_dashboard_shows_load_verdicts_and_conservation(localnet, page):
+def test_dashboard_shows_load_verdicts_liars_and_conservation(localnet, page):
     urls, console_messages = [], []
     page.on("request", lambda request: urls.append(request.url))
     page.on("console", lambda message: console_messages.append(message.text))
@@ -41,7 +41,7 @@ def test_dashboard_shows_load_verdicts_and_conservation(localnet, page):
     expect(page.locator("#summary")).to_contain_text("Money: conserved")
     expect(page.locator("#summary")).to_contain_text("Tickets: conserved")
     expect(page.locator("#verdicts tr").nth(0)).to_contain_text(f"Unpin bucket {bucket}Accepted")
-    expect(page.locator("#verdicts tr").nth(1)).to_contain_text("Rejected (pinned): a bucket is pinned")
+    expect(page.locator("#verdicts")).to_contain_text("Rejected (pinned): a bucket is pinned")
     for _ in range(300):
         localnet.settle_operations(wallet, [mojave.Transfer(wallet.account, 1)] * 200)
         has_latency = re.search(r"\d ms", page.locator("#shards").inner_text())
@@ -49,6 +49,8 @@ def test_dashboard_shows_load_verdicts_and_conservation(localnet, page):
             break
     else:
         pytest.fail("the dashboard did not show the load")
+    for shard in (0, 1):
+        expect(page.locator("#validator-problems")).to_contain_text(f"Validator {shard}-0 is misbehaving")
     page.locator("#heat-map").hover(position={"x": 100, "y": 10})
     expect(page.locator("#bucket-detail")).to_contain_text(re.compile(r"Selected: bucket \d+ on shard 0"))
     assert all(url.startswith(localnet.url) for url in urls)
