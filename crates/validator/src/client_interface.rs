@@ -108,8 +108,8 @@ impl Validator {
         if self.sync.is_replacing_store() {
             return self.outbox.refuse(client, key, account, OVERLOADED);
         }
-        let record = match self.executor.check_route(account.bucket()) {
-            Ok(()) => self.executor.get_record(key, account),
+        let record = match self.executor.get_record(key, account) {
+            Ok(record) => record,
             // The watch starts again when the bucket is activated.
             Err(Refusal::Migrating { .. }) => None,
             Err(refusal) => return self.outbox.refuse(client, key, account, refusal),

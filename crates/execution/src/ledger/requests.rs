@@ -111,9 +111,9 @@ impl Executor {
         Ok(self.state.get_record(bucket, key))
     }
 
-    /// Returns the newest record of `key` in the bucket of `account`, if that is active and has one.
-    pub fn get_record(&mut self, key: RequestKey, account: AccountId) -> Option<Record> {
-        self.find_record(account.bucket(), key).ok().flatten()
+    /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.
+    pub fn get_record(&mut self, key: RequestKey, account: AccountId) -> Result<Option<Record>, Refusal> {
+        self.find_record(account.bucket(), key)
     }
 
     /// Emits the record of `key` in `bucket`, the bucket of `account`. Returns whether there is one.
