@@ -22,6 +22,7 @@ use mojave_types::{
     ClientId, ClientMessage, Micros, Network, ServerMessage, ShardId, ValidatorId, ValidatorSet,
 };
 use mojave_validator::{Effect, PeerMessage};
+pub use mutate_messages::mutate_bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,15 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_consensus::Message;
 use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorSet, decode, encode};
 use mojave_validator::PeerMessage;
-use rand::RngExt;
+use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{Context, Strategy};
 
 pub(crate) struct MutateMessages;
 
-fn mutate<T: BorshSerialize + BorshDeserialize>(value: &T, rng: &mut ChaCha8Rng) -> Option<T> {
-    let mut bytes = encode(value);
+/// Overwrites up to eight bytes of an encoded message with random or extreme values.
+pub fn mutate_bytes(bytes: &mut [u8], rng: &mut impl Rng) {
+    if bytes.is_empty() {
+        return;
+    }
     // Rounds, heights and indexes come first; hashes and signatures make up the rest.
     let limit = if rng.random_bool(0.7) { bytes.len().min(48) } else { bytes.len() };
     let start = rng.random_range(0..limit);
@@ -20,6 +23,11 @@ fn mutate<T: BorshSerialize + BorshDeserialize>(value: &T, rng: &mut ChaCha8Rng)
         [(1, rng.random()), (1, bytes[start].wrapping_add(1)), (8, 0), (8, 0xff), (4, 0xff)]
             [rng.random_range(0..5)];
     bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = value);
+}
+
+fn mutate<T: BorshSerialize + BorshDeserialize>(value: &T, rng: &mut ChaCha8Rng) -> Option<T> {
+    let mut bytes = encode(value);
+    mutate_bytes(&mut bytes, rng);
     decode(&bytes).ok()
 }
 

@@ -19,6 +19,11 @@ struct RoundCoin {
     value: Option<Digest>,
 }
 
+/// Returns the base of the coin of `round`. `scope` is the network id and the shard.
+pub fn create_coin_base(scope: (Digest, ShardId), round: Round) -> CoinBase {
+    CoinBase::new(hash_value("mojave/coin:", &(scope, round)))
+}
+
 pub(crate) struct Coins {
     size: CommitteeSize,
     /// The network and the shard.
@@ -42,7 +47,7 @@ impl Coins {
 
     fn get_round_mut(&mut self, round: Round) -> &mut RoundCoin {
         self.rounds.entry(round).or_insert_with(|| RoundCoin {
-            base: CoinBase::new(hash_value("mojave/coin:", &(self.scope, round))),
+            base: create_coin_base(self.scope, round),
             shares: BTreeMap::new(),
             value: None,
         })

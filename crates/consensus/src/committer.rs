@@ -34,7 +34,7 @@ pub(crate) struct Committer {
 }
 
 /// Returns `authors` in an order that is unpredictable without `coin`.
-pub(crate) fn shuffle_authors(coin: Digest, purpose: &str, authors: ValidatorSet) -> Vec<ValidatorIndex> {
+pub fn shuffle_authors(coin: Digest, purpose: &str, authors: ValidatorSet) -> Vec<ValidatorIndex> {
     let mut order: Vec<_> = authors.iter().collect();
     order.sort_by_cached_key(|author| hash_parts(&[&coin.0, purpose.as_bytes(), &[author.0]]));
     order

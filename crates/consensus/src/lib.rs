@@ -26,6 +26,8 @@ mod vertex;
 
 pub use api::{Commit, Config, Output, PayloadSource, Status, Timing};
 pub use batch::{Batch, MAX_BATCH_BYTES};
+pub use coins::create_coin_base;
+pub use committer::shuffle_authors;
 pub use engine::Consensus;
 pub use message::{Evidence, Message, Progress};
 pub use position::GC_DEPTH;

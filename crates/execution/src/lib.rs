@@ -21,7 +21,7 @@ mod snapshot;
 mod state;
 
 pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
-pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT};
+pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, Message as ChannelMessage, parse_segment};
 pub use config::CacheConfig;
 pub use executor::Executor;
 pub use prefetch::{PrefetchPlan, Prefetched};

@@ -40,10 +40,12 @@ pub enum Event {
         incarnation: u64,
         queue: JobQueue,
     },
+    ReleaseHeldMessages,
     Fault(Fault),
+    /// These three repeat until the network is healed.
+    DrawFault,
     SendRequest,
     ReadControlState,
-    Heal,
 }
 
 pub struct Agenda {
@@ -66,11 +68,15 @@ impl Agenda {
         self.schedule_at(self.now.saturating_add(delay), event);
     }
 
-    /// Advances the clock to the next event and returns it.
-    pub fn pop(&mut self) -> Option<Event> {
-        let ((time, _), event) = self.events.pop_first()?;
-        self.now = time;
-        Some(event)
+    /// Advances the clock to the next event and returns it. If there is none until `deadline`, advances it to that.
+    pub fn pop_until(&mut self, deadline: Micros) -> Option<Event> {
+        let next = self.events.first_entry().filter(|entry| entry.key().0 <= deadline);
+        self.now = next.as_ref().map_or(deadline, |entry| entry.key().0);
+        next.map(|entry| entry.remove())
+    }
+
+    pub fn get_elapsed_ms(&self) -> u64 {
+        (self.now - START_TIME) / 1000
     }
 }
 

@@ -1,16 +1,19 @@
 //! One simulated client process: the production client, and the record of what it sent and received.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mojave_checker::{BlockLog, History, RequestTag};
-use mojave_client::{CallId, ClientConfig, ClientCore, ClientError, ClientEvent};
+use mojave_client::{CallId, ClientCore, ClientError, ClientEvent, Outcome, ReadResult};
 use mojave_types::{
-    Answer, ControlView, Height, Micros, Network, Query, Refusal, ShardId, SignedPlan, SignedRequest,
+    Answer, ControlView, Height, Micros, Network, Query, Refusal, RequestKey, ShardId, SignedPlan,
+    SignedRequest,
 };
 
 use crate::agenda::{Agenda, Event, PollTimer};
-use crate::traffic::Traffic;
+use crate::scenario::Scenario;
+use crate::summary::{Counter, RunSummary};
+use crate::traffic::{Traffic, may_have_unknown_key};
 
 const TURN_DURATION: Micros = 1000;
 
@@ -24,26 +27,38 @@ enum Call {
 pub struct Records {
     pub history: History,
     pub blocks: BlockLog,
+    /// The newest result of each request.
+    pub results: BTreeMap<RequestKey, Result<Outcome, ClientError>>,
+    pub last_read: Option<ReadResult>,
+    pub summary: RunSummary,
 }
 
 pub struct ClientHost {
     index: usize,
     network: Arc<Network>,
+    max_clock_skew: Micros,
+    has_short_retention: bool,
     pub core: ClientCore,
     calls: BTreeMap<CallId, Call>,
+    /// The request keys under which this client has sent a body that may be refused as `unknown_key`. A refusal
+    /// names only the request key, so it may end another call with that key too.
+    doubtful_keys: BTreeSet<RequestKey>,
     /// The plan in flight. Nothing waits for its verdict.
     plan_call: Option<CallId>,
     poll_timer: PollTimer,
 }
 
 impl ClientHost {
-    pub fn new(index: usize, network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
-        let core = ClientCore::new(network.clone(), config, seed);
+    pub fn new(index: usize, network: Arc<Network>, scenario: &Scenario, seed: [u8; 32]) -> Self {
+        let core = ClientCore::new(network.clone(), scenario.build_client_config(), seed);
         Self {
             index,
             network,
+            max_clock_skew: scenario.max_clock_skew,
+            has_short_retention: scenario.has_short_retention,
             core,
             calls: BTreeMap::new(),
+            doubtful_keys: BTreeSet::new(),
             plan_call: None,
             poll_timer: PollTimer::default(),
         }
@@ -59,6 +74,7 @@ impl ClientHost {
     }
 
     pub fn submit(&mut self, request: SignedRequest, records: &mut Records, agenda: &mut Agenda) {
+        self.doubtful_keys.extend(may_have_unknown_key(&request).then_some(request.request.key));
         let tag = records.history.record_request(agenda.now, &request);
         let id = self.core.submit(request.clone(), agenda.now);
         self.track(id, Call::Submit(tag, Box::new(request)), agenda);
@@ -82,6 +98,27 @@ impl ClientHost {
     pub fn fetch_blocks(&mut self, shard: ShardId, last_height: Height, agenda: &mut Agenda) {
         let id = self.core.follow_blocks(shard, 1, agenda.now);
         self.track(id, Call::Follow { last_height }, agenda);
+    }
+
+    pub fn count_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Returns the counter of `refusal` if a correct network may end the request `signed` with it at `now`.
+    fn justify_refusal(&self, signed: &SignedRequest, refusal: Refusal, now: Micros) -> Option<Counter> {
+        let newest_ledger_time_ms = (now + self.max_clock_skew) / 1000;
+        let retained_until_ms =
+            signed.request.key.id.timestamp_ms() + self.network.genesis.parameters.record_retention_ms;
+        match refusal {
+            Refusal::BadSignature if !signed.verify(&self.network) => Some(Counter::BadSignatures),
+            Refusal::UnknownKey if self.doubtful_keys.contains(&signed.request.key) => {
+                Some(Counter::UnknownKeys)
+            }
+            Refusal::OutcomeUnknown if retained_until_ms < newest_ledger_time_ms => Some(Counter::PrunedIds),
+            // Under faults, ledger time may trail even an undated id by more than a short lead.
+            Refusal::IdInFuture if self.has_short_retention => Some(Counter::FutureIds),
+            _ => None,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -145,6 +182,7 @@ impl ClientHost {
                 let Some(Call::Submit(tag, signed)) = self.calls.remove(&call) else {
                     return Err("a call finished twice".to_owned());
                 };
+                records.results.insert(signed.request.key, result.clone());
                 match result {
                     Ok(outcome) => {
                         history.record_outcome(now, tag, outcome.header(), &outcome.proven);
@@ -153,9 +191,11 @@ impl ClientHost {
                     Err(ClientError::IdConflict(outcome)) => {
                         history.record_conflict(now, tag, outcome.header(), &outcome.proven)
                     }
-                    Err(ClientError::Refused(Refusal::BadSignature)) if !signed.verify(&self.network) => {}
-                    Err(ClientError::Refused(Refusal::UnknownKey))
-                        if crate::traffic::may_have_unknown_key(&signed) => {}
+                    Err(ClientError::Refused(refusal))
+                        if let Some(counter) = self.justify_refusal(&signed, refusal, now) =>
+                    {
+                        records.summary.add(counter, 1)
+                    }
                     Err(error) => return Err(format!("{:?} failed: {error}", signed.request)),
                 }
             }
@@ -164,6 +204,7 @@ impl ClientHost {
                     return Err("a read finished twice".to_owned());
                 };
                 let read = result.map_err(|error| format!("{query:?} failed: {error}"))?;
+                records.last_read = Some(read.clone());
                 if let Answer::Control(view) = read.answer {
                     return Ok(Some(view));
                 }

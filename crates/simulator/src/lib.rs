@@ -2,27 +2,43 @@
 //!
 //! A seed determines the network, the workload, the faults and every delay, so a failure replays from it. Each run
 //! injects faults for a while, heals the network, demands that every request resolves, and checks the history.
+//! Directed tests script a [`World`] themselves. `docs/simulator.md` describes both.
 
 #![deny(clippy::disallowed_methods)]
 
 mod agenda;
 mod client_host;
+mod ending;
 mod faults;
+mod focus;
+mod leader_scheduler;
 mod links;
 mod node;
 mod planning;
+#[cfg(feature = "planted-bugs")]
+mod planted_bugs;
+mod routing;
 mod scenario;
+mod scripting;
+mod setup;
 mod signature_monitor;
+mod step_faults;
+mod summary;
 mod traffic;
 mod world;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
-pub use scenario::Scenario;
-pub use world::RunSummary;
+pub use agenda::NodeIndex;
+pub use faults::Fault;
+#[cfg(feature = "planted-bugs")]
+pub use planted_bugs::{PlantedBug, simulate_with_bug};
+pub use scenario::{Focus, Role, Scenario, Timers};
+pub use setup::{INITIAL_BALANCE, get_account_id, get_key_name};
+pub use summary::{Counter, RunSummary};
+pub use world::World;
 
 /// Runs the scenario of `seed`. The error describes the violation.
 pub fn simulate_seed(seed: u64) -> Result<RunSummary, String> {
-    let run = catch_unwind(AssertUnwindSafe(|| world::World::new(Scenario::generate(seed)).run()));
-    run.unwrap_or_else(|_| Err("the protocol code panicked".to_owned()))
+    let mut world = World::new(Scenario::generate(seed));
+    world.run_focus()?;
+    world.finish()
 }

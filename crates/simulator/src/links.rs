@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::NodeIndex;
-use crate::scenario::{Scenario, Scheduler, Timers};
+use crate::scenario::Scenario;
 
 pub struct Links {
     rng: ChaCha20Rng,
@@ -16,21 +16,28 @@ pub struct Links {
     loss_probability: f64,
     /// Pairs of (sender, recipient) whose messages are lost.
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
+    /// Nodes that exchange no messages with other nodes.
+    pub isolated: BTreeSet<NodeIndex>,
 }
 
 impl Links {
-    pub fn new(scenario: &Scenario, mut rng: ChaCha20Rng) -> Self {
-        // With zero timers every turn retransmits, so long delays would only multiply the messages in flight.
-        let base_delay = if scenario.timers == Timers::Zero { 4000 } else { rng.random_range(8000..30_000) };
-        let is_chaotic = scenario.scheduler == Scheduler::Chaotic;
-        let loss_probability = if is_chaotic { [0.0, 0.01, 0.1][rng.random_range(0..3)] } else { 0.0 };
-        Self { rng, base_delay, is_chaotic, loss_probability, blocked: BTreeSet::new() }
+    pub fn new(scenario: &Scenario, rng: ChaCha20Rng) -> Self {
+        let Scenario { base_delay, is_chaotic, loss_probability, .. } = *scenario;
+        let (blocked, isolated) = Default::default();
+        Self { rng, base_delay, is_chaotic, loss_probability, blocked, isolated }
     }
 
     /// Ends loss and partitions. Delays stay as irregular as they were.
     pub fn heal(&mut self) {
         self.blocked.clear();
+        self.isolated.clear();
         self.loss_probability = 0.0;
+    }
+
+    pub fn is_open(&self, sender: NodeIndex, recipient: NodeIndex) -> bool {
+        !self.blocked.contains(&(sender, recipient))
+            && !self.isolated.contains(&sender)
+            && !self.isolated.contains(&recipient)
     }
 
     fn draw_delay(&mut self) -> Micros {

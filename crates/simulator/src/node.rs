@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use mojave_byzantine::Adversary;
-use mojave_storage::memory::MemoryDisk;
-use mojave_types::storage::Job;
-use mojave_types::{ClientId, Micros, ValidatorId, ValidatorStatus, decode};
-use mojave_validator::{Completion, Config, Effect, JobQueue, Storage, Validator};
+use mojave_consensus::Message;
+use mojave_crypto::Signature;
+use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
+use mojave_types::storage::{BlockArchive, Job, Log, LogPosition};
+use mojave_types::{ClientId, Height, Micros, ValidatorId, ValidatorStatus, decode};
+use mojave_validator::{Completion, Config, Effect, JobQueue, PeerMessage, Storage, Validator};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
@@ -23,6 +25,11 @@ struct Process {
     completions: Vec<Completion>,
     jobs: BTreeMap<JobQueue, VecDeque<Job<Completion>>>,
     is_sync_scheduled: bool,
+    /// A second handle on the validator's archive.
+    archive: MemoryArchive,
+    /// The sequence and the signature of the newest proposal or vote that has left the process.
+    newest_signature: Option<(u64, Signature)>,
+    reported_sync_count: u64,
 }
 
 pub struct Node {
@@ -31,6 +38,9 @@ pub struct Node {
     pub disk: MemoryDisk,
     pub backup: MemoryDisk,
     pub is_paused: bool,
+    /// While set, `start` does nothing.
+    pub is_stopped: bool,
+    pub was_wiped: bool,
     pub incarnation: u64,
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
     pub crash_after_job_count: Option<u32>,
@@ -39,6 +49,23 @@ pub struct Node {
     rng: ChaCha20Rng,
     process: Option<Process>,
     poll_timer: PollTimer,
+}
+
+fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
+    let Effect::SendPeer { message: PeerMessage::Consensus(message), .. } = effect else { return None };
+    match message {
+        Message::Proposal(proposal) => Some((proposal.sequence, proposal.signature)),
+        Message::Votes(votes) => Some((votes.sequence, votes.signature)),
+        _ => None,
+    }
+}
+
+fn contains_signature(log: &MemoryLog, start: LogPosition, signature: &Signature) -> bool {
+    let mut is_found = false;
+    log.replay(&mut |position, record| {
+        is_found |= position >= start && record.windows(signature.0.len()).any(|bytes| bytes == signature.0);
+    });
+    is_found
 }
 
 impl Node {
@@ -56,6 +83,8 @@ impl Node {
             backup: disk.clone(),
             disk,
             is_paused: false,
+            is_stopped: false,
+            was_wiped: false,
             incarnation: 0,
             crash_after_job_count: None,
             config,
@@ -76,7 +105,7 @@ impl Node {
     }
 
     pub fn start(&mut self, agenda: &mut Agenda) {
-        if self.process.is_some() {
+        if self.process.is_some() || self.is_stopped {
             return;
         }
         self.incarnation += 1;
@@ -100,16 +129,57 @@ impl Node {
         };
         let validator = Validator::open(config, storage, agenda.now + self.clock_offset);
         let (inputs, completions, jobs) = Default::default();
-        self.process =
-            Some(Process { validator, adversary, inputs, completions, jobs, is_sync_scheduled: false });
+        self.process = Some(Process {
+            validator,
+            adversary,
+            inputs,
+            completions,
+            jobs,
+            is_sync_scheduled: false,
+            archive: self.disk.open().archive,
+            newest_signature: None,
+            reported_sync_count: 0,
+        });
         self.wake(agenda);
     }
 
-    /// Stops the process. Any prefix of its unsynced log records may have reached the disk.
-    pub fn crash(&mut self) {
-        if self.process.take().is_some() {
-            self.disk.crash_keeping([0, 0, 1, 3, 10, usize::MAX][self.rng.random_range(0..6)]);
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Stops the process. Any prefix of its unsynced log records may have reached the disk. Fails if that loses a
+    /// signature that an honest validator has sent.
+    pub fn crash(&mut self) -> Result<(), String> {
+        let Some(process) = self.process.take() else { return Ok(()) };
+        let previous_log = self.disk.open().log;
+        self.disk.crash_keeping([0, 0, 1, 3, 10, usize::MAX][self.rng.random_range(0..6)]);
+        let log = self.disk.open().log;
+        match process.newest_signature.filter(|_| self.is_honest()) {
+            Some((sequence, signature))
+                if contains_signature(&previous_log, log.get_end(), &signature)
+                    && !contains_signature(&log, LogPosition(0), &signature) =>
+            {
+                Err(format!("validator {} sent signature {sequence} before it was durable", self.id()))
+            }
+            _ => Ok(()),
         }
+    }
+
+    pub fn has_released_log(&self) -> bool {
+        let log = self.disk.open().log;
+        log.get_size_bytes() < log.get_end().0
+    }
+
+    pub fn read_block(&self, height: Height) -> Option<Vec<u8>> {
+        self.process.as_ref()?.archive.read(height)
+    }
+
+    /// Returns how many state syncs have completed since the last call.
+    pub fn take_sync_count(&mut self) -> u64 {
+        self.process.as_mut().map_or(0, |process| {
+            let count = process.validator.count_state_syncs();
+            count - std::mem::replace(&mut process.reported_sync_count, count)
+        })
     }
 
     pub fn wake(&mut self, agenda: &mut Agenda) {
@@ -131,7 +201,7 @@ impl Node {
         }
     }
 
-    /// Runs the oldest job of `queue`. Returns whether the node crashed right after it.
+    /// Runs the oldest job of `queue`. Returns whether the node must crash right after it.
     pub fn run_job(&mut self, incarnation: u64, queue: JobQueue, agenda: &mut Agenda) -> bool {
         let Some(process) = self.process.as_mut().filter(|_| incarnation == self.incarnation) else {
             return false;
@@ -141,7 +211,6 @@ impl Node {
         self.wake(agenda);
         if queue != JobQueue::Compute {
             if self.crash_after_job_count.take_if(|count| *count == 0).is_some() {
-                self.crash();
                 return true;
             }
             self.crash_after_job_count.iter_mut().for_each(|count| *count -= 1);
@@ -157,7 +226,7 @@ impl Node {
     pub fn poll(&mut self, agenda: &mut Agenda) -> Vec<Effect> {
         let is_due = self.poll_timer.fire(agenda.now) && !self.is_paused;
         let Some(process) = self.process.as_mut().filter(|_| is_due) else { return Vec::new() };
-        let _span = tracing::info_span!("node", id = %self.config.id, ms = (agenda.now - crate::agenda::START_TIME) / 1000).entered();
+        let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
         let now = agenda.now + self.clock_offset;
         let validator = &mut process.validator;
         for completion in process.completions.drain(..) {
@@ -194,6 +263,9 @@ impl Node {
             effects = adversary.filter(effects, now);
             deadline = deadline.into_iter().chain(adversary.next_deadline()).min();
         }
+
+        let signatures = effects.iter().filter_map(find_signature);
+        process.newest_signature = signatures.chain(process.newest_signature).max();
 
         let (node, incarnation) = (self.index, self.incarnation);
         if let Some(deadline) = deadline {

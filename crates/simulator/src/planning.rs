@@ -1,4 +1,4 @@
-//! Draws plans: an operator that moves buckets back and forth, the real planner, and a malicious one.
+//! Draws plans: an operator that moves buckets back and forth, and a planner that aborts, replays and lies.
 
 use mojave_types::testing::derive_key;
 use mojave_types::{
@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha20Rng;
 
-use crate::scenario::USED_BUCKET_COUNT;
+use crate::setup::USED_BUCKET_COUNT;
 
 pub struct Planning {
     rng: ChaCha20Rng,
@@ -54,8 +54,8 @@ impl Planning {
     pub fn draw_plan(&mut self, network: &Network, view: &ControlView) -> Option<SignedPlan> {
         let (action, signer) = match self.rng.random_range(0..20) {
             0 => return self.submitted.choose(&mut self.rng).cloned(),
-            3..6 => (self.draw_malicious_action(), "planner"),
-            6..9 if !view.moves.is_empty() => {
+            1..4 => (self.draw_malicious_action(), "planner"),
+            4..7 if !view.moves.is_empty() => {
                 (PlanAction::Abort(view.moves.choose(&mut self.rng)?.id), "planner")
             }
             _ => (self.draw_moves(network, view), "operator"),

@@ -1,24 +1,11 @@
 //! Everything about a run that is drawn before it starts: the network, its timers and its faulty validators.
 
-use std::sync::Arc;
-
 use mojave_byzantine::Behavior;
-use mojave_crypto::coin::{CoinSecret, deal};
-use mojave_types::testing::{build_genesis, derive_key};
-use mojave_types::{
-    AccountId, BucketId, CommitteeSize, GenesisAccount, Micros, Network, Parameters, ShardId, ValidatorId,
-    ValidatorIndex,
-};
-use mojave_validator::Tuning;
+use mojave_types::{CommitteeSize, Micros, Parameters, ShardId, ValidatorId, ValidatorIndex};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::agenda::START_TIME;
-
-pub const ACCOUNT_COUNT: usize = 10;
-/// The accounts share this many buckets, so that every move matters.
-pub const USED_BUCKET_COUNT: u16 = 5;
 /// In `Timers::Huge`, every timer is this many times its default.
 const HUGE_TIMER_FACTOR: u64 = 1000;
 
@@ -29,12 +16,32 @@ pub enum Timers {
     Huge,
 }
 
+impl Timers {
+    pub(crate) fn scale(self, default: Micros) -> Micros {
+        match self {
+            Self::Default => default,
+            Self::Zero => 0,
+            Self::Huge => default * HUGE_TIMER_FACTOR,
+        }
+    }
+}
+
+/// What a run spends most of its time on, besides random traffic, plans and faults. See `focus.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scheduler {
-    /// Short, even delays.
-    Calm,
-    /// Heavy-tailed delays, reordering, duplication and loss.
-    Chaotic,
+pub enum Focus {
+    Crashes,
+    Moves,
+    Laggard,
+    DiskReplacement,
+    ShardOutage,
+    StarveLeaders,
+    SplitViews,
+}
+
+impl Focus {
+    pub(crate) fn uses_leader_scheduler(self) -> bool {
+        matches!(self, Self::StarveLeaders | Self::SplitViews)
+    }
 }
 
 /// How one of a committee's at most f faulty validators fails.
@@ -49,69 +56,174 @@ pub enum Role {
     Crash,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
     pub shard_count: u16,
     pub committee_size: u8,
+    pub focus: Focus,
+    pub focus_shard: ShardId,
     pub timers: Timers,
-    pub scheduler: Scheduler,
+    pub client_timers: Timers,
+    /// The typical one-way delay.
+    pub base_delay: Micros,
+    /// Whether delays are heavy-tailed and messages are duplicated.
+    pub is_chaotic: bool,
+    pub loss_probability: f64,
     pub roles: Vec<(ValidatorId, Role)>,
-    pub request_count: usize,
-    /// How long requests are sent and faults injected.
-    pub fault_duration: Micros,
     pub max_clock_skew: Micros,
-    /// Whether limits and retention are so small that a short run reaches them.
+    /// Whether caches, chunks and log retention are so small that a short run reaches their limits.
     pub has_small_limits: bool,
+    /// Whether records expire during the run, and some ids are dated in the past or the future.
+    pub has_short_retention: bool,
+    pub has_mutating_client: bool,
+    pub parameters: Parameters,
 }
 
-pub fn get_account_id(index: usize) -> AccountId {
-    AccountId([index as u8 + 2; 16]).with_bucket(BucketId(index as u16 % USED_BUCKET_COUNT))
-}
-
-/// Returns the name of an account's key: generation 0 is its genesis key.
-pub fn get_key_name(account_index: usize, generation: usize) -> String {
-    format!("account {account_index} key {generation}")
-}
-
-pub fn get_recovery_key_name(account_index: usize) -> String {
-    format!("account {account_index} recovery")
+fn choose_weighted<T: Copy>(choices: &[(T, u32)], rng: &mut ChaCha20Rng) -> T {
+    choices.choose_weighted(rng, |choice| choice.1).expect("the weights are positive").0
 }
 
 impl Scenario {
-    pub fn generate(seed: u64) -> Self {
-        let mut rng = ChaCha20Rng::seed_from_u64(seed);
-        let committee_size = [4, 7, 10][(seed % 3) as usize];
-        let timers = match rng.random_range(0..10) {
-            0 => Timers::Zero,
-            1 => Timers::Huge,
-            _ => Timers::Default,
-        };
-        let scheduler = match rng.random_range(0..10) {
-            0..3 => Scheduler::Calm,
-            _ => Scheduler::Chaotic,
-        };
-        let shard_count = match committee_size {
-            4 => rng.random_range(2..=3),
-            7 => 2,
-            _ => rng.random_range(1..=2),
-        };
-        let roles = draw_roles(shard_count, committee_size, &mut rng);
+    /// Returns a network with even delays, default settings and no faulty validator, for a directed test.
+    pub fn create_quiet(shard_count: u16, committee_size: u8) -> Self {
         Self {
-            seed,
+            seed: 0,
             shard_count,
             committee_size,
-            timers,
-            scheduler,
-            roles,
-            request_count: rng.random_range(20..80),
-            fault_duration: if timers == Timers::Zero {
-                300_000
-            } else {
-                rng.random_range(500_000..3_000_000)
-            },
-            max_clock_skew: [0, 50_000, 3_000_000].choose(&mut rng).copied().unwrap_or(0),
-            has_small_limits: rng.random_bool(0.6),
+            focus: Focus::Crashes,
+            focus_shard: ShardId(0),
+            timers: Timers::Default,
+            client_timers: Timers::Default,
+            base_delay: 20_000,
+            is_chaotic: false,
+            loss_probability: 0.0,
+            roles: Vec::new(),
+            max_clock_skew: 0,
+            has_small_limits: false,
+            has_short_retention: false,
+            has_mutating_client: false,
+            parameters: Parameters::default(),
+        }
+    }
+
+    pub fn generate(seed: u64) -> Self {
+        use Focus::*;
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        // A round of ten validators costs about nine times as much as one of four.
+        let committee_size = choose_weighted(&[(4, 14), (7, 3), (10, 3)], rng);
+        let scheduler_weight = if committee_size == 10 { 4 } else { 1 };
+        let focus = choose_weighted(
+            &[
+                (Crashes, 3),
+                (Moves, if committee_size == 4 { 7 } else { 3 }),
+                (Laggard, 4),
+                (DiskReplacement, 2),
+                (ShardOutage, 2),
+                (StarveLeaders, scheduler_weight),
+                (SplitViews, scheduler_weight),
+            ],
+            rng,
+        );
+        let shard_count = match (focus, committee_size) {
+            (StarveLeaders | SplitViews, _) => 1,
+            (Moves | ShardOutage, 4) => rng.random_range(2..=3),
+            (Moves | ShardOutage, _) | (Crashes, 4) => 2,
+            (_, 4) => rng.random_range(1..=2),
+            _ => 1,
+        };
+        let mut scenario = Self {
+            seed,
+            focus,
+            focus_shard: ShardId(rng.random_range(0..shard_count)),
+            max_clock_skew: choose_weighted(&[(0, 1), (50_000, 1), (3_000_000, 1)], rng),
+            has_small_limits: !matches!(focus, Crashes | Moves) || rng.random_bool(0.7),
+            has_short_retention: rng.random_bool(0.2),
+            has_mutating_client: rng.random_bool(0.3),
+            ..Self::create_quiet(shard_count, committee_size)
+        };
+        if !focus.uses_leader_scheduler() {
+            scenario.draw_timing(rng);
+            scenario.draw_roles(rng);
+        }
+        scenario.draw_parameters(rng);
+        scenario
+    }
+
+    fn draw_timing(&mut self, rng: &mut ChaCha20Rng) {
+        let modes = [(Timers::Default, 10), (Timers::Zero, 1), (Timers::Huge, 1)];
+        self.timers = choose_weighted(&modes, rng);
+        // A client that retries at once would send millions of messages in one round of huge timers.
+        let follows_validators = self.timers == Timers::Huge || rng.random_bool(0.5);
+        self.client_timers = if follows_validators { self.timers } else { choose_weighted(&modes, rng) };
+        // With zero timers every turn retransmits, so long delays would only multiply the messages in flight.
+        self.base_delay = if self.timers == Timers::Zero { 1500 } else { rng.random_range(8000..30_000) };
+        self.is_chaotic = rng.random_bool(0.7);
+        if self.is_chaotic {
+            self.loss_probability = choose_weighted(&[(0.0, 2), (0.01, 2), (0.1, 1)], rng);
+        }
+    }
+
+    fn draw_roles(&mut self, rng: &mut ChaCha20Rng) {
+        let max_faulty = CommitteeSize(self.committee_size.into()).max_faulty();
+        let mut all_choices: Vec<_> = Behavior::ALL.into_iter().map(Role::Byzantine).collect();
+        all_choices.extend([
+            Role::Twins,
+            Role::Twins,
+            Role::DiskLoss,
+            Role::DiskLoss,
+            Role::DiskLoss,
+            Role::Crash,
+        ]);
+        // These keep voting, so their committee moves on without the laggard.
+        let voting_choices = [
+            Behavior::CorruptSnapshot,
+            Behavior::SkipSignatures,
+            Behavior::MutateMessages,
+            Behavior::OmitLinks,
+        ]
+        .map(Role::Byzantine);
+        for shard in (0..self.shard_count).map(ShardId) {
+            let (limit, choices) = match self.focus {
+                Focus::Laggard if shard == self.focus_shard => (max_faulty, &voting_choices[..]),
+                // The validator whose disk is being replaced counts among the f.
+                Focus::DiskReplacement if shard == self.focus_shard => (max_faulty - 1, &all_choices[..]),
+                _ => (max_faulty, &all_choices[..]),
+            };
+            let mut indexes: Vec<_> = (0..self.committee_size).map(ValidatorIndex).collect();
+            indexes.shuffle(rng);
+            let faulty_count = if rng.random_bool(0.6) { limit } else { rng.random_range(0..=limit) };
+            // Most attacks need all faulty validators to cooperate.
+            let shared_role = choices.choose(rng).copied().filter(|_| rng.random_bool(0.5));
+            for index in indexes.into_iter().take(faulty_count) {
+                let role = shared_role.or_else(|| choices.choose(rng).copied());
+                self.roles.extend(role.map(|role| (ValidatorId { shard, index }, role)));
+            }
+        }
+    }
+
+    fn draw_parameters(&mut self, rng: &mut ChaCha20Rng) {
+        let round_ms = self.estimate_round_time().div_ceil(1000);
+        self.parameters = Parameters {
+            fee_bps: 300,
+            // Unless retention is short, no id is ever too old or too new, however long huge timers take.
+            record_retention_ms: 1 << 36,
+            max_id_lead_ms: 1 << 36,
+            snapshot_interval_ms: 300 * round_ms,
+            load_report_interval_ms: 20 * round_ms,
+            move_cooldown_ms: 4 * round_ms,
+            staging_grace_ms: self.timers.scale(50),
+            ..Parameters::default()
+        };
+        if self.has_short_retention {
+            let skew_ms = self.max_clock_skew / 1000;
+            self.parameters.record_retention_ms = rng.random_range(15..60) * round_ms + skew_ms;
+            self.parameters.max_id_lead_ms = rng.random_range(10..30) * round_ms;
+        }
+        if self.has_small_limits {
+            self.parameters.snapshot_interval_entries = rng.random_range(2..16);
+            let max_backlog_bytes = if self.focus == Focus::ShardOutage { 1200 } else { 5000 };
+            self.parameters.max_channel_backlog_bytes = rng.random_range(400..max_backlog_bytes);
         }
     }
 
@@ -119,110 +231,12 @@ impl Scenario {
         self.roles.iter().find(|(faulty, _)| *faulty == id).map(|(_, role)| *role)
     }
 
-    /// Scales a default duration by the timer mode.
-    pub(crate) fn scale(&self, duration: Micros) -> Micros {
+    /// Returns about how long one round takes. It is the unit in which traffic and faults are paced.
+    pub fn estimate_round_time(&self) -> Micros {
         match self.timers {
-            Timers::Default => duration,
-            Timers::Zero => 0,
-            Timers::Huge => duration * HUGE_TIMER_FACTOR,
+            _ if self.focus.uses_leader_scheduler() => 400_000,
+            Timers::Huge => 20_000_000,
+            _ => 4 * self.base_delay + 6000,
         }
     }
-
-    /// Returns the network and each shard's coin secrets.
-    pub(crate) fn build_network(&self, rng: &mut ChaCha20Rng) -> (Arc<Network>, Vec<Vec<CoinSecret>>) {
-        let mut genesis = build_genesis(self.shard_count, self.committee_size);
-        genesis.created_at_ms = START_TIME / 1000 - 60_000;
-        let size = CommitteeSize(self.committee_size.into());
-        let coin_secrets: Vec<_> =
-            genesis.committees.iter().map(|_| deal(size.0, size.quorum(), rng)).collect();
-        for (committee, secrets) in genesis.committees.iter_mut().zip(&coin_secrets) {
-            committee
-                .validators
-                .iter_mut()
-                .zip(secrets)
-                .for_each(|(info, secret)| info.coin_key = secret.public_key());
-        }
-        genesis.accounts.extend((0..ACCOUNT_COUNT).map(|index| GenesisAccount {
-            id: get_account_id(index),
-            key: derive_key(&get_key_name(index, 0)).public_key(),
-            recovery_key: Some(derive_key(&get_recovery_key_name(index)).public_key()),
-            balance: 2000,
-        }));
-        genesis.parameters = Parameters {
-            fee_bps: 300,
-            // A request must not outlive its record, however long huge timers take.
-            record_retention_ms: 1 << 36,
-            load_report_interval_ms: 300,
-            move_cooldown_ms: 200,
-            staging_grace_ms: self.scale(50),
-            ..Parameters::default()
-        };
-        if self.has_small_limits {
-            genesis.parameters.snapshot_interval_entries = rng.random_range(4..40);
-            genesis.parameters.max_channel_backlog_bytes = rng.random_range(500..5000);
-        }
-        (Arc::new(Network::new(genesis).expect("the simulated genesis is valid")), coin_secrets)
-    }
-
-    pub(crate) fn build_tuning(&self) -> Tuning {
-        let mut tuning = Tuning::default();
-        if self.has_small_limits {
-            tuning.sync.min_retention = 0;
-        }
-        let (consensus, sync) = (&mut tuning.consensus, &mut tuning.sync);
-        for timer in [
-            &mut consensus.min_round_interval,
-            &mut consensus.min_grace,
-            &mut consensus.max_grace,
-            &mut consensus.max_vote_delay,
-            &mut consensus.vote_postponement,
-            &mut consensus.fetch_delay,
-            &mut consensus.retry_timeout,
-            &mut consensus.max_retry_timeout,
-            &mut consensus.max_timestamp_age,
-            &mut sync.request_timeout,
-            &mut sync.retry_delay,
-            &mut sync.stall_timeout,
-            &mut sync.lease_timeout,
-            &mut sync.max_lease_duration,
-            &mut sync.max_log_lease_duration,
-            &mut sync.min_retention,
-            &mut tuning.commit_time_bounds.0,
-            &mut tuning.commit_time_bounds.1,
-            &mut tuning.certificate_timeout,
-            &mut tuning.certificate_sync_timeout,
-            &mut tuning.attestation_timeout,
-            &mut tuning.attestation_delay,
-            &mut tuning.congestion_delay,
-        ] {
-            *timer = self.scale(*timer);
-        }
-        tuning.archive_retention_ms = u64::MAX;
-        if self.has_small_limits {
-            tuning.min_offloaded_item_count = 2;
-            tuning.sync.chunk_bytes = 600;
-            let cache = &mut tuning.cache;
-            (cache.account_bytes, cache.record_bytes, cache.row_bytes) = (0, 0, 0);
-        }
-        tuning
-    }
-}
-
-fn draw_roles(shard_count: u16, committee_size: u8, rng: &mut ChaCha20Rng) -> Vec<(ValidatorId, Role)> {
-    let max_faulty = CommitteeSize(committee_size.into()).max_faulty();
-    let mut choices: Vec<_> = Behavior::ALL.into_iter().map(Role::Byzantine).collect();
-    choices.extend([Role::Twins, Role::Twins, Role::DiskLoss, Role::DiskLoss, Role::DiskLoss, Role::Crash]);
-    let mut roles = Vec::new();
-    for shard in (0..shard_count).map(ShardId) {
-        let mut indexes: Vec<_> = (0..committee_size).map(ValidatorIndex).collect();
-        indexes.shuffle(rng);
-        let faulty_count = if rng.random_bool(0.7) { max_faulty } else { rng.random_range(0..=max_faulty) };
-        // Most attacks need all faulty validators to cooperate.
-        let shared_role = choices.choose(rng).copied().filter(|_| rng.random_bool(0.5));
-        for index in indexes.into_iter().take(faulty_count) {
-            let role = shared_role.or_else(|| choices.choose(rng).copied());
-            roles.extend(role.map(|role| (ValidatorId { shard, index }, role)));
-        }
-    }
-    roles
 }

@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha20Rng;
 
-use crate::scenario::{ACCOUNT_COUNT, get_account_id, get_key_name, get_recovery_key_name};
+use crate::setup::{ACCOUNT_COUNT, get_account_id, get_key_name, get_recovery_key_name};
 
 /// The first accounts issue one event each.
 const ISSUER_COUNT: usize = 2;
@@ -22,6 +22,8 @@ const FIRST_ROTATING_ACCOUNT: usize = ACCOUNT_COUNT - 2;
 
 pub struct Traffic {
     rng: ChaCha20Rng,
+    /// Whether some ids are dated before the watermark or in the future.
+    dates_ids_freely: bool,
     sent: Vec<SignedRequest>,
     /// The probable holder of each sold ticket, as an account index.
     holders: BTreeMap<TicketId, usize>,
@@ -34,9 +36,10 @@ fn find_account_index(id: AccountId) -> Option<usize> {
 }
 
 impl Traffic {
-    pub fn new(rng: ChaCha20Rng) -> Self {
+    pub fn new(dates_ids_freely: bool, rng: ChaCha20Rng) -> Self {
         Self {
             rng,
+            dates_ids_freely,
             sent: Vec::new(),
             holders: BTreeMap::new(),
             listed: Vec::new(),
@@ -186,6 +189,12 @@ impl Traffic {
                 operation =
                     Operation::OpenAccount { account, key: secret_key.public_key(), recovery_key: None };
                 (key.account, secret_key) = (network.genesis.registrar, derive_key("registrar"));
+            }
+            35..43 if self.dates_ids_freely => {
+                let parameters = &network.genesis.parameters;
+                let oldest_ms = now / 1000 - 2 * parameters.record_retention_ms;
+                let time_ms = self.rng.random_range(oldest_ms..now / 1000 + 2 * parameters.max_id_lead_ms);
+                key.id = RequestId::new(time_ms, self.rng.random());
             }
             _ => {}
         }

@@ -354,6 +354,11 @@ impl Validator {
         .min()
     }
 
+    /// Returns how many snapshots from peers this process has installed.
+    pub fn count_state_syncs(&self) -> u64 {
+        self.executor_generation
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         self.outbox.take_effects()
     }

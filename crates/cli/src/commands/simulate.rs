@@ -1,5 +1,6 @@
 //! `mojave simulate`.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use indicatif::ProgressBar;
@@ -20,6 +21,26 @@ pub struct Arguments {
     max_failures: u64,
 }
 
+thread_local! {
+    static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+fn print_failure(seed: u64, violation: &str) {
+    println!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed));
+}
+
+/// A release build cannot catch a panic, so the first one ends the command.
+fn report_seed_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        if let Some(seed) = RUNNING_SEED.take() {
+            print_failure(seed, "the protocol code panicked");
+        }
+        std::process::exit(1);
+    }));
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let filter = tracing_subscriber::EnvFilter::builder()
         .with_default_directive(tracing_subscriber::filter::LevelFilter::OFF.into());
@@ -31,34 +52,26 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let progress = ProgressBar::new(arguments.seed_count);
     let failure_count = AtomicU64::new(0);
     let seeds = arguments.seed_start..arguments.seed_start.saturating_add(arguments.seed_count);
-    let summaries: Vec<RunSummary> = seeds
+    report_seed_on_panic();
+    let summary = seeds
         .take_while(|_| failure_count.load(Ordering::Relaxed) < arguments.max_failures)
         .par_bridge()
         .filter_map(|seed| {
+            RUNNING_SEED.set(Some(seed));
             let result = simulate_seed(seed);
             progress.inc(1);
             result
                 .inspect_err(|violation| {
                     failure_count.fetch_add(1, Ordering::Relaxed);
-                    progress.suspend(|| {
-                        println!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed))
-                    });
+                    progress.suspend(|| print_failure(seed, violation));
                 })
                 .ok()
         })
-        .collect();
+        .reduce(RunSummary::default, RunSummary::merge);
     progress.finish_and_clear();
 
-    let sum = |get_count: fn(&RunSummary) -> u64| summaries.iter().map(get_count).sum::<u64>();
-    println!(
-        "{} seeds passed, with {} requests, {} blocks, {} moves and {} events",
-        summaries.len(),
-        sum(|summary| summary.request_count),
-        sum(|summary| summary.block_count),
-        sum(|summary| summary.move_count),
-        sum(|summary| summary.event_count),
-    );
     let failure_count = failure_count.into_inner();
+    print!("{} seeds passed, with\n{summary}", progress.position() - failure_count);
     anyhow::ensure!(failure_count == 0, "{failure_count} seeds failed");
     Ok(())
 }

@@ -1,0 +1,116 @@
+//! What a directed test can see and do, besides injecting faults.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use mojave_client::{ClientError, Outcome, ReadResult};
+use mojave_types::{
+    CertifiedBlock, ClientMessage, Height, Micros, Network, Query, RequestKey, Round, ServerMessage, ShardId,
+    SignedPlan, SignedRequest, ValidatorId, ValidatorStatus, encode,
+};
+use mojave_validator::PeerMessage;
+
+use crate::agenda::{Event, NodeIndex};
+use crate::summary::Counter;
+use crate::world::{CLIENT_COUNT, World};
+
+impl World {
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn get_time(&self) -> Micros {
+        self.agenda.now
+    }
+
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.records.summary.get_count(counter)
+    }
+
+    pub fn get_node_index(&self, id: ValidatorId) -> NodeIndex {
+        id.shard.index() * self.network.committee_size.0 + id.index.index()
+    }
+
+    pub fn list_nodes(&self, shard: ShardId) -> Vec<NodeIndex> {
+        self.nodes.iter().filter(|node| node.id().shard == shard).map(|node| node.index).collect()
+    }
+
+    /// Returns `None` while the node is down.
+    pub fn get_status(&self, node: NodeIndex) -> Option<ValidatorStatus> {
+        self.nodes[node].get_status(&self.agenda)
+    }
+
+    pub fn is_ready(&self, node: NodeIndex) -> bool {
+        self.get_status(node).is_some_and(|status| status.is_ready)
+    }
+
+    /// Returns the highest round of any running validator of `shard`.
+    pub fn get_round(&self, shard: ShardId) -> Round {
+        let statuses = self.list_nodes(shard).into_iter().filter_map(|node| self.get_status(node));
+        statuses.map(|status| status.round).max().unwrap_or(0)
+    }
+
+    /// Returns the highest height that any validator of `shard` has seen certified.
+    pub fn get_height(&self, shard: ShardId) -> Height {
+        self.get_blocks(shard).len() as Height
+    }
+
+    pub fn get_blocks(&self, shard: ShardId) -> &[CertifiedBlock] {
+        &self.blocks[shard.index()]
+    }
+
+    pub fn run_for(&mut self, duration: Micros) -> Result<(), String> {
+        self.run_at_most(duration, |_| false).map(drop)
+    }
+
+    /// Drops the messages between validators for which `is_delivered(sender, recipient, message)` is false, until
+    /// the next call or the end of the run.
+    pub fn set_filter(
+        &mut self,
+        is_delivered: impl FnMut(ValidatorId, ValidatorId, &PeerMessage) -> bool + 'static,
+    ) {
+        self.filter = Some(Box::new(is_delivered));
+    }
+
+    /// Sends random requests and reads until the end of the run.
+    pub fn start_traffic(&mut self) {
+        self.agenda.schedule_after(0, Event::SendRequest);
+    }
+
+    /// Has a production client send `request` until it is final.
+    pub fn submit(&mut self, request: SignedRequest) {
+        self.records.results.remove(&request.request.key);
+        self.clients[0].submit(request, &mut self.records, &mut self.agenda);
+    }
+
+    /// Returns how the newest submission under `key` has ended.
+    pub fn get_result(&self, key: RequestKey) -> Option<&Result<Outcome, ClientError>> {
+        self.records.results.get(&key)
+    }
+
+    pub fn submit_plan(&mut self, plan: SignedPlan) {
+        self.clients[0].submit_plan(plan, &mut self.agenda);
+    }
+
+    /// Reads through a production client. No other read may be in flight.
+    pub fn read(&mut self, query: Query) -> Result<ReadResult, String> {
+        self.records.last_read = None;
+        self.clients[0].read(query, &mut self.agenda);
+        self.run_until("a read", |world| world.records.last_read.is_some())?;
+        self.records.last_read.take().ok_or_else(|| "a read has no result".to_owned())
+    }
+
+    /// Sends `message` once on the raw connection number `connection`.
+    pub fn send_raw(&mut self, connection: usize, to: ValidatorId, message: &ClientMessage) {
+        if let ClientMessage::Submit(request) = message {
+            self.records.history.record_request(self.agenda.now, request);
+        }
+        self.send_client_frame(CLIENT_COUNT + connection, to, &Rc::new(encode(message)));
+    }
+
+    /// Returns what validators have sent on the raw connection number `connection`.
+    pub fn list_raw_replies(&self, connection: usize) -> impl Iterator<Item = &ServerMessage> {
+        let replies = self.raw_replies.iter().filter(move |(client, _)| *client == CLIENT_COUNT + connection);
+        replies.map(|(_, message)| message)
+    }
+}

@@ -1,0 +1,109 @@
+//! Turns a scenario into genesis and the settings of validators and clients.
+
+use std::sync::Arc;
+
+use mojave_client::ClientConfig;
+use mojave_crypto::coin::{CoinSecret, deal};
+use mojave_types::testing::{build_genesis, derive_key};
+use mojave_types::{AccountId, Amount, BucketId, CommitteeSize, GenesisAccount, Micros, Network};
+use mojave_validator::Tuning;
+use rand_chacha::ChaCha20Rng;
+
+use crate::agenda::START_TIME;
+use crate::scenario::Scenario;
+
+pub const ACCOUNT_COUNT: usize = 10;
+/// The accounts share this many buckets, so that every move matters.
+pub const USED_BUCKET_COUNT: u16 = 5;
+pub const INITIAL_BALANCE: Amount = 2000;
+
+/// Returns the account with `index`, which is in bucket `index` modulo 5.
+pub fn get_account_id(index: usize) -> AccountId {
+    AccountId([index as u8 + 2; 16]).with_bucket(BucketId(index as u16 % USED_BUCKET_COUNT))
+}
+
+/// Returns the name of an account's key: generation 0 is its genesis key.
+pub fn get_key_name(account_index: usize, generation: usize) -> String {
+    format!("account {account_index} key {generation}")
+}
+
+pub fn get_recovery_key_name(account_index: usize) -> String {
+    format!("account {account_index} recovery")
+}
+
+impl Scenario {
+    /// Returns the network and each shard's coin secrets.
+    pub(crate) fn build_network(&self, rng: &mut ChaCha20Rng) -> (Arc<Network>, Vec<Vec<CoinSecret>>) {
+        let mut genesis = build_genesis(self.shard_count, self.committee_size);
+        genesis.created_at_ms = START_TIME / 1000 - 60_000;
+        genesis.parameters = self.parameters.clone();
+        let size = CommitteeSize(self.committee_size.into());
+        let coin_secrets: Vec<_> =
+            genesis.committees.iter().map(|_| deal(size.0, size.quorum(), rng)).collect();
+        for (committee, secrets) in genesis.committees.iter_mut().zip(&coin_secrets) {
+            for (info, secret) in committee.validators.iter_mut().zip(secrets) {
+                info.coin_key = secret.public_key();
+            }
+        }
+        genesis.accounts.extend((0..ACCOUNT_COUNT).map(|index| GenesisAccount {
+            id: get_account_id(index),
+            key: derive_key(&get_key_name(index, 0)).public_key(),
+            recovery_key: Some(derive_key(&get_recovery_key_name(index)).public_key()),
+            balance: INITIAL_BALANCE,
+        }));
+        (Arc::new(Network::new(genesis).expect("the simulated genesis is valid")), coin_secrets)
+    }
+
+    pub(crate) fn build_client_config(&self) -> ClientConfig {
+        let default = ClientConfig::default();
+        ClientConfig {
+            timeout: Micros::MAX,
+            initial_retry_timeout: self.client_timers.scale(default.initial_retry_timeout),
+            min_retry_timeout: self.client_timers.scale(default.min_retry_timeout),
+            ..default
+        }
+    }
+
+    pub(crate) fn build_tuning(&self) -> Tuning {
+        let mut tuning = Tuning::default();
+        if self.has_small_limits {
+            tuning.sync.min_retention = 0;
+        }
+        let (consensus, sync) = (&mut tuning.consensus, &mut tuning.sync);
+        for timer in [
+            &mut consensus.min_round_interval,
+            &mut consensus.min_grace,
+            &mut consensus.max_grace,
+            &mut consensus.max_vote_delay,
+            &mut consensus.vote_postponement,
+            &mut consensus.fetch_delay,
+            &mut consensus.retry_timeout,
+            &mut consensus.max_retry_timeout,
+            &mut consensus.max_timestamp_age,
+            &mut sync.request_timeout,
+            &mut sync.retry_delay,
+            &mut sync.stall_timeout,
+            &mut sync.lease_timeout,
+            &mut sync.max_lease_duration,
+            &mut sync.max_log_lease_duration,
+            &mut sync.min_retention,
+            &mut tuning.commit_time_bounds.0,
+            &mut tuning.commit_time_bounds.1,
+            &mut tuning.certificate_timeout,
+            &mut tuning.certificate_sync_timeout,
+            &mut tuning.attestation_timeout,
+            &mut tuning.attestation_delay,
+            &mut tuning.congestion_delay,
+        ] {
+            *timer = self.timers.scale(*timer);
+        }
+        tuning.archive_retention_ms = u64::MAX;
+        if self.has_small_limits {
+            tuning.min_offloaded_item_count = 2;
+            tuning.sync.chunk_bytes = 600;
+            let cache = &mut tuning.cache;
+            (cache.account_bytes, cache.record_bytes, cache.row_bytes) = (0, 0, 0);
+        }
+        tuning
+    }
+}

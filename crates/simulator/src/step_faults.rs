@@ -1,0 +1,92 @@
+//! Crashes aimed at the steps of a move and of a state sync, which are too short for random times to hit often.
+
+use std::collections::BTreeSet;
+
+use mojave_execution::{ChannelMessage, parse_segment};
+use mojave_sync::Subject;
+use mojave_types::ShardId;
+use mojave_validator::PeerMessage;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::agenda::NodeIndex;
+use crate::faults::Fault;
+use crate::summary::Counter;
+use crate::world::World;
+
+/// A run has at most this many crashes at one kind of step, so that the step completes in the end.
+const MAX_CRASHES_PER_STEP: u64 = 3;
+
+#[derive(Default)]
+pub(crate) struct StepFaults {
+    /// The source, the destination and the sequence of each segment that was relayed.
+    seen_segments: BTreeSet<(ShardId, ShardId, u64)>,
+}
+
+fn find_step(message: ChannelMessage) -> Option<Counter> {
+    match message {
+        ChannelMessage::Prepare { .. } => Some(Counter::CrashesAtPrepare),
+        ChannelMessage::Manifest { .. } => Some(Counter::CrashesAtManifest),
+        ChannelMessage::Ready { .. } => Some(Counter::CrashesAtReady),
+        ChannelMessage::Delta { .. } => Some(Counter::CrashesAtDelta),
+        ChannelMessage::CaughtUp { .. } => Some(Counter::CrashesAtCaughtUp),
+        ChannelMessage::Epoch { .. } => Some(Counter::CrashesAtEpoch),
+        ChannelMessage::Handoff { .. } => Some(Counter::CrashesAtHandoff),
+        ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
+        ChannelMessage::Abort { .. } => Some(Counter::CrashesAtAbort),
+        ChannelMessage::Receipt(_) | ChannelMessage::Load(_) => None,
+    }
+}
+
+impl World {
+    /// Looks for steps in a `message` that `node` sends to `shard`.
+    pub(crate) fn observe_steps(&mut self, node: NodeIndex, shard: ShardId, message: &PeerMessage) {
+        let Some(StepFaults { seen_segments }) = &mut self.step_faults else { return };
+        let source = self.nodes[node].id().shard;
+        match message {
+            PeerMessage::Bundle { bundle, .. } => {
+                let segments = (bundle.run.first_sequence..).zip(&bundle.run.segments);
+                let steps: BTreeSet<_> = segments
+                    .filter(|(sequence, _)| seen_segments.insert((source, shard, *sequence)))
+                    .flat_map(|(_, segment)| parse_segment(segment).1.filter_map(find_step))
+                    .collect();
+                for step in steps {
+                    let side = if self.rng.random_bool(0.3) { source } else { shard };
+                    let members = self.list_nodes(side);
+                    let count = [1, 1, members.len() / 2, members.len()][self.rng.random_range(0..4)];
+                    let victims: Vec<_> = members.sample(&mut self.rng, count).copied().collect();
+                    self.reach_step(step, &victims);
+                }
+            }
+            PeerMessage::Sync(mojave_sync::Message::Request { subject, .. }) => match subject {
+                Subject::Move(_) => self.reach_step(Counter::CrashesAtChunk, &[node]),
+                Subject::Snapshot(_) => self.reach_step(Counter::CrashesDuringSync, &[node]),
+            },
+            _ => {}
+        }
+    }
+
+    /// Sometimes restarts `victims`, which have just taken `step` or are about to.
+    pub(crate) fn reach_step(&mut self, step: Counter, victims: &[NodeIndex]) {
+        // A channel message takes about four rounds to be executed by its recipient.
+        let (probability, round_count) = match step {
+            Counter::CrashesAtChunk => (0.02, 1),
+            Counter::CrashesDuringSync => (0.06, 1),
+            Counter::CrashesAfterSync => (0.3, 1),
+            _ => (0.15, 4),
+        };
+        if self.step_faults.is_none()
+            || self.records.summary.get_count(step) >= MAX_CRASHES_PER_STEP
+            || !self.rng.random_bool(probability)
+        {
+            return;
+        }
+        self.count(step);
+        let delay = if self.rng.random_bool(0.2) { 0 } else { self.draw_duration(round_count) };
+        for victim in victims {
+            let downtime = self.draw_duration(3);
+            self.schedule_fault(delay, Fault::Crash(*victim));
+            self.schedule_fault(delay + downtime, Fault::Start(*victim));
+        }
+    }
+}

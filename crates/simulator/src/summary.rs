@@ -1,0 +1,104 @@
+//! Counts what happened in a run. A passing seed proves nothing about a path that it never took.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use mojave_crypto::{Digest, hash_parts};
+
+macro_rules! define_counters {
+    ($($(#[$comment:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Counter {
+            $($(#[$comment])* $name,)*
+        }
+
+        impl Counter {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+define_counters! {
+    Events,
+    Requests,
+    Reads,
+    Blocks,
+    /// Buckets that were activated on a new owner.
+    Moves,
+    /// Moves to a shard that had owned the bucket before.
+    ReturnMoves,
+    AbortedMoves,
+    RejectedPlans,
+    MigratingRefusals,
+    /// `overloaded` refusals by a ready validator, and orders that were returned as `route_congested`.
+    CongestionRefusals,
+    BadSignatures,
+    UnknownKeys,
+    PrunedIds,
+    FutureIds,
+    MutatedClientFrames,
+    Crashes,
+    CrashesAtPrepare,
+    CrashesAtManifest,
+    CrashesAtChunk,
+    CrashesAtReady,
+    CrashesAtDelta,
+    CrashesAtCaughtUp,
+    CrashesAtEpoch,
+    CrashesAtHandoff,
+    CrashesAtActivated,
+    CrashesAtAbort,
+    CrashesDuringSync,
+    CrashesAfterSync,
+    Partitions,
+    Pauses,
+    Wipes,
+    Rollbacks,
+    /// Committees in which every disk was replaced.
+    ReplacedCommittees,
+    /// Validators that were left behind by more than the garbage collection depth.
+    DeepLags,
+    StateSyncs,
+    /// Validators that had deleted a part of their log at the end.
+    ReleasedLogs,
+    /// Rounds whose leaders the scheduler learned early and kept from being supported.
+    StarvedRounds,
+    /// Times that the scheduler showed the support of a leader to at most f validators.
+    SplitViews,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunSummary {
+    counts: BTreeMap<Counter, u64>,
+    /// Covers every certified block and the time at which it appeared. Two runs of one seed have the same.
+    pub fingerprint: Digest,
+}
+
+impl RunSummary {
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.counts.get(&counter).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn add(&mut self, counter: Counter, count: u64) {
+        *self.counts.entry(counter).or_default() += count;
+    }
+
+    pub(crate) fn extend_fingerprint(&mut self, time: u64, block: &[u8]) {
+        self.fingerprint = hash_parts(&[&self.fingerprint.0, &time.to_le_bytes(), block]);
+    }
+
+    /// Adds the counts of `other`.
+    pub fn merge(mut self, other: Self) -> Self {
+        other.counts.into_iter().for_each(|(counter, count)| self.add(counter, count));
+        self
+    }
+}
+
+/// One line per counter.
+impl fmt::Display for RunSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Counter::ALL
+            .iter()
+            .try_for_each(|counter| writeln!(formatter, "{:>14}  {counter:?}", self.get_count(*counter)))
+    }
+}

@@ -1,0 +1,57 @@
+//! The seeds must find each planted bug. `journal/simulator.md` has the share of seeds that does.
+
+use mojave_consensus::planted::PlantedBug::*;
+use mojave_execution::planted_bugs::PlantedBug::*;
+use mojave_simulator::PlantedBug::{Consensus, Execution};
+use mojave_simulator::{Focus, PlantedBug, Scenario, simulate_with_bug};
+use rayon::prelude::*;
+
+/// At least a fifth of the seeds of the right focus find each bug, so a change of timing will not hide it from all.
+const MAX_SEED_COUNT: usize = 96;
+const SEEDS_PER_ATTEMPT: usize = 4;
+
+fn expect_violation(bug: PlantedBug, focus: Focus, committee_size: u8, expected_text: &str) {
+    let scenarios = (0..).map(Scenario::generate);
+    let matching =
+        scenarios.filter(|scenario| (scenario.focus, scenario.committee_size) == (focus, committee_size));
+    let seeds: Vec<_> = matching.map(|scenario| scenario.seed).take(MAX_SEED_COUNT).collect();
+    // Broken code may also panic or break another check first.
+    let is_found = |seed: &u64| {
+        let result = std::panic::catch_unwind(|| simulate_with_bug(*seed, bug));
+        result.is_ok_and(|result| result.is_err_and(|violation| violation.contains(expected_text)))
+    };
+    assert!(
+        seeds.chunks(SEEDS_PER_ATTEMPT).any(|seeds| seeds.par_iter().any(is_found)),
+        "none of {MAX_SEED_COUNT} seeds reports {expected_text:?} with {bug:?}"
+    );
+}
+
+#[test]
+fn support_by_f_links_forks_a_shard() {
+    expect_violation(Consensus(LowSupportThreshold), Focus::SplitViews, 4, "signed two headers");
+}
+
+#[test]
+fn fallback_coin_one_round_early_stops_commits() {
+    expect_violation(Consensus(EarlyFallbackCoin), Focus::StarveLeaders, 10, "prevented any block");
+}
+
+#[test]
+fn vote_before_fsync_is_lost_in_a_crash() {
+    expect_violation(Consensus(VoteBeforeSync), Focus::Crashes, 4, "before it was durable");
+}
+
+#[test]
+fn wiped_validator_without_a_fence_signs_twice() {
+    expect_violation(Consensus(NoRecoveryFence), Focus::DiskReplacement, 4, "signed two vertices");
+}
+
+#[test]
+fn cut_one_block_late_executes_an_inactive_bucket() {
+    expect_violation(Execution(CutOffByOneBlock), Focus::Moves, 4, "InactiveBucket");
+}
+
+#[test]
+fn records_left_behind_execute_a_resend_again() {
+    expect_violation(Execution(RecordsLeftBehind), Focus::Moves, 4, "DuplicateExecution");
+}
