@@ -14,6 +14,9 @@ const PLAN_LIFETIME_MS: u64 = 10_000;
 const SMOOTHING_MS: f64 = 2000.0;
 /// A shard is hot only this many standard deviations of Poisson noise above the mean.
 const NOISE_DEVIATIONS: f64 = 4.0;
+/// A shard that catches up after a stall looks hot until it has done the work of that stall. It must therefore do
+/// this much more work than the mean, in milliseconds of the mean load, before it counts as hot.
+const MIN_EXCESS_MS: f64 = 1500.0;
 /// A shard that reports again after an outage is ignored this long, while it works off its backlog.
 const RECOVERY_MS: u64 = 5000;
 /// The destination of a stuck move is ignored this long.
@@ -23,6 +26,8 @@ const STUCK_DESTINATION_MS: u64 = 60_000;
 struct ShardHistory {
     has_reported: bool,
     hot_since_ms: Option<u64>,
+    /// The work above the mean since then, in milliseconds of the mean load.
+    excess_ms: f64,
     ignored_until_ms: u64,
 }
 
@@ -57,7 +62,7 @@ impl Planner {
         for (smoothed, load) in self.smoothed_costs.iter_mut().zip(&view.loads) {
             *smoothed += weight * (f64::from(load.cost_per_s) - *smoothed);
         }
-        let action = self.find_stuck_move(view).or_else(|| self.plan_moves(network, view))?;
+        let action = self.find_stuck_move(view).or_else(|| self.plan_moves(network, view, elapsed_ms))?;
         Some(build_plan(view, action)).filter(|plan| check_plan(network, view, plan, false).is_ok())
     }
 
@@ -96,7 +101,7 @@ impl Planner {
         network.shards().filter(is_available).collect()
     }
 
-    fn plan_moves(&mut self, network: &Network, view: &ControlView) -> Option<PlanAction> {
+    fn plan_moves(&mut self, network: &Network, view: &ControlView, elapsed_ms: u64) -> Option<PlanAction> {
         let available = self.list_available_shards(network, view);
         let loads = project_shard_loads(network, view, &[]);
         let total_load: u64 = available.iter().map(|shard| loads[shard.index()]).sum();
@@ -110,8 +115,15 @@ impl Planner {
         let mut hot_shards = Vec::new();
         for (shard, history) in network.shards().zip(&mut self.shards) {
             let is_hot = loads[shard.index()] > threshold && available.contains(&shard);
+            let excess_ratio = loads[shard.index()] as f64 / mean_load.max(1.0) - 1.0;
+            let was_hot = history.hot_since_ms.is_some();
+            history.excess_ms =
+                if is_hot && was_hot { history.excess_ms + excess_ratio * elapsed_ms as f64 } else { 0.0 };
             history.hot_since_ms = is_hot.then(|| history.hot_since_ms.unwrap_or(view.ledger_time_ms));
-            if history.hot_since_ms.is_some_and(|since_ms| view.ledger_time_ms - since_ms >= confirmation_ms)
+            if history.excess_ms >= MIN_EXCESS_MS
+                && history
+                    .hot_since_ms
+                    .is_some_and(|since_ms| view.ledger_time_ms - since_ms >= confirmation_ms)
             {
                 hot_shards.push(shard);
             }

@@ -33,14 +33,15 @@ impl RecentBlock {
 
 pub(crate) struct Chain {
     pub archive: Box<dyn BlockArchive>,
+    archives_entries: bool,
     /// `None` at genesis.
     pub tip: Option<CertifiedTip>,
     recent: VecDeque<RecentBlock>,
 }
 
 impl Chain {
-    pub fn new(archive: Box<dyn BlockArchive>) -> Self {
-        Self { archive, tip: None, recent: VecDeque::new() }
+    pub fn new(archive: Box<dyn BlockArchive>, archives_entries: bool) -> Self {
+        Self { archive, archives_entries, tip: None, recent: VecDeque::new() }
     }
 
     pub fn get_height(&self) -> Height {
@@ -54,12 +55,14 @@ impl Chain {
     }
 
     pub fn append(&mut self, tip: CertifiedTip, block: RecentBlock, events: &[ShardEvent]) {
-        // Together the two parts are the encoding of a `CertifiedBlock`.
-        let mut prefix = encode(&block.certificate);
-        encode_into(events, &mut prefix);
-        encode_into(&(block.entries.len() as u32), &mut prefix);
+        // With the entries, the two parts are the encoding of a `CertifiedBlock`.
+        let (mut prefix, mut entries) = (encode(&block.certificate), [].as_slice());
+        if self.archives_entries {
+            encode_into(&(events, block.entries.len() as u32), &mut prefix);
+            entries = block.entries.as_bytes();
+        }
         let header = &block.certificate.header;
-        self.archive.append(header.height, header.ledger_time_ms, &[&prefix, block.entries.as_bytes()]);
+        self.archive.append(header.height, header.ledger_time_ms, &[&prefix, entries]);
 
         self.tip = Some(tip);
         self.recent.push_back(block);
@@ -73,6 +76,19 @@ impl Chain {
     pub fn get_recent(&self, height: Height) -> Option<&RecentBlock> {
         let offset = height.checked_sub(self.recent.front()?.certificate.header.height)?;
         self.recent.get(usize::try_from(offset).ok()?)
+    }
+
+    /// Returns an encoded `CertifiedBlock`, unless the archive lacks it or has only its certificate.
+    pub fn read_block(&self, height: Height) -> Option<Vec<u8>> {
+        let block = self.archive.read(height)?;
+        let mut contents = block.as_slice();
+        let has_contents = Certificate::deserialize(&mut contents).is_ok() && !contents.is_empty();
+        has_contents.then_some(block)
+    }
+
+    /// Returns the next height after `height` that [`Self::read_block`] has, if that is known.
+    pub fn find_next_block(&self, height: Height) -> Option<Height> {
+        self.archive.find_next_height(height).filter(|next| self.read_block(*next).is_some())
     }
 
     pub fn read_certificate(&self, height: Height) -> Option<Certificate> {

@@ -157,7 +157,7 @@ impl Validator {
         let mut blocks = Vec::new();
         let mut size_bytes = 0;
         for height in (first_height..=self.chain.get_height()).take(MAX_BLOCKS_PER_REPLY) {
-            let Some(block) = self.chain.archive.read(height) else { break };
+            let Some(block) = self.chain.read_block(height) else { break };
             size_bytes += block.len();
             blocks.push(block);
             if size_bytes >= TARGET_BLOCKS_REPLY_BYTES {
@@ -167,7 +167,7 @@ impl Validator {
         if blocks.is_empty() {
             return ServerMessage::BlocksUnavailable {
                 id,
-                next_height: self.chain.archive.find_next_height(first_height),
+                next_height: self.chain.find_next_block(first_height),
             };
         }
         ServerMessage::Blocks { id, blocks }

@@ -43,6 +43,8 @@ pub struct Tuning {
     pub min_offloaded_item_count: usize,
     /// How long certified blocks are kept for indexers.
     pub archive_retention_ms: u64,
+    /// Whether the archive keeps whole blocks, or only the certificates that lagging peers need.
+    pub archives_entries: bool,
 }
 
 impl Default for Tuning {
@@ -59,6 +61,7 @@ impl Default for Tuning {
             congestion_delay: 600_000,
             min_offloaded_item_count: 192,
             archive_retention_ms: 24 * 3_600_000,
+            archives_entries: true,
         }
     }
 }

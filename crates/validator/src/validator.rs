@@ -116,7 +116,7 @@ impl Validator {
                 executor.get_height(),
                 ChaCha20Rng::from_rng(&mut rng),
             ),
-            chain: Chain::new(archive),
+            chain: Chain::new(archive, config.tuning.archives_entries),
             inbound: InboundRelay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             outbound: OutboundRelay::new(config.clone()),
             watches: Watches::default(),

@@ -57,11 +57,24 @@ pub struct Settings {
     /// How long certified blocks are kept for indexers and auditors.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().archive_retention_ms / 1000)]
     archive_retention_s: u64,
+    /// Archives certificates but no entries, which saves a quarter of the disk writes. It is off because indexers
+    /// and auditors need at least f+1 validators per committee without it. Use it on the others when many
+    /// validators share a disk.
+    // See journal/one-machine-on-sale.md.
+    #[arg(long)]
+    archive_certificates_only: bool,
+    /// Faults in this much heap at the start, so that the first burst of load does not stall on page faults. It is
+    /// off because an idle validator would hold the memory for a minute. Use it on virtual machines before a sale.
+    // See journal/one-machine-on-sale.md.
+    #[arg(long, value_name = "MIB", default_value_t = 0)]
+    prefault_heap_mib: u16,
     /// The most client connections.
     #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
     max_clients: usize,
-    /// The shortest time between wake-ups for messages. It saves CPU when validators share cores, and adds latency.
-    #[arg(long, value_name = "MICROSECONDS", env = "MOJAVE_MIN_TURN_INTERVAL_US", default_value_t = 0)]
+    /// The shortest time between wake-ups for messages. It is off because it adds half its value to each hop.
+    /// Use 3000 when there are more validators than cores, where it saves CPU.
+    // See journal/one-machine-on-sale.md.
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     min_turn_interval_us: u32,
     /// Writes logs to standard error as JSON lines.
     #[arg(long)]
@@ -72,10 +85,12 @@ impl Settings {
     pub fn to_arguments(&self) -> Vec<String> {
         let mut arguments = vec![
             format!("--archive-retention-s={}", self.archive_retention_s),
+            format!("--prefault-heap-mib={}", self.prefault_heap_mib),
             format!("--max-clients={}", self.max_clients),
             format!("--min-turn-interval-us={}", self.min_turn_interval_us),
         ];
         arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
+        arguments.extend(self.archive_certificates_only.then(|| "--archive-certificates-only".to_owned()));
         arguments.extend(self.log_json.then(|| "--log-json".to_owned()));
         arguments
     }
@@ -119,6 +134,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         behavior: arguments.behavior,
         tuning: Tuning {
             archive_retention_ms: settings.archive_retention_s.saturating_mul(1000),
+            archives_entries: !settings.archive_certificates_only,
             ..Tuning::default()
         },
         limits: Limits {
@@ -128,6 +144,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         },
     };
     abort_on_panic();
+    crate::allocator::prefault_heap(usize::from(settings.prefault_heap_mib) << 20);
     exit_if_halted(run_validator(options)?);
     Ok(())
 }

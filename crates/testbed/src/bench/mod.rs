@@ -10,6 +10,7 @@ mod operator;
 pub(crate) mod recording;
 mod run;
 mod supervisor;
+mod tuning;
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -29,11 +30,6 @@ use crate::report::Report;
 use crate::workload::Workload;
 use crate::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 
-/// Blocks are copied as they appear, so validators need to keep them only briefly.
-const ARCHIVE_RETENTION_RANGE_S: (f64, f64) = (5.0, 30.0);
-/// Within that range, the retention keeps the archives of all validators to this size at the peak rate.
-const ARCHIVE_BUDGET_BYTES: f64 = 2e9;
-const ARCHIVED_BYTES_PER_REQUEST: f64 = 300.0;
 /// The history and the blocks of one request.
 const RECORDED_BYTES_PER_REQUEST: f64 = 650.0;
 /// The log, archive and records of one request on one replica, kept for about `STORED_TIME_S`.
@@ -67,13 +63,6 @@ impl Workload {
         spec.hosts.parameters = self.build_parameters()?;
         spec.population = Some(self.build_population());
         Ok(spec)
-    }
-
-    fn choose_archive_retention_s(&self) -> u64 {
-        let bytes_per_s =
-            self.get_peak_rate() * ARCHIVED_BYTES_PER_REQUEST * self.network.validators_per_shard as f64;
-        (ARCHIVE_BUDGET_BYTES / bytes_per_s).clamp(ARCHIVE_RETENTION_RANGE_S.0, ARCHIVE_RETENTION_RANGE_S.1)
-            as u64
     }
 
     /// Returns a rough figure for what a run writes after genesis, if all requests are executed.
@@ -110,7 +99,7 @@ impl Bench {
             executable: options.executable,
             emulation: workload.get_emulation(),
             cpus_per_shard: workload.resources.cpus_per_shard,
-            archive_retention_s: Some(workload.choose_archive_retention_s()),
+            tuning: Some(workload.choose_tuning()),
         };
         let spec = NetworkSpec::for_loopback(
             &workload.name,

@@ -58,6 +58,11 @@ pub fn raise_file_limit() {
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
+pub fn get_memory_bytes() -> u64 {
+    let info = rustix::system::sysinfo();
+    info.totalram * u64::from(info.mem_unit)
+}
+
 pub fn get_free_bytes(directory: &Path) -> Result<u64> {
     let statistics = rustix::fs::statvfs(directory)
         .with_context(|| format!("cannot read the free space of {}", directory.display()))?;

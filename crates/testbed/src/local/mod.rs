@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
 use mojave_network::LinkEmulation;
 use mojave_node::FaultCommand;
-use mojave_types::{Genesis, Network, ValidatorId};
+use mojave_types::{Genesis, Network, ValidatorId, ValidatorSet};
 use rustix::process::Signal;
 
 pub use self::directory::NetworkDirectory;
@@ -35,13 +35,24 @@ pub struct LaunchOptions {
     pub executable: PathBuf,
     pub emulation: Option<LinkEmulation>,
     pub cpus_per_shard: Option<usize>,
-    pub archive_retention_s: Option<u64>,
+    /// `None` leaves the validators' defaults.
+    pub tuning: Option<ValidatorTuning>,
+}
+
+/// The values of the `mojave validator` options with the same names.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct ValidatorTuning {
+    pub archive_retention_s: u64,
+    /// The validators of each committee that archive whole blocks.
+    pub archivers: ValidatorSet,
+    pub min_turn_interval_us: u32,
+    pub prefault_heap_mib: u16,
 }
 
 impl LaunchOptions {
     pub fn for_current_executable() -> Result<Self> {
         let executable = std::env::current_exe().context("cannot find the running executable")?;
-        Ok(Self { executable, emulation: None, cpus_per_shard: None, archive_retention_s: None })
+        Ok(Self { executable, emulation: None, cpus_per_shard: None, tuning: None })
     }
 }
 
@@ -186,8 +197,12 @@ impl LocalNetwork {
         let mut arguments = self.list_arguments("validator", self.directory.paths.get_key_path(id));
         arguments.extend(["--data-directory".into(), self.directory.paths.get_data_directory(id).into()]);
         arguments.extend(["--genesis-store".into(), self.directory.paths.get_genesis_store(id.shard).into()]);
-        if let Some(retention_s) = self.options.archive_retention_s {
-            arguments.extend(["--archive-retention-s".into(), retention_s.to_string().into()]);
+        if let Some(tuning) = self.options.tuning {
+            arguments.push(format!("--archive-retention-s={}", tuning.archive_retention_s).into());
+            arguments.push(format!("--min-turn-interval-us={}", tuning.min_turn_interval_us).into());
+            arguments.push(format!("--prefault-heap-mib={}", tuning.prefault_heap_mib).into());
+            arguments
+                .extend((!tuning.archivers.contains(id.index)).then(|| "--archive-certificates-only".into()));
         }
         let cpus = self.cpus.get_shard_cpus(id.shard);
         let process = self.start_process(format!("validator-{id}"), &arguments, cpus)?;
@@ -200,6 +215,11 @@ impl LocalNetwork {
         self.planner =
             Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
         Ok(())
+    }
+
+    /// Returns the validators of each committee that serve whole blocks.
+    pub fn get_archivers(&self) -> ValidatorSet {
+        self.options.tuning.map_or(self.get_network().committee_size.members(), |tuning| tuning.archivers)
     }
 
     pub fn stop_planner(&mut self) {
