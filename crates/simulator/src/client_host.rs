@@ -29,7 +29,6 @@ pub struct Records {
     pub blocks: BlockLog,
     /// The newest result of each request.
     pub results: BTreeMap<RequestKey, Result<Outcome, ClientError>>,
-    pub last_read: Option<ReadResult>,
     pub summary: RunSummary,
 }
 
@@ -43,6 +42,8 @@ pub struct ClientHost {
     /// The request keys under which this client has sent a body that may be refused as `unknown_key`. A refusal
     /// names only the request key, so it may end another call with that key too.
     doubtful_keys: BTreeSet<RequestKey>,
+    /// The read that a script waits for, and its result.
+    pub awaited_read: Option<(CallId, Option<ReadResult>)>,
     /// The plan in flight. Nothing waits for its verdict.
     plan_call: Option<CallId>,
     poll_timer: PollTimer,
@@ -59,6 +60,7 @@ impl ClientHost {
             core,
             calls: BTreeMap::new(),
             doubtful_keys: BTreeSet::new(),
+            awaited_read: None,
             plan_call: None,
             poll_timer: PollTimer::default(),
         }
@@ -68,9 +70,11 @@ impl ClientHost {
         self.poll_timer.request(agenda.now + TURN_DURATION, Event::PollClient(self.index), agenda);
     }
 
-    fn track(&mut self, id: Result<CallId, ClientError>, call: Call, agenda: &mut Agenda) {
-        self.calls.insert(id.expect("a simulated client stays far below its limits"), call);
+    fn track(&mut self, id: Result<CallId, ClientError>, call: Call, agenda: &mut Agenda) -> CallId {
+        let id = id.expect("a simulated client stays far below its limits");
+        self.calls.insert(id, call);
         self.wake(agenda);
+        id
     }
 
     pub fn submit(&mut self, request: SignedRequest, records: &mut Records, agenda: &mut Agenda) {
@@ -80,9 +84,9 @@ impl ClientHost {
         self.track(id, Call::Submit(tag, Box::new(request)), agenda);
     }
 
-    pub fn read(&mut self, query: Query, agenda: &mut Agenda) {
+    pub fn read(&mut self, query: Query, agenda: &mut Agenda) -> CallId {
         let id = self.core.read(query.clone(), agenda.now);
-        self.track(id, Call::Read { started_at: agenda.now, query }, agenda);
+        self.track(id, Call::Read { started_at: agenda.now, query }, agenda)
     }
 
     pub fn cancel_plan(&mut self) {
@@ -204,7 +208,9 @@ impl ClientHost {
                     return Err("a read finished twice".to_owned());
                 };
                 let read = result.map_err(|error| format!("{query:?} failed: {error}"))?;
-                records.last_read = Some(read.clone());
+                if let Some((_, result)) = self.awaited_read.as_mut().filter(|awaited| awaited.0 == call) {
+                    *result = Some(read.clone());
+                }
                 if let Answer::Control(view) = read.answer {
                     return Ok(Some(view));
                 }

@@ -103,7 +103,7 @@ impl World {
             after: None,
             limit: 100,
         });
-        accounts.chain(tickets).for_each(|query| self.clients[0].read(query, &mut self.agenda));
+        accounts.chain(tickets).for_each(|query| _ = self.clients[0].read(query, &mut self.agenda));
         self.run_until("the final reads", Self::is_settled)?;
         for shard in self.network.shards() {
             // State sync does not copy the archive, so replacing the disks of correct validators may lose old blocks.

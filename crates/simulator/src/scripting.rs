@@ -92,12 +92,13 @@ impl World {
         self.clients[0].submit_plan(plan, &mut self.agenda);
     }
 
-    /// Reads through a production client. No other read may be in flight.
+    /// Reads through another production client than the one that submits, so its routes may be stale.
     pub fn read(&mut self, query: Query) -> Result<ReadResult, String> {
-        self.records.last_read = None;
-        self.clients[0].read(query, &mut self.agenda);
-        self.run_until("a read", |world| world.records.last_read.is_some())?;
-        self.records.last_read.take().ok_or_else(|| "a read has no result".to_owned())
+        let call = self.clients[1].read(query, &mut self.agenda);
+        self.clients[1].awaited_read = Some((call, None));
+        let get_result = |world: &Self| world.clients[1].awaited_read.as_ref()?.1.clone();
+        self.run_until("a read", |world| matches!(world.clients[1].awaited_read, Some((_, Some(_)))))?;
+        get_result(self).ok_or_else(|| "a read has no result".to_owned())
     }
 
     /// Sends `message` once on the raw connection number `connection`.

@@ -179,7 +179,7 @@ impl World {
             Event::Fault(fault) => self.inject_fault(fault)?,
             Event::DrawFault => self.draw_fault(),
             Event::SendRequest => self.send_random_request(),
-            Event::ReadControlState => self.clients[0].read(Query::Control, agenda),
+            Event::ReadControlState => _ = self.clients[0].read(Query::Control, agenda),
         }
         Ok(())
     }

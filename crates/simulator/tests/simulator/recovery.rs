@@ -1,0 +1,153 @@
+//! Restarts, lost disks and state sync of whole validators.
+
+use mojave_consensus::{GC_DEPTH, Message};
+use mojave_simulator::{Counter, Fault, INITIAL_BALANCE};
+use mojave_sync::Subject;
+use mojave_types::{Round, ShardId};
+use mojave_validator::PeerMessage;
+
+use crate::support::{SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id, share};
+
+fn list_signed_rounds(message: &PeerMessage) -> Vec<Round> {
+    match message {
+        PeerMessage::Consensus(Message::Proposal(proposal)) => vec![proposal.vertex.id.round],
+        PeerMessage::Consensus(Message::Votes(votes)) => {
+            votes.references.iter().map(|vote| vote.id.round).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+#[test]
+fn floor_survives_a_restart_of_the_whole_committee() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    script.advance_rounds(3 * GC_DEPTH)?;
+    script.run_for(SECOND)?;
+    let get_dag_bytes = |script: &Script| script.get_status(0).map(|status| status.dag_bytes);
+    let dag_bytes = get_dag_bytes(&script);
+    script.restart(0..4)?;
+    script.wait_until_caught_up(0, 0)?;
+    assert_eq!(get_dag_bytes(&script), dag_bytes);
+    script.transfer(0, 1, 1)?;
+    script.finish()
+}
+
+#[test]
+fn validator_behind_by_over_twice_the_gc_depth_replays_the_logs_of_its_peers() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    script.inject_fault(Fault::SetStopped(3, true))?;
+    script.advance_rounds(3 * GC_DEPTH)?;
+    script.inject_fault(Fault::SetStopped(3, false))?;
+    script.wait_until_caught_up(3, 0)?;
+    assert_eq!(script.get_count(Counter::StateSyncs), 0);
+    script.finish()
+}
+
+#[test]
+fn restarts_during_and_right_after_a_state_sync_lose_nothing() -> TestResult {
+    let mut script = Script::start(create_forgetful_scenario(1))?;
+    script.inject_fault(Fault::SetStopped(3, true))?;
+    script.advance_rounds(3 * GC_DEPTH)?;
+    let (filter_count, chunk_count) = share(0);
+    script.set_filter(move |_, _, message| {
+        let PeerMessage::Sync(mojave_sync::Message::Data { subject: Subject::Snapshot(_), part, .. }) =
+            message
+        else {
+            return true;
+        };
+        // Only one chunk arrives before the first restart.
+        let mut count = filter_count.borrow_mut();
+        *count += usize::from(*part != mojave_sync::Part::Manifest);
+        *count <= 1
+    });
+    script.inject_fault(Fault::SetStopped(3, false))?;
+    script.run_until("a chunk", |_| *chunk_count.borrow() > 0)?;
+    script.run_for(SECOND / 10)?;
+    assert_eq!(script.get_count(Counter::StateSyncs), 0);
+    script.restart([3])?;
+    script.set_filter(|_, _, _| true);
+    script.run_until("a state sync", |world| world.get_count(Counter::StateSyncs) > 0)?;
+    script.restart([3])?;
+    script.wait_until_caught_up(3, 0)?;
+    script.inject_fault(Fault::SetStopped(0, true))?;
+    script.transfer(0, 1, 1)?;
+    script.finish()
+}
+
+#[test]
+fn fetch_of_a_vertex_ends_when_the_floor_passes_it() -> TestResult {
+    const MISSING_ROUND: Round = 3;
+    let mut script = Script::start(create_forgetful_scenario(1))?;
+    let (filter_count, fetch_count) = share(0);
+    let laggard = get_validator_id(0, 3);
+    script.set_filter(move |from, to, message| {
+        let PeerMessage::Consensus(message) = message else { return true };
+        let proposals = match message {
+            Message::FetchVertices(ids) if from == laggard => {
+                *filter_count.borrow_mut() += ids.iter().filter(|id| id.round == MISSING_ROUND).count();
+                return true;
+            }
+            Message::Proposal(proposal) | Message::ProposalCopy { proposal, .. } => {
+                std::slice::from_ref(proposal)
+            }
+            Message::Vertices(evidence) | Message::Rounds { evidence, .. } => &evidence.proposals,
+            _ => return true,
+        };
+        let mut ids = proposals.iter().map(|proposal| proposal.vertex.id);
+        to != laggard || !ids.any(|id| id.round == MISSING_ROUND && id.author.0 == 0)
+    });
+    script.advance_rounds(3 * GC_DEPTH)?;
+    script.wait_until_caught_up(3, 0)?;
+    assert!(script.get_count(Counter::StateSyncs) > 0);
+    assert!(fetch_count.replace(0) > 0);
+    script.run_for(60 * SECOND)?;
+    assert_eq!(*fetch_count.borrow(), 0);
+    script.finish()
+}
+
+#[test]
+fn backup_from_two_epochs_ago_does_not_bypass_recovery() -> TestResult {
+    let mut script = Script::start(create_forgetful_scenario(2))?;
+    let (filter_rounds, signed_rounds) = share(Vec::new());
+    script.set_filter(move |from, _, message| {
+        if from == get_validator_id(0, 3) {
+            filter_rounds.borrow_mut().extend(list_signed_rounds(message));
+        }
+        true
+    });
+    script.advance_rounds(20)?;
+    script.inject_fault(Fault::SaveBackup(3))?;
+    script.move_bucket(2, 0, 1)?;
+    script.transfer(2, 1, 7)?;
+    script.move_bucket(2, 1, 0)?;
+    let newest_round = signed_rounds.take().into_iter().max();
+
+    script.inject_fault(Fault::RestoreBackup(3))?;
+    script.inject_fault(Fault::Start(3))?;
+    script.run_until("readiness", |world| world.is_ready(3))?;
+    let status = script.get_status(3).ok_or("validator 3 is down")?;
+    assert_eq!((status.epoch, status.executed_height), (2, script.get_height(ShardId(0))));
+    script.inject_fault(Fault::SetStopped(0, true))?;
+    script.transfer(2, 0, 1)?;
+    assert!(signed_rounds.take().into_iter().min() > newest_round);
+    assert_eq!(script.read_balance(2)?, INITIAL_BALANCE - 8);
+    script.finish()
+}
+
+#[test]
+fn every_disk_of_an_idle_committee_is_replaced_after_its_logs_were_released() -> TestResult {
+    let mut script = Script::start(create_forgetful_scenario(1))?;
+    let request = script.sign_transfer(1, 2, 7);
+    script.settle(&request)?;
+    script.advance_rounds(2 * GC_DEPTH)?;
+    for node in 0..4 {
+        script.run_for(60 * SECOND)?;
+        script.inject_fault(Fault::Wipe(node))?;
+        script.inject_fault(Fault::Start(node))?;
+        script.run_until("readiness", |world| world.is_ready(node))?;
+    }
+    assert!(script.get_count(Counter::StateSyncs) >= 4);
+    script.settle(&request)?;
+    assert_eq!(script.read_balance(2)?, INITIAL_BALANCE + 7);
+    script.finish()
+}
