@@ -72,6 +72,10 @@ pub fn format_amount(amount: Amount, decimals: u8) -> String {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     #[test]
@@ -112,5 +116,23 @@ mod tests {
             let message = parse_amount(text, 0).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");
         }
+    }
+
+    #[test]
+    fn random_text_is_refused_or_keeps_its_significant_digits() {
+        let alphabet: Vec<char> = "00112359.,.,' \u{a0}’_+-−eé".chars().collect();
+        let get_digits =
+            |text: &str| text.replace(|c: char| !c.is_ascii_digit(), "").trim_matches('0').to_owned();
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut accepted_count = 0;
+        for _ in 0..100_000 {
+            let text: String =
+                (0..rng.random_range(0..10)).filter_map(|_| alphabet.choose(&mut rng)).collect();
+            if let Ok(amount) = parse_amount(&text, rng.random_range(0..20)) {
+                assert_eq!(get_digits(&amount.to_string()), get_digits(&text), "{text:?}");
+                accepted_count += 1;
+            }
+        }
+        assert!(accepted_count > 1000, "only {accepted_count} texts are amounts");
     }
 }

@@ -111,6 +111,10 @@ fn parse_columns(bytes: &[u8], columns: &[&str]) -> Result<Vec<Row>> {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     const COLUMNS: [&str; 2] = ["to", "amount"];
@@ -147,5 +151,27 @@ mod tests {
             let message = parse_columns(bytes, &COLUMNS).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");
         }
+    }
+
+    #[test]
+    fn mutated_file_is_refused_or_has_every_field() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut row_count = 0;
+        for _ in 0..3000 {
+            let mut bytes =
+                "\u{feff}Payouts\r\nto;amount\r\nZoë;5\r\n\r\n\"a;b\";\"1,5\"\r\n".as_bytes().to_vec();
+            for _ in 0..rng.random_range(1..4) {
+                let index = rng.random_range(0..bytes.len());
+                bytes[index] = *b"\";,\t|\r\n \0\xff\xfe\xc3a".choose(&mut rng).unwrap();
+            }
+            for row in parse_columns(&bytes, &COLUMNS).unwrap_or_default() {
+                assert!(
+                    row.fields.len() == 2 && row.fields.iter().all(|field| !field.is_empty()),
+                    "{bytes:?}"
+                );
+                row_count += 1;
+            }
+        }
+        assert!(row_count > 100, "only {row_count} rows parse");
     }
 }

@@ -98,6 +98,9 @@ impl FrameDecoder {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     fn collect_frames(decoder: &mut FrameDecoder, wall_time: Micros) -> (Vec<Vec<u8>>, Option<Micros>) {
@@ -144,6 +147,31 @@ mod tests {
             decoder.append(stream);
             let result = decoder.deliver_frames(100, None, |_| panic!("no frame is complete"));
             assert!(matches!(result, Err(ConnectionError::FrameTooLarge { limit: 100, .. })));
+        }
+    }
+
+    #[test]
+    fn mutated_stream_gives_the_same_result_whole_and_in_segments() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let mut stream = Vec::new();
+            for _ in 0..4 {
+                stream.extend(encode_stamp(rng.random_range(0..12)));
+                append_frame(&mut stream, &vec![0; rng.random_range(0..30)]);
+            }
+            let index = rng.random_range(0..stream.len());
+            stream[index] = rng.random();
+            let decode_in_segments = |segment_size| {
+                let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+                let is_valid = stream.chunks(segment_size).all(|segment| {
+                    decoder.append(segment);
+                    decoder.deliver_frames(100, Some(10), |frame| frames.push(frame.to_vec())).is_ok()
+                });
+                (frames, is_valid)
+            };
+            let expected = decode_in_segments(stream.len());
+            assert!(expected.0.iter().all(|frame| frame.len() <= 100));
+            assert_eq!(decode_in_segments(rng.random_range(1..20)), expected);
         }
     }
 }

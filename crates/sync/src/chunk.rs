@@ -118,3 +118,31 @@ impl ChangeSet for ChunkRows {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn lengths_round_trip_and_random_bytes_yield_only_rows_within_them() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut row_count = 0;
+        for _ in 0..100_000 {
+            let (length, mut bytes) = (rng.random::<u32>() as usize >> rng.random_range(0..32), Vec::new());
+            encode_length(length, &mut bytes);
+            assert_eq!(decode_length(&mut bytes.as_slice()), Some(length));
+
+            bytes.extend((0..rng.random_range(0..64)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)));
+            let (mut remaining, mut row_bytes) = (bytes.as_slice(), 0);
+            while let Some((key, value)) = decode_row(&mut remaining) {
+                row_bytes += 2 + key.len() + value.len();
+                row_count += 1;
+            }
+            assert!(row_bytes <= bytes.len());
+        }
+        assert!(row_count > 1000, "only {row_count} rows decode");
+    }
+}

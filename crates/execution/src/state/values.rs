@@ -49,3 +49,28 @@ pub fn decode_record(mut bytes: &[u8]) -> Record {
     };
     decode().expect("a record row has the encoding of its table")
 }
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{MAX_SEATS_PER_PURCHASE, RejectCode, encode};
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_records_round_trip() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let statuses = [Status::Saved, Status::Settled, Status::Rejected(RejectCode::RouteCongested)];
+        for _ in 0..20_000 {
+            let record = Record {
+                digest: Digest(rng.random()),
+                status: statuses[rng.random_range(0..statuses.len())],
+                height: rng.random::<u64>() >> rng.random_range(0..64),
+                next_hop: rng.random_bool(0.5).then(|| AccountId(rng.random())),
+                seats: (0..rng.random_range(0..=MAX_SEATS_PER_PURCHASE)).map(|_| rng.random()).collect(),
+            };
+            assert_eq!(decode_record(&encode(&RecordValue(&record))), record);
+        }
+    }
+}
