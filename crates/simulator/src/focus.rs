@@ -91,7 +91,7 @@ impl World {
     /// Wipes the validators of one committee in turn, each as soon as the previous one reports ready.
     fn replace_every_disk(&mut self) -> Result<(), String> {
         // After a long start the logs are released, and recovery needs a snapshot.
-        let is_long = self.scenario.committee_size == 4 && self.rng.random_bool(0.6);
+        let is_long = self.rng.random_bool(if self.scenario.committee_size == 4 { 0.7 } else { 0.3 });
         let first_round = if is_long { GC_DEPTH + 16 } else { 6 };
         self.wait_for(200, |world| world.get_focus_round() > first_round)?;
         let mut nodes = self.list_nodes(self.scenario.focus_shard);

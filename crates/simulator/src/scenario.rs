@@ -116,9 +116,9 @@ impl Scenario {
         let focus = choose_weighted(
             &[
                 (Crashes, 3),
-                (Moves, if committee_size == 4 { 7 } else { 3 }),
+                (Moves, if committee_size == 4 { 6 } else { 2 }),
                 (Laggard, 4),
-                (DiskReplacement, 2),
+                (DiskReplacement, 3),
                 (ShardOutage, 2),
                 (StarveLeaders, scheduler_weight),
                 (SplitViews, scheduler_weight),
@@ -130,7 +130,7 @@ impl Scenario {
             (Moves | ShardOutage, 4) => rng.random_range(2..=3),
             (Moves | ShardOutage, _) | (Crashes, 4) => 2,
             (_, 4) => rng.random_range(1..=2),
-            _ => 1,
+            _ => choose_weighted(&[(1, 5), (2, 1)], rng),
         };
         let mut scenario = Self {
             seed,
@@ -151,11 +151,13 @@ impl Scenario {
     }
 
     fn draw_timing(&mut self, rng: &mut ChaCha20Rng) {
-        let modes = [(Timers::Default, 10), (Timers::Zero, 1), (Timers::Huge, 1)];
+        let modes = [(Timers::Default, 17), (Timers::Zero, 1), (Timers::Huge, 2)];
         self.timers = choose_weighted(&modes, rng);
-        // A client that retries at once would send millions of messages in one round of huge timers.
-        let follows_validators = self.timers == Timers::Huge || rng.random_bool(0.5);
-        self.client_timers = if follows_validators { self.timers } else { choose_weighted(&modes, rng) };
+        // A client that retries at once would send millions of messages in one round of huge timers, and a run with
+        // zero timers is over before a default timeout.
+        let modes = [(Timers::Default, 18), (Timers::Zero, 1), (Timers::Huge, 1)];
+        self.client_timers =
+            if self.timers == Timers::Default { choose_weighted(&modes, rng) } else { self.timers };
         // With zero timers every turn retransmits, so long delays would only multiply the messages in flight.
         self.base_delay = if self.timers == Timers::Zero { 1500 } else { rng.random_range(8000..30_000) };
         self.is_chaotic = rng.random_bool(0.7);
