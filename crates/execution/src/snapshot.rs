@@ -9,8 +9,6 @@ use crate::state::keys::RowKey;
 
 /// The size of the write log that forces a snapshot. It bounds the memory of writes that make no entries.
 const MAX_WRITE_LOG_BYTES: u64 = 192 << 20;
-/// How long a snapshot waits after a step of a move, so that the moves of one plan share it.
-const MOVE_SNAPSHOT_DELAY_MS: u64 = 5000;
 
 /// What happened since the last snapshot. It is deterministic, and never stored because each snapshot resets it.
 pub struct SnapshotProgress {
@@ -28,9 +26,10 @@ impl SnapshotProgress {
 }
 
 impl Executor {
-    /// Makes sure that a snapshot follows soon.
+    /// Makes sure that a snapshot follows within one interval, even if the shard becomes idle. A shorter delay would
+    /// make all shards of a plan flush at once.
     pub(crate) fn schedule_snapshot(&mut self) {
-        let delay_ms = MOVE_SNAPSHOT_DELAY_MS.min(self.get_parameters().snapshot_interval_ms);
+        let delay_ms = self.get_parameters().snapshot_interval_ms;
         let deadline_ms = self.get_ledger_time_ms().saturating_add(delay_ms);
         self.snapshot_progress.deadline_ms.get_or_insert(deadline_ms);
     }

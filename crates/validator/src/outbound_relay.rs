@@ -90,7 +90,10 @@ impl OutboundRelay {
         match preferred.iter().position(|index| index == own_index) {
             Some(position) => {
                 let shift = rotation.wrapping_add(u64::from(peer.0) + 3 * u64::from(self.config.id.shard.0));
-                (position + (shift % preferred.len() as u64) as usize) % preferred.len()
+                let position = (position + (shift % preferred.len() as u64) as usize) % preferred.len();
+                // Neighbors tend to fail together, so turns alternate between the two halves of the committee.
+                let half = preferred.len().div_ceil(2);
+                2 * (position % half) + position / half
             }
             None => preferred.len() + own_index.index(),
         }
@@ -192,12 +195,7 @@ impl OutboundRelay {
                 progress.acknowledged_count,
                 self.commit_time.get_acknowledgement_timeout(),
             ),
-            (
-                &mut channel.gap,
-                progress.has_gap,
-                progress.next_missing,
-                self.commit_time.get_execution_timeout(),
-            ),
+            (&mut channel.gap, progress.has_gap, progress.next_missing, self.commit_time.get_gap_timeout()),
         ];
         for (stall, is_waiting, count, timeout) in timers {
             if stall.is_some_and(|stall| stall.count != count || !is_waiting) {

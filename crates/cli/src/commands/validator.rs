@@ -68,6 +68,11 @@ pub struct Settings {
     // See journal/one-machine-on-sale.md.
     #[arg(long, value_name = "MIB", default_value_t = 0)]
     prefault_heap_mib: u16,
+    /// Writes this much log space at the start, so that syncs are cheap before the first segments are recycled. It is
+    /// off because it delays every start. Use it on a new validator that will see full load at once.
+    // See journal/one-machine-on-sale.md.
+    #[arg(long, value_name = "MIB", default_value_t = 0)]
+    preallocate_log_mib: u16,
     /// The most client connections.
     #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
     max_clients: usize,
@@ -86,6 +91,7 @@ impl Settings {
         let mut arguments = vec![
             format!("--archive-retention-s={}", self.archive_retention_s),
             format!("--prefault-heap-mib={}", self.prefault_heap_mib),
+            format!("--preallocate-log-mib={}", self.preallocate_log_mib),
             format!("--max-clients={}", self.max_clients),
             format!("--min-turn-interval-us={}", self.min_turn_interval_us),
         ];
@@ -137,6 +143,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             archives_entries: !settings.archive_certificates_only,
             ..Tuning::default()
         },
+        preallocated_log_bytes: u64::from(settings.preallocate_log_mib) << 20,
         limits: Limits {
             max_clients: settings.max_clients,
             min_turn_interval: Duration::from_micros(settings.min_turn_interval_us.into()),

@@ -42,6 +42,7 @@ pub struct ProcessOptions {
     /// Test networks only.
     pub behavior: Option<Behavior>,
     pub tuning: Tuning,
+    pub preallocated_log_bytes: u64,
     pub limits: Limits,
 }
 
@@ -89,8 +90,9 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     build_missing_genesis_store(&network, id.shard, &options.genesis_store)?;
     let (inputs, input_receiver) = InputSender::new(waker.clone());
     let on_durable = Box::new(move || waker.wake());
-    let disk =
+    let mut disk =
         mojave_storage::open(&options.data_directory, &options.genesis_store, network.id, id, on_durable)?;
+    disk.log.preallocate(options.preallocated_log_bytes)?;
     let condition = disk.condition;
     let storage =
         Storage { condition, log: Box::new(disk.log), store: disk.store, archive: Box::new(disk.archive) };

@@ -31,6 +31,11 @@ impl DiskLog {
     ) -> Result<Self> {
         Ok(Self { records: RecordSequence::open(directory, &PROFILE, on_durable)?, _lock: lock })
     }
+
+    /// Writes the files for the next `size_bytes` of records ahead of time.
+    pub fn preallocate(&mut self, size_bytes: u64) -> Result<()> {
+        self.records.preallocate(size_bytes)
+    }
 }
 
 impl Log for DiskLog {

@@ -20,3 +20,19 @@ pub fn start_writeback(file: &File) {
         libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
     }
 }
+
+/// Gives the calling thread the shortest time slice, so that it preempts longer-running threads when it wakes.
+/// Its share of the CPU stays the same. Kernels before 6.12 ignore it.
+pub fn request_short_time_slice() {
+    // SAFETY: `sched_attr` is plain data, and the kernel accesses at most `size` bytes of it.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0)
+            == 0
+        {
+            attributes.sched_runtime = 100_000;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}

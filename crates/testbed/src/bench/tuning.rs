@@ -16,6 +16,9 @@ const HEAP_MIB_PER_REQUEST_RATE: f64 = 0.05;
 const MAX_PREFAULTED_MIB: f64 = 512.0;
 /// All validators together prefault at most this fraction of the machine's memory.
 const PREFAULTED_MEMORY_SHARE: f64 = 0.25;
+/// The log that a validator writes before it recycles segments, per request per second on its shard.
+const LOG_MIB_PER_REQUEST_RATE: f64 = 0.012;
+const MAX_PREALLOCATED_LOG_MIB: f64 = 256.0;
 
 impl Workload {
     pub(super) fn choose_tuning(&self) -> ValidatorTuning {
@@ -25,7 +28,8 @@ impl Workload {
             self.get_peak_rate() * ARCHIVED_BYTES_PER_REQUEST * size.weak_quorum() as f64;
         let retention_s = (ARCHIVE_BUDGET_BYTES / archived_bytes_per_s)
             .clamp(ARCHIVE_RETENTION_RANGE_S.0, ARCHIVE_RETENTION_RANGE_S.1);
-        let heap_mib = self.get_peak_rate() / self.network.shards as f64 * HEAP_MIB_PER_REQUEST_RATE;
+        let shard_rate = self.get_peak_rate() / self.network.shards as f64;
+        let heap_mib = shard_rate * HEAP_MIB_PER_REQUEST_RATE;
         let memory_mib =
             (host::get_memory_bytes() >> 20) as f64 * PREFAULTED_MEMORY_SHARE / validator_count as f64;
         let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -33,10 +37,8 @@ impl Workload {
             archive_retention_s: retention_s as u64,
             // Faults take the lowest and the highest f indexes first.
             archivers: size.members().iter().skip(size.max_faulty()).take(size.weak_quorum()).collect(),
-            min_turn_interval_us: std::env::var("TURN")
-                .ok()
-                .and_then(|v| v.parse().ok())
-                .unwrap_or(if validator_count > cpu_count { SHARED_CPU_TURN_INTERVAL_US } else { 0 }),
+            min_turn_interval_us: if validator_count > cpu_count { SHARED_CPU_TURN_INTERVAL_US } else { 0 },
+            preallocate_log_mib: (shard_rate * LOG_MIB_PER_REQUEST_RATE).min(MAX_PREALLOCATED_LOG_MIB) as u16,
             prefault_heap_mib: heap_mib.min(memory_mib).min(MAX_PREFAULTED_MIB) as u16,
         }
     }

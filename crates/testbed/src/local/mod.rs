@@ -46,7 +46,9 @@ pub struct ValidatorTuning {
     /// The validators of each committee that archive whole blocks.
     pub archivers: ValidatorSet,
     pub min_turn_interval_us: u32,
+    /// These two apply to a validator's first start only.
     pub prefault_heap_mib: u16,
+    pub preallocate_log_mib: u16,
 }
 
 impl LaunchOptions {
@@ -58,6 +60,7 @@ impl LaunchOptions {
 
 #[derive(Default)]
 struct ValidatorSlot {
+    has_started: bool,
     process: Option<Process>,
     /// The usage of the validator's earlier processes.
     past_cpu: CpuTime,
@@ -200,7 +203,10 @@ impl LocalNetwork {
         if let Some(tuning) = self.options.tuning {
             arguments.push(format!("--archive-retention-s={}", tuning.archive_retention_s).into());
             arguments.push(format!("--min-turn-interval-us={}", tuning.min_turn_interval_us).into());
-            arguments.push(format!("--prefault-heap-mib={}", tuning.prefault_heap_mib).into());
+            if !std::mem::replace(&mut self.validators.entry(id).or_default().has_started, true) {
+                arguments.push(format!("--prefault-heap-mib={}", tuning.prefault_heap_mib).into());
+                arguments.push(format!("--preallocate-log-mib={}", tuning.preallocate_log_mib).into());
+            }
             arguments
                 .extend((!tuning.archivers.contains(id.index)).then(|| "--archive-certificates-only".into()));
         }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use self::format::{RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, Salt, get_segment_path};
+use self::format::{RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, get_segment_path};
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
 use super::error::{Context, Result};
 use super::files;
@@ -40,6 +40,7 @@ pub struct Record {
 
 pub struct RecordSequence {
     directory: PathBuf,
+    profile: &'static Profile,
     salt: Salt,
     shared: Arc<Shared>,
     /// The records that the writer does not have yet.
@@ -73,7 +74,6 @@ impl RecordSequence {
             segment: OpenSegment { file: last_file, start, file_bytes: SEGMENT_HEADER_BYTES + end - start },
             written_end: end,
             mean_append_bytes: 0,
-            spare_paths: Vec::new(),
             on_durable,
         };
         let writer = thread::Builder::new()
@@ -82,12 +82,23 @@ impl RecordSequence {
             .context("start the writer of", directory)?;
         Ok(Self {
             directory: directory.to_owned(),
+            profile,
             salt,
             shared,
             pending: Buffer { start: end, bytes: Vec::new() },
             requested_end: end,
             writer: Some(writer),
         })
+    }
+
+    /// Writes spare segments for the next `size_bytes` of records, whose syncs then need no metadata write.
+    pub fn preallocate(&mut self, size_bytes: u64) -> Result<()> {
+        for index in 0..size_bytes.div_ceil(self.profile.segment_bytes) {
+            let path = self.directory.join(format!("preallocated-{index}.{SPARE_EXTENSION}"));
+            writer::create_spare(&path, self.profile.segment_bytes)?;
+            self.shared.lock().spare_paths.push(path);
+        }
+        Ok(())
     }
 
     pub fn get_start(&self) -> u64 {

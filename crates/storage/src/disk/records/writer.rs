@@ -38,6 +38,8 @@ pub struct State {
     pub segment_starts: VecDeque<u64>,
     /// Segments that are no longer read, oldest first.
     pub released_starts: VecDeque<u64>,
+    /// Written files that wait to become segments.
+    pub spare_paths: Vec<PathBuf>,
     pub is_closed: bool,
     /// The number of threads in [`Shared::wait_until`].
     waiter_count: usize,
@@ -110,6 +112,16 @@ pub fn create_segment(
     Ok(OpenSegment { file, start, file_bytes })
 }
 
+/// Durably creates a spare file of at least `size_bytes` zeros.
+pub fn create_spare(path: &Path, size_bytes: u64) -> Result<()> {
+    let file = File::create(path).context("create", path)?;
+    let mut offsets = (0..size_bytes).step_by(ZEROS.len());
+    offsets
+        .try_for_each(|offset| file.write_all_at(&ZEROS, offset))
+        .and_then(|()| file.sync_data())
+        .context("write", path)
+}
+
 pub struct Writer {
     pub shared: Arc<Shared>,
     pub directory: PathBuf,
@@ -118,12 +130,12 @@ pub struct Writer {
     pub segment: OpenSegment,
     pub written_end: u64,
     pub mean_append_bytes: usize,
-    pub spare_paths: Vec<PathBuf>,
     pub on_durable: Box<dyn Fn() + Send + Sync>,
 }
 
 impl Writer {
     pub fn run(mut self) {
+        system::request_short_time_slice();
         let shared = self.shared.clone();
         let mut state = shared.lock();
         loop {
@@ -203,7 +215,8 @@ impl Writer {
         if self.shared.get_durable_end() < self.written_end {
             self.sync_segment()?;
         }
-        self.segment = create_segment(&self.directory, self.written_end, self.salt, self.spare_paths.pop())?;
+        let spare_path = self.shared.lock().spare_paths.pop();
+        self.segment = create_segment(&self.directory, self.written_end, self.salt, spare_path)?;
         self.shared.lock().segment_starts.push_back(self.written_end);
         Ok(())
     }
@@ -211,10 +224,10 @@ impl Writer {
     /// Durable one at a time, because a gap between segments means damage.
     fn retire_segment(&mut self, start: u64) -> Result<()> {
         let path = get_segment_path(&self.directory, start);
-        if self.spare_paths.len() < self.profile.max_spare_count {
+        if self.shared.lock().spare_paths.len() < self.profile.max_spare_count {
             let spare_path = path.with_extension(SPARE_EXTENSION);
             files::rename_durably(&path, &spare_path)?;
-            self.spare_paths.push(spare_path);
+            self.shared.lock().spare_paths.push(spare_path);
             return Ok(());
         }
         files::remove_path(&path)?;
