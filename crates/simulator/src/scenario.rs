@@ -151,7 +151,9 @@ impl Scenario {
     }
 
     fn draw_timing(&mut self, rng: &mut ChaCha20Rng) {
-        let modes = [(Timers::Default, 17), (Timers::Zero, 1), (Timers::Huge, 2)];
+        // Twenty validators that retransmit in every turn cost as much as twenty other seeds.
+        let zero_weight = u32::from(self.shard_count * u16::from(self.committee_size) < 20);
+        let modes = [(Timers::Default, 17), (Timers::Zero, zero_weight), (Timers::Huge, 2)];
         self.timers = choose_weighted(&modes, rng);
         // A client that retries at once would send millions of messages in one round of huge timers, and a run with
         // zero timers is over before a default timeout.
