@@ -26,13 +26,18 @@ const DATABASE_OPTIONS: &str = "
     max_manifest_file_size=1048576;
     compaction_style=kCompactionStyleUniversal;
     compaction_options_universal={size_ratio=20;min_merge_width=4;max_size_amplification_percent=400};
-    level0_file_num_compaction_trigger=12;
     level0_slowdown_writes_trigger=1000;
     level0_stop_writes_trigger=1000;
     periodic_compaction_seconds=0;
     ttl=0;
     uncache_aggressiveness=1000;
     sst_partitioner_factory={id=SstPartitionerFixedPrefixFactory;length=2}";
+
+/// The number of sorted runs at which compaction starts. Each process draws its own, because validators flush in
+/// step and would otherwise all compact at once, which stalls their committee and any disk that they share.
+const COMPACTION_TRIGGERS: std::ops::RangeInclusive<i32> = 32..=56;
+/// Bounds the writes of compaction, which compete with the log's syncs.
+const COMPACTION_BYTES_PER_S: i64 = 64 << 20;
 
 const BLOCK_BYTES: usize = 4096;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
@@ -77,6 +82,8 @@ pub fn create_checkpoint_options() -> Options {
 
 pub fn create_database_options(expiry: SharedExpiry) -> Options {
     let mut options = create_options(true);
+    options.set_level_zero_file_num_compaction_trigger(rand::random_range(COMPACTION_TRIGGERS));
+    options.set_ratelimiter(COMPACTION_BYTES_PER_S, 10_000, 10);
     options.set_compaction_filter_factory(expiry);
     options
 }
