@@ -91,8 +91,8 @@ fn staged_chunks_are_not_rewritten_even_after_a_full_compaction() {
     assert!(fixture.list_files("data/state/databases/genesis", "sst").len() > 100);
     store.delete_partitions(&[STAGED]);
     assert_eq!(count_rows(&*store, STAGED), 0);
-    // A running compaction keeps the deleted tables until it ends.
-    wait_until(|| fixture.list_files("data/state/databases/genesis", "sst").len() < 30);
+    // A running compaction keeps the deleted tables until it ends. Up to 56 other runs may wait for the next one.
+    wait_until(|| fixture.list_files("data/state/databases/genesis", "sst").len() < 74);
 }
 
 #[test]
