@@ -6,7 +6,7 @@ use mojave_simulator::PlantedBug::{Consensus, Execution};
 use mojave_simulator::{Focus, PlantedBug, Scenario, simulate_with_bug};
 use rayon::prelude::*;
 
-/// At least a fifth of the seeds of the right focus find each bug, so a change of timing will not hide it from all.
+/// A few seeds of the right focus find each bug. The margin is for changes of timing, which give other runs.
 const MAX_SEED_COUNT: usize = 96;
 const SEEDS_PER_ATTEMPT: usize = 4;
 

@@ -1,0 +1,68 @@
+# Making the simulator reach rare states
+
+## Problem
+
+The first simulator injected faults at random times for 0.5 to 3 s. Its first 4,000 seeds all passed, with 0.4 moves and
+40 blocks per seed, and it did not count state syncs. A move needs about ten channel hops, and a state sync needs a lag
+of more than 48 rounds, so most runs ended before either. The budget is about one CPU-second per seed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer runs | Not tried. Twelve of the old seeds already took 1.9 s of wall time each on a loaded machine. |
+| Cache signature and coin checks across simulated validators | Not built. Curve arithmetic was about half of a profile, so the gain is at most 2x, and it puts a switch into the production verifier. |
+| More committees of 4, fewer of 7 and 10 | Chosen: 70/15/15. A `Moves` seed costs 1.5 s with 4 validators for 7.3 moves, and 5.5 s with 10 for 3.5. |
+| One focus per seed, which waits for protocol progress instead of time | Chosen. The same script works with zero, default and huge timers. |
+| Crashes triggered by the messages of a move | Chosen. The rarest step, `Abort`, got 161 crashes in 2,400 seeds. |
+
+| Version | Seeds | CPU-s per seed | Moves | State syncs | Failures |
+|---|---|---|---|---|---|
+| With focuses | 150 | 1.70 | 4.3 | 0.2 | 13 |
+| Fewer moves per seed, longer lags, both findings below resolved | 1,370 | 1.17 | 3.3 | 0.2 | 0 |
+| More disk replacement, fewer useless timer mixes | 2,400 | 1.26 | 3.2 | 0.4 | 0 |
+
+CPU times are from a machine with a load average of 30 to 130. After the last row, zero timers were taken off networks
+of twenty validators, where one seed took 20 to 30 s.
+
+## Findings
+
+1. **A watch on a pruned id was never answered** (12 of the 13 failures, all with short retention). The request was
+   saved, its last record expired before the client saw it, and the validator treated "pruned" like "not executed yet".
+   The client waited until its timeout. The validator now refuses the watch as `outcome_unknown`, which the client
+   already handled. The old simulator had set retention to 2^36 ms to avoid this state.
+2. **A refusal names a request key but no body** (1 failure). One client had two bodies in flight under one id, one of
+   them signed by a stranger, and `unknown_key` for that one ended both calls. No promise is broken, since that refusal
+   is not final. Naming the signature would add 64 bytes to every refusal, so the behavior is documented instead. The
+   simulator accepts `unknown_key` only if the same client sent a doubtful body under that key.
+
+## The leader scheduler
+
+Random delays are unlikely to find the two bugs of the commit rule. With a threshold of f, one validator must see a
+leader's only child while the others miss it for four more rounds. So the scheduler chooses links itself. Votes are
+bundled, and delaying a bundle hides several certificates at once; it therefore splits bundles and signs the parts with
+the voter's key, which is what a voter that does not batch would send.
+
+The first f+1 proposers can omit f parents each. That covers every vertex only if f(f+1) >= 3f+1, which is why the early
+fallback coin stops commits with ten validators and not with four or seven.
+
+## Planted bugs
+
+Measured on the second version above, counting from seed 0. Later changes to the mix give other numbers.
+
+| Bug | First failing seed | Seeds that fail |
+|---|---|---|
+| Vote before fsync | 0 | 24 of the first 36 |
+| No recovery fence | 0 | 7 of the first 36 |
+| Cut one block late | 0 | 23 of the first 36 |
+| Records left behind | 0 | 25 of the first 36 |
+
+The other two were run on the first version, and only on the seeds of their focus.
+
+| Bug | First failing seed | Seeds that fail |
+|---|---|---|
+| Support by f links | 23 | 1 of the 2 `SplitViews` seeds below 30 |
+| Fallback coin a round early | 70 | Below 150, all 3 `StarveLeaders` seeds with ten validators and none of the 3 with fewer |
+
+A vote before its fsync should rarely cause a double vote, because the recovery fence usually notices the lost
+signature. The simulator therefore checks the rule itself at each crash: the newest signature that was sent is on disk.
