@@ -21,8 +21,6 @@ use crate::{BlockInput, CacheConfig, ExecutedBlock, Execution, RefusedItem, Veri
 
 /// The retry hint for a bucket that waits for its handoff.
 const MIGRATING_RETRY_MS: u32 = 50;
-/// The retry hint for a request whose channel is over its backlog limit.
-const CONGESTED_RETRY_MS: u32 = 1000;
 /// The number of items whose accounts are loaded into the CPU cache together.
 pub(crate) const TOUCH_BATCH_SIZE: usize = 64;
 
@@ -250,7 +248,7 @@ impl Executor {
     pub(crate) fn check_backlog(&self, signed: &SignedRequest) -> Result<(), Refusal> {
         match signed.request.operation.get_counterparty() {
             Some(account) if self.is_congested(account) => {
-                Err(Refusal::Overloaded { retry_after_ms: CONGESTED_RETRY_MS })
+                Err(Refusal::Overloaded { retry_after_ms: mojave_types::CONGESTED_CHANNEL_RETRY_MS })
             }
             _ => Ok(()),
         }

@@ -84,6 +84,10 @@ impl Status {
     }
 }
 
+/// The retry hint of `Refusal::Overloaded` when only a channel that the request needs is congested. A shorter hint
+/// means that the validator itself is overloaded.
+pub const CONGESTED_CHANNEL_RETRY_MS: u32 = 1000;
+
 /// An answer that writes no record and proves nothing. The client may resend the same bytes.
 #[derive(
     Clone,

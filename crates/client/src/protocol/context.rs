@@ -13,6 +13,7 @@ use rand_chacha::ChaCha12Rng;
 use super::health::Health;
 use super::latency::{LatencyEstimate, compute_backoff};
 use super::routing::Routes;
+use super::send_queue::SendQueue;
 use super::timers::Timers;
 use crate::{ClientConfig, ClientCounters, ClientError, ClientEvent};
 
@@ -35,6 +36,7 @@ pub struct ShardState {
     pub read_latency: LatencyEstimate,
     /// The theoretical arrival time of the rate limiter on resends to a stalled shard.
     pub stalled_resend_at: Micros,
+    pub send_queue: SendQueue,
 }
 
 pub struct Context {
@@ -70,6 +72,7 @@ impl Context {
             probe_latency: LatencyEstimate::default(),
             read_latency: LatencyEstimate::default(),
             stalled_resend_at: 0,
+            send_queue: SendQueue::default(),
         });
         Self {
             shards: shards.collect(),

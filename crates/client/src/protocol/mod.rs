@@ -12,6 +12,7 @@ mod procedures;
 mod reads;
 mod reply;
 mod routing;
+mod send_queue;
 mod submissions;
 mod timers;
 

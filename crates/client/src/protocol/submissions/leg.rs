@@ -15,6 +15,8 @@ pub enum LegState {
     Idle,
     /// It is sent at `due_at`.
     Delayed,
+    /// It is sent when its shard's send queue releases it.
+    Queued,
     Sent,
     /// Sent and unanswered, although the shard has answered a later submission.
     Overtaken,
@@ -71,11 +73,13 @@ impl Leg {
     /// Returns whether `validator` got one of the last two attempts of a leg that is still in use.
     pub fn was_sent_to(&self, validator: ValidatorId) -> bool {
         let mut attempts = self.previous.iter().chain([&self.current]);
-        self.state != LegState::Idle && attempts.any(|attempt| attempt.validator == validator)
+        !matches!(self.state, LegState::Idle | LegState::Queued)
+            && attempts.any(|attempt| attempt.validator == validator)
     }
 
     pub fn start_attempt(&mut self, validator: ValidatorId, now: Micros) {
-        self.previous = (self.state != LegState::Idle).then_some(self.current);
+        // Under overload a refusal says nothing about the validator that sent it.
+        self.previous = (!matches!(self.state, LegState::Idle | LegState::Queued)).then_some(self.current);
         self.current = Attempt { validator, sent_at: now, was_refused: false };
         self.state = LegState::Sent;
     }

@@ -190,11 +190,18 @@ impl Submissions {
         (self.have_routes_changed || !context.failed_validators.is_empty()).then_some(self.next_reroute_at)
     }
 
-    /// Fails the calls that have reached their deadline, and reroutes after failures and moves.
+    /// Fails the calls that have reached their deadline, releases queued ones, and reroutes after failures and moves.
     pub fn poll(&mut self, context: &mut Context) {
         while let Some(oldest) = self.calls.values().next().filter(|oldest| oldest.deadline <= context.now) {
             let error = context.build_timeout_error(oldest.get_awaited_shard(context), oldest.last_refusal);
             self.finish(oldest.call, Err(error), context);
+        }
+        let oldest_call = self.calls.keys().next().copied().unwrap_or(CallId(u64::MAX));
+        for shard_index in 0..context.shards.len() {
+            context.shards[shard_index].send_queue.remove_before(oldest_call);
+            while let Some(call) = context.shards[shard_index].send_queue.release(context.now) {
+                self.calls.get_mut(&call).into_iter().for_each(|submission| submission.release(context));
+            }
         }
         if self.get_reroute_deadline(context).is_some_and(|deadline| deadline <= context.now) {
             self.have_routes_changed = false;
@@ -209,6 +216,7 @@ impl Submissions {
     pub fn next_deadline(&self, context: &Context) -> Option<Micros> {
         let verify_at = (!self.unverified_replies.is_empty()).then_some(0);
         let expire_at = self.calls.values().next().map(|oldest| oldest.deadline);
-        [verify_at, expire_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
+        let release_at = context.shards.iter().filter_map(|shard| shard.send_queue.next_deadline()).min();
+        [verify_at, expire_at, release_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
     }
 }

@@ -1,6 +1,6 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, CONGESTED_CHANNEL_RETRY_MS, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
@@ -34,8 +34,17 @@ impl Submission {
             leg.hint = context.network.get_committee(owner).map(|_| owner);
             context.routes.request_refresh(from.shard);
         }
-        let delay = context.compute_refusal_delay(refusal, increment(&mut leg.refusal_count));
-        self.send_after(role, delay, context);
+        let earlier_count = increment(&mut leg.refusal_count);
+        // After f+1 refusals an honest validator is overloaded. A congested channel concerns this request only.
+        let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { retry_after_ms } if retry_after_ms < CONGESTED_CHANNEL_RETRY_MS)
+            && (usize::from(earlier_count) >= context.network.committee_size.max_faulty()
+                || !context.shards[from.shard.index()].send_queue.is_empty());
+        if is_shard_overloaded && self.is_submit(role) {
+            self.enqueue(from.shard, context);
+        } else {
+            let delay = context.compute_refusal_delay(refusal, earlier_count);
+            self.send_after(role, delay, context);
+        }
         Ok(())
     }
 
@@ -83,6 +92,9 @@ impl Submission {
         let is_prompt = state.save_latency.get_mean().is_none_or(|mean| age < mean * 3 / 4);
         let is_replay = entry.step == Step::Replay;
         let is_current = leg.current.validator == from;
+        if self.is_submit(role) {
+            state.send_queue.record_answer();
+        }
         match leg.previous {
             previous if self.is_submit(role) && is_current => {
                 // A client with one request at a time has no other evidence of silence than a successful resend.

@@ -74,7 +74,8 @@ impl Submission {
         submission.request = Some(request);
         submission.send(Role::Sender, context);
         let sender_shard = submission.get_sender_validator().shard;
-        if submission.has_recipient && submission.get_counterparty_shard(context) != sender_shard {
+        let is_sent = submission.legs[Role::Sender as usize].is_waiting();
+        if is_sent && submission.has_recipient && submission.get_counterparty_shard(context) != sender_shard {
             submission.send(Role::Recipient, context);
         }
         submission
@@ -129,9 +130,28 @@ impl Submission {
         }
     }
 
+    /// Makes the `Submit` wait for its turn at the overloaded `shard`.
+    pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
+        let leg = &mut self.legs[Role::Sender as usize];
+        (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
+        context.shards[shard.index()].send_queue.push(self.call, context.now);
+    }
+
+    /// Sends the `Submit` if it is still queued.
+    pub fn release(&mut self, context: &mut Context) {
+        if self.legs[Role::Sender as usize].state == LegState::Queued {
+            self.send(Role::Sender, context);
+        }
+    }
+
     fn send(&mut self, role: Role, context: &mut Context) {
+        let is_submit = self.is_submit(role);
         let leg = &mut self.legs[role as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
+        if is_submit && leg.state != LegState::Queued && !context.shards[shard.index()].send_queue.is_empty()
+        {
+            return self.enqueue(shard, context);
+        }
         let validator = if leg.is_waiting() && leg.current.validator.shard == shard {
             context.choose_replacement(leg.current.validator, &mut leg.tried)
         } else {
@@ -194,7 +214,7 @@ impl Submission {
             let leg = &self.legs[role as usize];
             match leg.state {
                 _ if leg.due_at > context.now => self.set_due_time(role, leg.due_at, context),
-                LegState::Idle => {}
+                LegState::Idle | LegState::Queued => {}
                 LegState::Delayed => self.send(role, context),
                 LegState::Sent if self.is_submit(role) => self.check_late_submit(context),
                 LegState::Sent => self.resend_after_timeout(role, context),
