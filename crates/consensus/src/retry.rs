@@ -117,7 +117,7 @@ impl PeerChooser {
     }
 }
 
-/// One thing that is requested from one peer after another.
+/// An item that is requested from one peer after another.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Request {
     pub timer: Backoff,

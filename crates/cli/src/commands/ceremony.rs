@@ -13,7 +13,7 @@ use mojave_types::CommitteeSize;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LISTED_FILES: usize = 10;
 
-/// Generates the coin keys of one host's validators together with the other operators.
+/// Generate the coin keys of one host's validators together with the other operators.
 ///
 /// Run it after all identities have arrived, exchange the new files, and run it again. It may be repeated.
 #[derive(clap::Args)]

@@ -10,7 +10,7 @@ use mojave_node::deployment::{
 use mojave_node::{load_network, save_genesis};
 use mojave_types::Network;
 
-/// Places validators on hosts and writes genesis.json.
+/// Place validators on hosts and write genesis.json.
 ///
 /// The result depends on its inputs alone, so every operator runs it and compares the network id with the others.
 #[derive(clap::Args)]

@@ -13,7 +13,7 @@ use mojave_types::{Network, ValidatorId};
 
 use super::validator::{Settings, exit_if_halted, parse_behavior};
 
-/// Runs all validators of this host, each as a process, and restarts those that exit.
+/// Run all validators of this host, each as a process, and restart those that exit.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory with genesis.json and validators/SHARD-INDEX/validator.key.

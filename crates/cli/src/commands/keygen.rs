@@ -10,7 +10,7 @@ use mojave_types::AccountId;
 
 use super::ceremony::HostArguments;
 
-/// Generates private keys for a real network.
+/// Generate private keys for a real network.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -19,14 +19,14 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Kind {
-    /// Generates the keys of one host's validators, and publishes their identities for the ceremony.
+    /// Generate the keys of one host's validators, and publish their identities for the ceremony.
     Validators(HostArguments),
-    /// Generates an account id and its key, for the `accounts` of the hosts file.
+    /// Generate an account id and its key, for the `accounts` of the hosts file.
     Account {
         /// The key file to create.
         path: PathBuf,
     },
-    /// Generates a key without an account, for `operator_key` or `planner_key` in the hosts file.
+    /// Generate a key without an account, for `operator_key` or `planner_key` in the hosts file.
     Role {
         /// The key file to create.
         path: PathBuf,

@@ -13,7 +13,7 @@ use mojave_node::{
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
-/// Runs one validator until SIGTERM or SIGINT.
+/// Run one validator until SIGTERM or SIGINT.
 ///
 /// It exits with code 3 if its state differs from its committee's. RUST_LOG sets the log level.
 #[derive(clap::Args)]

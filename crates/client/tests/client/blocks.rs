@@ -1,3 +1,5 @@
+//! Following certified blocks.
+
 use mojave_client::{ClientError, ClientEvent};
 use mojave_types::ShardId;
 

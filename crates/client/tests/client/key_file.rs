@@ -1,3 +1,5 @@
+//! Account key files.
+
 use std::os::unix::fs::PermissionsExt;
 
 use mojave_client::KeyFile;

@@ -1,3 +1,5 @@
+//! Quorum reads against silent and lying validators.
+
 use mojave_client::{ClientError, ClientEvent, ReadResult};
 use mojave_types::*;
 

@@ -1,3 +1,5 @@
+//! Routing, resending and verification of writes.
+
 use mojave_client::{ClientConfig, ClientError, ClientEvent};
 use mojave_types::*;
 

@@ -1,3 +1,5 @@
+//! The plan check and the control state.
+
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
     BucketId, BucketLoad, BucketMove, ControlView, MoveId, MovePhase, Network, Plan, PlanAction,

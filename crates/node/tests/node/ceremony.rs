@@ -1,3 +1,5 @@
+//! The key generation ceremony for the coin.
+
 use std::path::PathBuf;
 
 use anyhow::Result;

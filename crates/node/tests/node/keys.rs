@@ -1,3 +1,5 @@
+//! Validator key files.
+
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 

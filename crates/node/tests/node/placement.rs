@@ -1,3 +1,5 @@
+//! The placement of validators on hosts and sites.
+
 use std::collections::BTreeSet;
 
 use mojave_node::deployment::{HostsFile, Placement};

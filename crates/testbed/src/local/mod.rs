@@ -71,7 +71,6 @@ struct ValidatorSlot {
 pub struct LocalNetwork {
     validators: BTreeMap<ValidatorId, ValidatorSlot>,
     planner: Option<Process>,
-    services: Vec<Process>,
     network: Arc<Network>,
     options: LaunchOptions,
     cpus: CpuPlan,
@@ -127,7 +126,6 @@ impl LocalNetwork {
         Ok(Self {
             validators: network.validators().map(|id| (id, ValidatorSlot::default())).collect(),
             planner: None,
-            services: Vec::new(),
             network,
             options,
             cpus,
@@ -232,13 +230,6 @@ impl LocalNetwork {
         self.planner = None;
     }
 
-    /// Starts another `mojave` command that lives as long as the network, with its output in `logs/NAME.log`.
-    pub fn start_service(&mut self, name: &str, arguments: &[OsString]) -> Result<()> {
-        let process = self.start_process(name.into(), arguments, self.cpus.get_launcher_cpus())?;
-        self.services.push(process);
-        Ok(())
-    }
-
     fn get_process(&mut self, id: ValidatorId) -> Result<&mut Process> {
         let process = self.validators.get_mut(&id).and_then(|slot| slot.process.as_mut());
         process.with_context(|| format!("validator {id} is not running"))
@@ -303,7 +294,7 @@ impl LocalNetwork {
 
     fn list_processes(&mut self) -> impl Iterator<Item = &mut Process> {
         let validators = self.validators.values_mut().filter_map(|slot| slot.process.as_mut());
-        validators.chain(&mut self.planner).chain(&mut self.services)
+        validators.chain(&mut self.planner)
     }
 
     /// Fails with the end of its log if a process has exited by itself.
@@ -316,7 +307,6 @@ impl LocalNetwork {
         self.list_processes().for_each(Process::kill);
         self.validators.values_mut().for_each(|slot| slot.process = None);
         self.planner = None;
-        self.services.clear();
     }
 }
 
