@@ -64,5 +64,8 @@ The other two were run on the first version, and only on the seeds of their focu
 | Support by f links | 23 | 1 of the 2 `SplitViews` seeds below 30 |
 | Fallback coin a round early | 70 | Below 150, all 3 `StarveLeaders` seeds with ten validators and none of the 3 with fewer |
 
+On the final mix, support by f links failed all 6 `SplitViews` seeds with four validators below 130, and the early coin
+again failed seeds 70, 116 and 130.
+
 A vote before its fsync should rarely cause a double vote, because the recovery fence usually notices the lost
 signature. The simulator therefore checks the rule itself at each crash: the newest signature that was sent is on disk.
