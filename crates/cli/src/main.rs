@@ -4,6 +4,7 @@ mod allocator;
 mod amount_text;
 mod commands;
 mod csv_input;
+mod logging;
 mod output_file;
 mod session;
 mod terminal;

@@ -52,7 +52,7 @@ impl ServerArguments {
         database: Option<DatabaseLocation>,
         mut check_health: impl FnMut() -> Result<()>,
     ) -> Result<()> {
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+        crate::logging::configure_logging().with_ansi(false).init();
         mojave_testbed::raise_file_limit();
         let interrupt = Interrupt::install()?;
         let index = database.map(|database| open_index(database, &network)).transpose()?;

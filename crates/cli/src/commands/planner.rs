@@ -50,7 +50,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         secret_key.public_key(),
         network.genesis.planner_key
     );
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
+    crate::logging::configure_logging().with_ansi(false).init();
     if arguments.supervised {
         // The planner keeps no state, so it can exit at any point.
         std::thread::spawn(|| {

@@ -107,7 +107,7 @@ impl Settings {
 
     pub fn initialize_logging(&self) {
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let builder = crate::logging::configure_logging().with_env_filter(filter);
         if self.log_json {
             builder.json().flatten_event(true).with_span_list(false).init();
         } else {

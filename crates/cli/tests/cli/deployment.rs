@@ -70,7 +70,10 @@ impl Deployment {
     }
 
     fn start_host(&self, host: usize) -> HostProcess {
-        let log_path = self.root.path().join(format!("h{host}.log"));
+        self.start_host_with_log(host, self.root.path().join(format!("h{host}.log")))
+    }
+
+    fn start_host_with_log(&self, host: usize, log_path: PathBuf) -> HostProcess {
         let metrics_address = format!("{}.{host}:{FIRST_METRICS_PORT}", self.subnet);
         let line = format!("host --directory h{host} --log-json --metrics-listen {metrics_address}");
         let mut command = create_command(self.root.path(), &split_words(&line));
@@ -216,4 +219,19 @@ fn test_network_needs_no_copied_file_and_a_replaced_host_rejoins() {
     hosts.remove(0).stop_gracefully();
     assert_eq!(deployment.transfer_money(&treasury, &registrar), 20);
     hosts.into_iter().for_each(HostProcess::stop_gracefully);
+}
+
+#[test]
+fn validators_keep_running_when_their_log_cannot_be_written() {
+    let _lock = lock_machine();
+    let deployment = Deployment::new();
+    deployment.write_hosts_file("");
+    deployment.run_on_hosts("genesis --hosts hosts.toml --test-network --directory HOST --host HOST");
+    deployment.run_on_hosts("host --directory HOST --initialize");
+    let _hosts: Vec<_> =
+        (1..=HOST_COUNT).map(|host| deployment.start_host_with_log(host, "/dev/full".into())).collect();
+    (1..=HOST_COUNT).for_each(|host| deployment.wait_until_ready(host));
+    let (treasury, registrar) =
+        (deployment.load_key("h1/keys/treasury.key"), deployment.load_key("h1/keys/registrar.key"));
+    assert_eq!(deployment.transfer_money(&treasury, &registrar), 10);
 }

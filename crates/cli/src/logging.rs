@@ -1,0 +1,13 @@
+//! The log of long-running commands.
+
+use std::io::{Stderr, stderr};
+
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::fmt::SubscriberBuilder;
+use tracing_subscriber::fmt::format::{DefaultFields, Format};
+
+/// Logs to standard error, and drops a line that cannot be written. By default the subscriber reports that failure
+/// with `eprintln!`, which panics on the same full disk or closed pipe.
+pub fn configure_logging() -> SubscriberBuilder<DefaultFields, Format, LevelFilter, fn() -> Stderr> {
+    tracing_subscriber::fmt().log_internal_errors(false).with_writer(stderr)
+}
