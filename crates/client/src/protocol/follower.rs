@@ -82,7 +82,8 @@ impl Follower {
         }
         self.avoided.insert(validator);
         if self.tried == size.members() {
-            if self.unavailable.len() >= size.weak_quorum() {
+            // f+1 would not do: state sync leaves gaps on correct validators, and the others may only be restarting.
+            if self.unavailable.len() >= size.quorum() {
                 let (shard, height) = (self.shard, self.next_height);
                 return Err(ClientError::BlocksUnavailable {
                     shard,

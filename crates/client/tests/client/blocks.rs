@@ -32,3 +32,20 @@ fn pruned_block_is_an_error_and_never_skipped() {
     let result = Err(ClientError::BlocksUnavailable { shard: ShardId(0), height: 1, next_height: Some(5) });
     assert_eq!(world.wait(call), ClientEvent::Blocks { call, result });
 }
+
+#[test]
+fn block_is_no_gap_while_more_than_f_validators_may_still_have_it() {
+    let mut world = World::new();
+    world.run_transfers(500);
+    world.set_behavior(10, Behavior::Down);
+    let pruned = world.network.validators().filter(|id| id.index.index() < 6);
+    world.behaviors.extend(pruned.map(|id| (id, Behavior::Pruned(5))));
+    let call = world.core.follow_blocks(ShardId(0), 1, world.now).unwrap();
+    world.run_for(20_000_000);
+    assert_eq!(world.events, []);
+
+    world.set_behavior(6, Behavior::Pruned(5));
+    world.run_for(20_000_000);
+    let result = Ok(world.ledgers[0].blocks[..2].to_vec());
+    assert_eq!(world.events[0].1, ClientEvent::Blocks { call, result });
+}
