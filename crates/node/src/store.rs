@@ -10,12 +10,23 @@ use mojave_types::{Network, ShardId, ValidatorId};
 /// Writes the initial state of `shard` to `path`, on all cores. Data directories link its files.
 pub fn build_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
     let rows = mojave_execution::genesis::plan_rows(network, shard);
-    mojave_storage::write_genesis_store(path, rows)
+    mojave_storage::write_genesis_store(path, network.id, shard, rows)
         .with_context(|| format!("cannot build the genesis store of shard {shard}"))
 }
 
 /// Builds the genesis store unless `path` exists. An interrupted build leaves nothing at `path`.
 pub fn build_missing_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
+    if path.exists() {
+        return Ok(());
+    }
+    // Validators of one shard may share `path` and start together.
+    let lock_path = path.with_added_extension("lock");
+    let lock_file = || {
+        path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+        let file = File::create(&lock_path)?;
+        file.lock().map(|()| file)
+    };
+    let _lock = lock_file().with_context(|| format!("cannot lock {}", lock_path.display()))?;
     if path.exists() {
         return Ok(());
     }

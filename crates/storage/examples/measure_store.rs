@@ -118,7 +118,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (data, genesis) = (root.path().join("data"), root.path().join("genesis"));
     let id = ValidatorId { shard: ShardId(0), index: ValidatorIndex(0) };
     let accounts = Rows { account_count: ACCOUNTS_PER_PARTITION, record_count: 0, times_ms: 0..0 };
-    mojave_storage::write_genesis_store(&genesis, vec![Box::new(accounts)])?;
+    mojave_storage::write_genesis_store(&genesis, Digest::default(), id.shard, vec![Box::new(accounts)])?;
     let directory = mojave_storage::open(&data, &genesis, Digest::default(), id, Box::new(|| {}))?;
     let store = &*directory.store;
     print!("genesis: ");

@@ -1,8 +1,9 @@
-//! The files of a network: placement, the ceremony and key files.
+//! The files of a network: placement, the ceremony, key files and genesis stores.
 
 mod ceremony;
 mod keys;
 mod placement;
+mod store;
 
 use mojave_node::deployment::HostsFile;
 use mojave_types::testing::derive_key;

@@ -1,7 +1,7 @@
 //! Initializes, locks and opens a data directory, and resets one that is empty or damaged.
 
 use std::fs::{File, TryLockError};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +12,7 @@ use mojave_types::storage::{DiskCondition, Log};
 
 use super::error::{Context, Result, StorageError};
 use super::records::RecordSequence;
-use super::store::DiskStore;
+use super::store::{DiskStore, list_genesis_tables};
 use super::{DiskArchive, DiskLog, files};
 
 const IDENTITY_NAME: &str = "identity";
@@ -56,7 +56,8 @@ pub fn initialize(
     if path.join(IDENTITY_NAME).exists() || path.join(LOG_NAME).exists() {
         return Err(StorageError::AlreadyInitialized(path.to_owned()));
     }
-    reset_directory(path, genesis_store.as_ref(), &Identity { network_id, id, was_reset: false })
+    let genesis_tables = list_genesis_tables(genesis_store.as_ref(), network_id, id.shard)?;
+    reset_directory(path, &genesis_tables, &Identity { network_id, id, was_reset: false })
 }
 
 /// Opens a directory. An empty or damaged one restarts from `genesis_store` as [`DiskCondition::Lost`].
@@ -76,12 +77,19 @@ pub fn open(
         let on_durable = on_durable.clone();
         open_intact(path, &expected, lock.clone(), Box::new(move || on_durable()))
     };
+    let list_tables = || list_genesis_tables(genesis_store.as_ref(), network_id, id.shard);
     match open_once() {
         Err(error @ StorageError::Damaged { .. }) => {
+            let genesis_tables = list_tables()?;
             tracing::warn!(%error, "the disk is lost; restarting from genesis and recovering from peers");
-            reset_directory(path, genesis_store.as_ref(), &expected)?;
+            reset_directory(path, &genesis_tables, &expected)?;
             open_once()
         }
+        // An intact directory needs no genesis store, but a wrong one must not go unnoticed until a disk is lost.
+        Ok(directory) => match list_tables() {
+            Err(error @ StorageError::WrongGenesisStore { .. }) => Err(error),
+            _ => Ok(directory),
+        },
         result => result,
     }
 }
@@ -131,13 +139,12 @@ fn open_intact(
 }
 
 /// Keeps the block archive: its blocks are certified, and state sync would not restore them.
-fn reset_directory(path: &Path, genesis_store: &Path, identity: &Identity) -> Result<()> {
-    let genesis_tables = DiskStore::list_genesis_tables(genesis_store)?;
+fn reset_directory(path: &Path, genesis_tables: &[PathBuf], identity: &Identity) -> Result<()> {
     files::remove_path(&path.join(IDENTITY_NAME))?;
     files::sync_directory(path)?;
     files::remove_path(&path.join(LOG_NAME))?;
     files::remove_path(&path.join(STATE_NAME))?;
-    DiskStore::create(&path.join(STATE_NAME), &genesis_tables)?;
+    DiskStore::create(&path.join(STATE_NAME), genesis_tables)?;
     RecordSequence::create(&path.join(LOG_NAME))?;
     if !path.join(ARCHIVE_NAME).exists() {
         RecordSequence::create(&path.join(ARCHIVE_NAME))?;

@@ -24,6 +24,8 @@ pub enum StorageError {
     AlreadyInitialized(PathBuf),
     #[error("data directory {path} belongs to {actual}, not to {expected}")]
     WrongOwner { path: PathBuf, expected: String, actual: String },
+    #[error("genesis store {path} was built for {actual}, not for {expected}")]
+    WrongGenesisStore { path: PathBuf, expected: String, actual: String },
     #[error("{path} has format version {actual}, but this program reads version {FORMAT_VERSION}")]
     UnsupportedVersion { path: PathBuf, actual: u16 },
 }

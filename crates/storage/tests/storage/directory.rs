@@ -7,6 +7,7 @@ use std::{env, fs};
 
 use mojave_crypto::Digest;
 use mojave_storage::{EXIT_CODE_IO_ERROR, StorageError};
+use mojave_types::ShardId;
 use mojave_types::storage::{DiskCondition, Log, Partition};
 
 use crate::fixture::{
@@ -143,4 +144,25 @@ fn genesis_tables_stay_linked_through_many_flushes() {
     let link_counts: Vec<u64> =
         fixture.list_files("genesis", "sst").iter().map(|path| path.metadata().unwrap().nlink()).collect();
     assert_eq!(link_counts, [2, 2, 2]);
+}
+
+#[test]
+fn the_genesis_store_of_another_shard_or_network_is_refused() {
+    let fixture = Fixture::new();
+    let foreign_store = fixture.get_path("foreign");
+    for (network_id, shard) in [(NETWORK_ID, ShardId(ID.shard.0 + 1)), (Digest([0xee; 32]), ID.shard)] {
+        mojave_storage::write_genesis_store(&foreign_store, network_id, shard, Vec::new()).unwrap();
+        let open_directory = |name| {
+            mojave_storage::open(fixture.get_path(name), &foreign_store, NETWORK_ID, ID, Box::new(|| {}))
+        };
+        let results = [
+            mojave_storage::initialize(fixture.get_path("new"), &foreign_store, NETWORK_ID, ID),
+            open_directory("empty").map(drop),
+            open_directory("data").map(drop),
+        ];
+        for result in results {
+            assert!(matches!(result, Err(StorageError::WrongGenesisStore { .. })), "{result:?}");
+        }
+    }
+    assert_eq!(fixture.open().condition, DiskCondition::Intact);
 }

@@ -63,7 +63,7 @@ impl Fixture {
         let fixture = Self(TempDir::new().unwrap());
         let pieces = [&[Partition(0)][..], &[], &[Partition(1), Partition::SHARD]];
         let rows = pieces.map(|partitions| create_run(partitions, 1, 0..GENESIS_ROW_COUNT, 0)).into();
-        mojave_storage::write_genesis_store(fixture.get_path("genesis"), rows).unwrap();
+        mojave_storage::write_genesis_store(fixture.get_path("genesis"), NETWORK_ID, ID.shard, rows).unwrap();
         mojave_storage::initialize(fixture.get_path("data"), fixture.get_path("genesis"), NETWORK_ID, ID)
             .unwrap();
         fixture

@@ -159,7 +159,9 @@ impl Database {
     pub fn create_checkpoint(&self, path: &Path) -> Result<()> {
         Checkpoint::new(&self.database)
             .and_then(|checkpoint| checkpoint.create_checkpoint(path))
-            .context("create checkpoint", path)
+            .context("create checkpoint", path)?;
+        // RocksDB renames the directory to `path`, and syncs it but not its parent.
+        files::sync_parent(path)
     }
 }
 

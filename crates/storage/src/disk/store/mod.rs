@@ -13,7 +13,7 @@ use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader};
 
 use self::database::Database;
 use self::options::Expiry;
-pub use self::tables::write_genesis_store;
+pub use self::tables::{list_genesis_tables, write_genesis_store};
 use super::error::{Result, StorageError, stop_process};
 use super::files;
 
@@ -58,10 +58,6 @@ pub struct DiskStore {
 }
 
 impl DiskStore {
-    pub fn list_genesis_tables(genesis_store: &Path) -> Result<Vec<PathBuf>> {
-        tables::list_genesis_tables(genesis_store)
-    }
-
     pub fn create(path: &Path, genesis_tables: &[PathBuf]) -> Result<()> {
         for directory in [path, &path.join(DATABASES_NAME), &path.join(CHECKPOINTS_NAME)] {
             files::create_directory(directory)?;

@@ -3,6 +3,9 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::Digest;
+use mojave_types::ShardId;
 use mojave_types::storage::{ChangeSet, Partition};
 use rayon::prelude::*;
 use rocksdb::{Options, SstFileWriter};
@@ -11,8 +14,15 @@ use super::options::create_table_options;
 use crate::disk::error::{Context, Result, StorageError};
 use crate::disk::files;
 
-/// The list of tables in a genesis store. It is written last.
+/// The file with a genesis store's [`GenesisIndex`]. It is written last.
 const INDEX_NAME: &str = "tables";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct GenesisIndex {
+    network_id: Digest,
+    shard: ShardId,
+    table_names: Vec<String>,
+}
 
 /// Writes `rows` to the table `STEM.sst`, except that rows from `split_key` on go to `STEM-2.sst`.
 /// Returns the tables that are not empty.
@@ -55,7 +65,12 @@ pub fn load_into_page_cache(path: &Path) -> Result<()> {
 }
 
 /// Writes the initial rows of a shard, one piece per thread. The key ranges of the pieces must not overlap.
-pub fn write_genesis_store(path: impl AsRef<Path>, rows: Vec<Box<dyn ChangeSet>>) -> Result<()> {
+pub fn write_genesis_store(
+    path: impl AsRef<Path>,
+    network_id: Digest,
+    shard: ShardId,
+    rows: Vec<Box<dyn ChangeSet>>,
+) -> Result<()> {
     let path = path.as_ref();
     files::create_directory(path)?;
     // Data directories may link the old tables, so they must be unlinked and not overwritten.
@@ -72,13 +87,14 @@ pub fn write_genesis_store(path: impl AsRef<Path>, rows: Vec<Box<dyn ChangeSet>>
     };
     let pieces: Vec<Vec<PathBuf>> =
         rows.into_par_iter().with_max_len(1).enumerate().map(write_piece).collect::<Result<_>>()?;
-    let names: Vec<_> =
-        pieces.iter().flatten().filter_map(|table_path| table_path.file_name()?.to_str()).collect();
-    files::write_value(&path.join(INDEX_NAME), &names)
+    let names = pieces.iter().flatten().filter_map(|table_path| table_path.file_name()?.to_str());
+    let table_names = names.map(str::to_owned).collect();
+    files::write_value(&path.join(INDEX_NAME), &GenesisIndex { network_id, shard, table_names })
 }
 
-pub fn list_genesis_tables(path: &Path) -> Result<Vec<PathBuf>> {
-    let names: Vec<String> = files::read_value(&path.join(INDEX_NAME)).map_err(|error| match error {
+/// Fails unless the store holds the initial state of `shard` in the network `network_id`.
+pub fn list_genesis_tables(path: &Path, network_id: Digest, shard: ShardId) -> Result<Vec<PathBuf>> {
+    let index: GenesisIndex = files::read_value(&path.join(INDEX_NAME)).map_err(|error| match error {
         StorageError::Damaged { .. } => StorageError::Io {
             action: "use the genesis store",
             path: path.to_owned(),
@@ -86,5 +102,12 @@ pub fn list_genesis_tables(path: &Path) -> Result<Vec<PathBuf>> {
         },
         error => error,
     })?;
-    Ok(names.iter().map(|name| path.join(name)).collect())
+    if (index.network_id, index.shard) != (network_id, shard) {
+        return Err(StorageError::WrongGenesisStore {
+            path: path.to_owned(),
+            expected: format!("shard {shard} of network {network_id}"),
+            actual: format!("shard {} of network {}", index.shard, index.network_id),
+        });
+    }
+    Ok(index.table_names.iter().map(|name| path.join(name)).collect())
 }
