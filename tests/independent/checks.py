@@ -1,0 +1,207 @@
+"""One function per promise of docs/guarantees.md and docs/indexer.md. Each raises `ViolationError`."""
+
+import hashlib
+from bisect import bisect_right
+from collections import Counter, defaultdict
+
+import mojave_ledger as mojave
+
+from history import History, Read, RequestKey, ViolationError, get_key, require_equal
+from model import AccountState, Model, Version
+
+# The layout of a block header, with which a proof starts (docs/wire-format.md).
+HEADER_BYTES = 262
+PARENT_HASH = slice(10, 42)
+FINAL_ERROR_CODES = ("bad_signature", "malformed", "invalid_parameter", "invalid_proof", "outcome_unknown")
+
+
+def check_single_outcome(history: History) -> None:
+    """Across resends, conflicting bodies, restarts and moves, a key has one body and one final outcome."""
+    digests: dict[RequestKey, str] = {}
+    final_outcomes: dict[RequestKey, object] = {}
+    for outcome in history.list_outcomes():
+        key = get_key(outcome)
+        require_equal(outcome.digest, digests.setdefault(key, outcome.digest), ("the digest of", key))
+        if outcome.status != "saved":
+            result = (outcome.status, outcome.rejection, outcome.seats)
+            require_equal(result, final_outcomes.setdefault(key, result), ("the outcome of", key))
+    for answer in history.answers:
+        submission = history.submissions[answer.digest]
+        is_pruned = submission.kind == "backdated" and answer.error_code == "outcome_unknown"
+        if submission.kind != "forged" and answer.error_code in FINAL_ERROR_CODES and not is_pruned:
+            raise ViolationError(f"the valid request {submission.body} was refused as {answer.error_code}")
+    for submission in history.submissions.values():
+        if submission.kind == "valid" and submission.key not in final_outcomes:
+            raise ViolationError(f"{submission.body} has no final outcome")
+
+
+def check_saved_never_reverts(history: History) -> None:
+    """Every certified outcome is in the final log, whose blocks form one chain per shard."""
+    hops = history.group_feed_by_request()
+    headers: dict[tuple[int, int], bytes] = {}
+    for outcome in history.list_outcomes():
+        results = [(hop.status, hop.rejection) for hop in hops.get(get_key(outcome), [])]
+        if (outcome.status, outcome.rejection) not in results:
+            raise ViolationError(f"{outcome} is not among the request's hops {results}")
+        header = outcome.proof[:HEADER_BYTES]
+        require_equal(header, headers.setdefault((outcome.shard, outcome.height), header), ("the header of", outcome))
+    for (shard, height), header in headers.items():
+        if parent := headers.get((shard, height - 1)):
+            parent_hash = hashlib.sha256(b"mojave/header:" + parent).digest()
+            require_equal(header[PARENT_HASH], parent_hash, f"the parent of block {height} of shard {shard}")
+
+
+def check_execution(history: History) -> None:
+    """Every entry, every sold seat and the final state equal the model's."""
+    model = Model(history)
+    for outcome in history.list_outcomes():
+        if outcome.status == "settled":
+            require_equal(outcome.seats, model.sold_seats.get(get_key(outcome), []), ("the seats of", outcome))
+    require_equal(set(history.accounts), set(model.accounts), "the accounts")
+    for name, state in model.accounts.items():
+        for value in (history.accounts[name], history.tickets[name]):
+            if not matches_state(value, state):
+                raise ViolationError(f"the final state of {name}: expected {state}, got {value}")
+    expected_seats = {event: sorted(state.unsold_seats) for event, state in model.events.items()}
+    require_equal(history.unsold_seats, expected_seats, "the unsold seats")
+
+
+def check_conservation(history: History) -> None:
+    """The final balances add up to the supply, and each issued seat exists exactly once."""
+    supply = sum(balance for _, balance in history.genesis_accounts.values())
+    require_equal(sum(account.balance for account in history.accounts.values()), supply, "the total balance")
+    surplus = Counter(ticket.id for tickets in history.tickets.values() for ticket in tickets)
+    surplus.update(mojave.TicketId(event, seat) for event, seats in history.unsold_seats.items() for seat in seats)
+    for digest in {outcome.digest for outcome in history.list_outcomes() if outcome.status == "settled"}:
+        body = history.submissions[digest].body
+        if isinstance(body.operation, mojave.IssueTickets):
+            event, seats = mojave.EventId(body.sender, body.operation.event_number), body.operation.range
+            surplus.subtract(mojave.TicketId(event, seats.first_seat + index) for index in range(seats.seat_count))
+    require_equal({ticket: count for ticket, count in surplus.items() if count}, {}, "surplus tickets")
+
+
+def check_purchases(history: History) -> None:
+    """A buyer pays if and only if the tickets are delivered. No price in the workload is 0."""
+    hops = history.group_feed_by_request()
+    for outcome in history.list_outcomes():
+        if isinstance(history.submissions[outcome.digest].body.operation, mojave.Purchase):
+            if outcome.status == "saved":
+                continue
+            buyer_hops = [hop for hop in hops.get(get_key(outcome), []) if hop.kind != "order"]
+            payment = -sum(hop.balance_change for hop in buyer_hops)
+            seats = [ticket.seat for hop in buyer_hops if hop.kind == "delivery" for ticket in hop.tickets]
+            is_settled = outcome.status == "settled"
+            require_equal((payment != 0, bool(seats), seats), (is_settled, is_settled, outcome.seats), buyer_hops)
+
+
+def check_statements(history: History) -> None:
+    """The feed has no gap, and each statement is the account's part of it and adds up to the balance."""
+    entries = defaultdict(list)
+    for index, entry in enumerate(history.feed):
+        require_equal(entry.sequence, history.feed[0].sequence + index, ("the sequence of", entry))
+        entries[entry.account].append(entry)
+    for name, account in history.accounts.items():
+        if history.statements[name][::-1] != entries[name]:
+            raise ViolationError(f"the statement of {name} differs from the feed")
+        balance = history.genesis_accounts.get(name, ("", 0))[1]
+        for entry in entries[name]:
+            balance += entry.balance_change
+            require_equal(entry.balance, balance, ("the running balance of", entry))
+        require_equal(account.balance, balance, f"the balance of {name}")
+
+
+def check_lookups(history: History) -> None:
+    """A look-up shows the executed body, and is at least as far along as any outcome received before it began."""
+    hops = history.group_feed_by_request()
+    executed = history.find_executed_submissions()
+    answers = defaultdict(list)
+    for answer in history.answers:
+        if answer.outcome:
+            answers[get_key(answer.outcome)].append((answer.finished_at, answer.outcome.status))
+    for lookup in history.lookups:
+        known_statuses = {status for time, status in answers[lookup.key] if time < lookup.started_at}
+        record = lookup.record
+        if known_statuses and (record is None or (record.status == "saved" and known_statuses != {"saved"})):
+            raise ViolationError(f"{lookup} is older than the known statuses {known_statuses}")
+        if record:
+            if (record.status, record.rejection) not in [(h.status, h.rejection) for h in hops.get(lookup.key, [])]:
+                raise ViolationError(f"{lookup} matches no hop")
+            require_equal(record.digest, executed[lookup.key].signed.digest, lookup)
+
+
+def matches_state(value: mojave.Account | list[mojave.Ticket] | None, state: AccountState | None) -> bool:
+    if isinstance(value, list):
+        tickets = state.tickets if state else {}
+        return len(value) == len(tickets) and {ticket.id: ticket for ticket in value} == tickets
+    if value is None or state is None:
+        return value is None and state is None
+    actual = (value.balance, value.key, value.recovery_key, value.is_frozen)
+    return actual == (state.balance, state.key, state.recovery_key, state.is_frozen)
+
+
+class VersionIndex:
+    """Finds an account's newest version that is in a given prefix of each shard's log."""
+
+    def __init__(self, versions: list[Version]) -> None:
+        self._versions = versions
+        self._indexes: dict[int, list[int]] = defaultdict(list)
+        for index, version in enumerate(versions):
+            self._indexes[version.shard].append(index)
+
+    def find_newest(self, heights: dict[int, int]) -> int:
+        newest = 0
+        for shard, indexes in self._indexes.items():
+            if count := bisect_right(indexes, heights.get(shard, 0), key=lambda index: self._versions[index].height):
+                newest = max(newest, indexes[count - 1])
+        return newest
+
+    def match_read(self, read: Read, heights: dict[int, int]) -> Version:
+        """Returns the oldest version that explains `read`, which constrains later reads the least."""
+        first = self.find_newest(heights)
+        for index in range(first, len(self._versions)):
+            version = self._versions[index]
+            if version.not_before > read.finished_at:
+                break
+            if matches_state(read.value, version.state):
+                return version
+        raise ViolationError(f"{read} matches no version from {self._versions[first]} to the end of the read")
+
+
+def check_linearizability(history: History) -> None:
+    """Sweeps over time with the heights that any answer or read has revealed. Later calls must respect them."""
+    model = Model(history)
+    hops = history.group_feed_by_request()
+    indexes = {name: VersionIndex(versions) for name, versions in model.versions.items()}
+    executed = [item for item in history.find_executed_submissions().values() if item.key in hops]
+    events = [(read.started_at, "start_read", index) for index, read in enumerate(history.reads)]
+    events += [(read.finished_at, "stop_read", index) for index, read in enumerate(history.reads)]
+    events += [(answer.finished_at, "receive", index) for index, answer in enumerate(history.answers)]
+    events += [(submission.created_at, "create", index) for index, submission in enumerate(executed)]
+    heights: dict[int, int] = {}
+    matches: dict[int, Version] = {}
+    for _, event, index in sorted(events):
+        revealed: list[Version | mojave.Outcome | mojave.Entry] = []
+        if event == "start_read":
+            matches[index] = indexes[history.reads[index].account].match_read(history.reads[index], heights)
+        elif event == "stop_read":
+            revealed = [matches.pop(index)]
+        elif event == "create":
+            first_hop = hops[executed[index].key][0]
+            if first_hop.height <= heights.get(first_hop.shard, 0):
+                raise ViolationError(f"{first_hop} is in a block that was certified before the request was signed")
+        elif outcome := history.answers[index].outcome:
+            revealed = [outcome, *hops[get_key(outcome)][: 1 if outcome.status == "saved" else None]]
+        for block in revealed:
+            heights[block.shard] = max(heights.get(block.shard, 0), block.height)
+
+
+CHECKS = (
+    check_single_outcome,
+    check_saved_never_reverts,
+    check_execution,
+    check_conservation,
+    check_purchases,
+    check_statements,
+    check_lookups,
+    check_linearizability,
+)

@@ -1,0 +1,135 @@
+"""A test network of real processes on loopback, driven only through the `mojave` command."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import httpx
+
+SHARD_COUNT = 3
+COMMITTEE_SIZE = 4
+# It only ends a run that hangs. No check depends on its value.
+HANG_TIMEOUT_S = 240
+VALIDATORS = [f"{shard}-{index}" for shard in range(SHARD_COUNT) for index in range(COMMITTEE_SIZE)]
+SERVERS = ["gateway", "indexer"]
+# Frequent snapshots make a short run flush, release its log and use state sync.
+PARAMETERS = "[parameters]\nfee_bps = 250\nsnapshot_interval_ms = 2000\n"
+
+
+def find_free_ports(count: int) -> range:
+    """Returns consecutive ports below the ephemeral range, so that no connection takes one during a restart."""
+    while True:
+        first_port = random.SystemRandom().randrange(10_000, 32_000)
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            for port in range(first_port, first_port + count):
+                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return range(first_port, first_port + count)
+
+
+class Cluster:
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.directory = directory
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._executable = executable
+        self._environment = {**os.environ, "MOJAVE_NETWORK": str(directory), "NO_COLOR": "1"}
+        self._environment.pop("MOJAVE_DATABASE", None)
+        self._http = httpx.Client(trust_env=False)
+        ports = find_free_ports(2 * len(VALIDATORS) + len(SERVERS))
+        self._http_ports = dict(zip(VALIDATORS + SERVERS, ports[len(VALIDATORS) :], strict=True))
+        hosts = "".join(
+            f'[[hosts]]\naddress = "127.0.0.1"\nname = "h{index}"\nsite = "s{index}"\n'
+            f"first_port = {ports[index * SHARD_COUNT]}\n"
+            for index in range(COMMITTEE_SIZE)
+        )
+        header = f'name = "promises-{ports[0]}"\nshards = {SHARD_COUNT}\nvalidators_per_shard = {COMMITTEE_SIZE}\n'
+        (directory / "logs").mkdir()
+        (directory / "hosts.toml").write_text(header + hosts + PARAMETERS)
+        self.require_command("genesis", "--hosts", "hosts.toml", "--directory", ".", "--test-network")
+        self.require_command("host", "--directory", ".", "--initialize")
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [self._executable, *arguments],
+            cwd=self.directory,
+            env=self._environment,
+            capture_output=True,
+            text=True,
+            timeout=2 * HANG_TIMEOUT_S,
+        )
+
+    def require_command(self, *arguments: str) -> str:
+        result = self.run_command(*arguments)
+        if result.returncode != 0:
+            raise RuntimeError(f"mojave {arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
+        return result.stdout
+
+    def get_url(self, name: str) -> str:
+        return f"http://127.0.0.1:{self._http_ports[name]}"
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / "validators" / name / "data"
+
+    def start_processes(self, names: Iterable[str], *options: str) -> None:
+        for name in names:
+            address = f"127.0.0.1:{self._http_ports[name]}"
+            arguments = [name, "--listen", address]
+            if name in VALIDATORS:
+                arguments = ["validator", "--genesis", "genesis.json", "--key", f"validators/{name}/validator.key"]
+                arguments += ["--data-directory", f"validators/{name}/data", "--metrics-listen", address]
+                arguments += ["--genesis-store", f"genesis-stores/{name.partition('-')[0]}", "--stop-at-eof"]
+            with (self.directory / "logs" / f"{name}.log").open("ab") as log:
+                # The child keeps Python's ignored SIGXFSZ, so a write beyond RLIMIT_FSIZE returns an error.
+                self.processes[name] = subprocess.Popen(
+                    [self._executable, *arguments, *options],
+                    cwd=self.directory,
+                    env=self._environment,
+                    stdin=subprocess.PIPE,
+                    stdout=log,
+                    stderr=log,
+                    restore_signals=False,
+                )
+
+    def send_signal(self, names: Iterable[str], number: signal.Signals) -> None:
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def kill_processes(self, names: list[str]) -> None:
+        self.require_running()
+        self.send_signal(names, signal.SIGKILL)
+        for name in names:
+            self.processes.pop(name).communicate()
+
+    def close(self) -> None:
+        self.send_signal(self.processes, signal.SIGKILL)
+        while self.processes:
+            self.processes.popitem()[1].communicate()
+        self._http.close()
+
+    def require_running(self) -> None:
+        for name, process in self.processes.items():
+            if process.poll() is not None:
+                log = (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
+                raise RuntimeError(f"{name} exited by itself with {process.returncode}:\n{log[-2000:]}")
+
+    def wait_until(self, condition: Callable[[], bool], description: str) -> None:
+        deadline = time.monotonic() + HANG_TIMEOUT_S
+        while not condition():
+            self.require_running()
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"waited {HANG_TIMEOUT_S} s for {description}")
+            time.sleep(0.05)
+
+    def is_ready(self, name: str) -> bool:
+        try:
+            return self._http.get(self.get_url(name) + ("/v1/network" if name in SERVERS else "/ready")).is_success
+        except httpx.RequestError:
+            return False
+
+    def wait_until_ready(self, names: list[str]) -> None:
+        self.wait_until(lambda: all(map(self.is_ready, names)), f"{names} to be ready")

@@ -1,0 +1,167 @@
+"""The fault schedule. At most one validator per committee has a lost disk, an old disk or a Byzantine behavior."""
+
+import random
+import resource
+import shutil
+import signal
+import time
+from collections.abc import Iterable
+
+from cluster import COMMITTEE_SIZE, HANG_TIMEOUT_S, SERVERS, SHARD_COUNT, VALIDATORS, Cluster
+from recorder import Recorder
+
+EXIT_CODE_IO_ERROR = 74
+BLOCKS_PER_STEP = 8
+MIN_STEP_DURATION_S = 1.5
+BEHAVIORS = ["equivocate", "forge_items", "corrupt_snapshot", "withhold", "mutate_messages", "skip_signatures"]
+
+
+def list_committee(shard: int) -> list[str]:
+    return [f"{shard}-{index}" for index in range(COMMITTEE_SIZE)]
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._random = random.Random(seed)
+
+    def inject_all_faults(self) -> None:
+        for inject_fault in (
+            self.pause_validators,
+            self.kill_everything,
+            self.restore_old_disks,
+            self.stop_shards,
+            self.kill_random_subsets,
+            self.fail_disk_writes,
+            self.empty_disks,
+            self.run_byzantine_validators,
+        ):
+            started_at = time.monotonic()
+            inject_fault()
+            self._cluster.wait_until_ready(VALIDATORS + SERVERS)
+            self._cluster.require_command("audit", "--timeout", str(HANG_TIMEOUT_S))
+            request_count = len(self._recorder.history.submissions)
+            print(f"{inject_fault.__name__}: {time.monotonic() - started_at:.1f} s, {request_count} requests so far")
+
+    def _wait_for_progress(self, shards: Iterable[int] = range(SHARD_COUNT)) -> None:
+        """Promise 5: clients receive certificates of new blocks from each of `shards`."""
+        targets = {shard: self._recorder.heights[shard] + BLOCKS_PER_STEP for shard in shards}
+
+        def has_progressed() -> bool:
+            self._recorder.raise_client_errors()
+            return all(self._recorder.heights[shard] >= height for shard, height in targets.items())
+
+        time.sleep(MIN_STEP_DURATION_S)
+        self._cluster.wait_until(has_progressed, f"the heights {targets}")
+
+    def _pick_one_per_committee(self, excluded: Iterable[str] = ()) -> list[str]:
+        committees = (sorted(set(list_committee(shard)) - set(excluded)) for shard in range(SHARD_COUNT))
+        return [self._random.choice(committee) for committee in committees]
+
+    def _require_in_quorum(self, names: list[str]) -> None:
+        """Kills one peer of each of `names`, so that every certificate needs the signature of `names`."""
+        peers = self._pick_one_per_committee(excluded=names)
+        self._cluster.wait_until_ready(names)
+        self._cluster.kill_processes(peers)
+        self._wait_for_progress()
+        self._cluster.start_processes(peers)
+
+    def pause_validators(self) -> None:
+        names = self._pick_one_per_committee()
+        self._cluster.send_signal(names, signal.SIGSTOP)
+        self._wait_for_progress()
+        # The stale validators wake up just as their committees need them.
+        peers = self._pick_one_per_committee(excluded=names)
+        self._cluster.send_signal(peers, signal.SIGSTOP)
+        self._cluster.send_signal(names, signal.SIGCONT)
+        self._wait_for_progress()
+        self._cluster.send_signal(peers, signal.SIGCONT)
+
+    def kill_everything(self) -> None:
+        for names in (VALIDATORS + SERVERS, VALIDATORS):
+            self._cluster.kill_processes(names)
+            self._cluster.start_processes(names)
+            self._wait_for_progress()
+
+    def kill_random_subsets(self) -> None:
+        """Later kills hit validators that are still starting."""
+        for _ in range(8):
+            names = self._random.sample(VALIDATORS + SERVERS, self._random.randint(1, 6))
+            self._cluster.kill_processes(names)
+            self._cluster.start_processes(names)
+            time.sleep(self._random.uniform(0.05, 0.8))
+        self._wait_for_progress()
+
+    def stop_shards(self) -> None:
+        for shard in (self._random.randrange(1, SHARD_COUNT), 0):
+            self._cluster.kill_processes(list_committee(shard))
+            self._wait_for_progress(set(range(SHARD_COUNT)) - {shard})
+            self._cluster.start_processes(list_committee(shard))
+            self._wait_for_progress()
+
+    def restore_old_disks(self) -> None:
+        names = self._pick_one_per_committee()
+        directories = [self._cluster.get_data_directory(name) for name in names]
+        self._cluster.kill_processes(names)
+        for directory in directories:
+            shutil.copytree(directory, directory.with_name("backup"))
+        self._cluster.start_processes(names)
+        self._require_in_quorum(names)
+        self._cluster.wait_until_ready(VALIDATORS)
+        self._cluster.kill_processes(names)
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.with_name("backup").rename(directory)
+        self._cluster.start_processes(names)
+        self._require_in_quorum(names)
+
+    def empty_disks(self) -> None:
+        names = self._pick_one_per_committee()
+        self._cluster.kill_processes(names)
+        for name in names:
+            shutil.rmtree(self._cluster.get_data_directory(name))
+        self._cluster.start_processes(names)
+        time.sleep(self._random.uniform(0.1, 1.0))
+        # A crash during the recovery must not make the new directory look intact.
+        self._cluster.kill_processes(names)
+        self._cluster.start_processes(names)
+        self._require_in_quorum(names)
+
+    def fail_disk_writes(self) -> None:
+        """A file size limit of 0 stands for a full disk, which would take privileges to mount."""
+        names = sorted({*self._pick_one_per_committee(), *list_committee(self._random.randrange(SHARD_COUNT))})
+        for name in names:
+            resource.prlimit(self._cluster.processes[name].pid, resource.RLIMIT_FSIZE, (0, 0))
+        processes = [self._cluster.processes.pop(name) for name in names]
+        try:
+            # A validator that has lost its quorum may have nothing more to write, so f+1 of the committee suffice.
+            exit_count = len(names) - COMMITTEE_SIZE // 2
+            self._cluster.wait_until(lambda: sum(p.poll() is not None for p in processes) >= exit_count, "exits")
+            exit_codes = {process.poll() for process in processes} - {None}
+            if exit_codes != {EXIT_CODE_IO_ERROR}:
+                raise RuntimeError(f"expected exit code {EXIT_CODE_IO_ERROR} after a failed write, got {exit_codes}")
+        finally:
+            for process in processes:
+                process.kill()
+                process.communicate()
+        self._cluster.start_processes(names)
+        self._wait_for_progress()
+
+    def run_byzantine_validators(self) -> None:
+        names = self._pick_one_per_committee()
+        behaviors = self._random.sample(BEHAVIORS, len(BEHAVIORS))
+        for assignment in (behaviors[:SHARD_COUNT], behaviors[SHARD_COUNT:], ["equivocate"] * SHARD_COUNT):
+            self._cluster.kill_processes(names)
+            for name, behavior in zip(names, assignment, strict=True):
+                self._cluster.start_processes([name], "--behavior", behavior)
+            self._wait_for_progress()
+            self._wait_for_progress()
+            # A crash next to a Byzantine validator may stop the committee, but must cause no wrong answer.
+            peers = self._pick_one_per_committee(excluded=names)
+            self._cluster.kill_processes(peers)
+            time.sleep(MIN_STEP_DURATION_S)
+            self._cluster.start_processes(peers)
+            self._wait_for_progress()
+        self._cluster.kill_processes(names)
+        self._cluster.start_processes(names)

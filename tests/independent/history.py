@@ -1,0 +1,104 @@
+"""What clients sent and received during one run. Times are in seconds of the monotonic clock."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+import mojave_ledger as mojave
+
+RequestKey = tuple[str, str]
+"""The sender and the request id."""
+
+SubmissionKind = Literal["valid", "backdated", "forged"]
+"""A backdated id leaves the retention period during the run. A forged request has a bad signature or a foreign key."""
+
+
+class ViolationError(Exception):
+    """The history contradicts a promise."""
+
+
+def require_equal(actual: object, expected: object, subject: object) -> None:
+    if actual != expected:
+        raise ViolationError(f"{subject}: expected {expected}, got {actual}")
+
+
+@dataclass(frozen=True, slots=True)
+class Submission:
+    signed: mojave.SignedRequest
+    body: mojave.Request
+    public_key: str
+    kind: SubmissionKind
+    created_at: float
+
+    @property
+    def key(self) -> RequestKey:
+        return self.body.sender, self.body.request_id
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """The result of sending the body with `digest` once. `outcome` is certified, and may be that of another body."""
+
+    digest: str
+    outcome: mojave.Outcome | None
+    error_code: str | None
+    finished_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class Read:
+    """A read of an account, or of all its tickets in one page."""
+
+    account: str
+    value: mojave.Account | list[mojave.Ticket] | None
+    started_at: float
+    finished_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class Lookup:
+    key: RequestKey
+    record: mojave.RequestRecord | None
+    started_at: float
+
+
+@dataclass
+class History:
+    """`submissions` is indexed by digest. The fields from `accounts` on are read after the load has drained."""
+
+    genesis_accounts: dict[str, tuple[str, int]]
+    registrar: str
+    fee_account: str
+    fee_bps: int
+    submissions: dict[str, Submission] = field(default_factory=dict)
+    answers: list[Answer] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    lookups: list[Lookup] = field(default_factory=list)
+    feed: list[mojave.Entry] = field(default_factory=list)
+    accounts: dict[str, mojave.Account] = field(default_factory=dict)
+    tickets: dict[str, list[mojave.Ticket]] = field(default_factory=dict)
+    unsold_seats: dict[mojave.EventId, list[int]] = field(default_factory=dict)
+    statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
+
+    def list_outcomes(self) -> list[mojave.Outcome]:
+        return [answer.outcome for answer in self.answers if answer.outcome]
+
+    def group_feed_by_request(self) -> dict[RequestKey, list[mojave.Entry]]:
+        """Leaves out royalties and fees, which a final outcome does not wait for."""
+        hops: dict[RequestKey, list[mojave.Entry]] = {}
+        for entry in self.feed:
+            if entry.kind not in ("royalty", "fee"):
+                hops.setdefault(get_key(entry), []).append(entry)
+        return hops
+
+    def find_executed_submissions(self) -> dict[RequestKey, Submission]:
+        """Returns the body that a certificate names for each key, or else the key's only backdated body."""
+        executed = {item.key: item for item in self.submissions.values() if item.kind == "backdated"}
+        for outcome in self.list_outcomes():
+            if outcome.digest not in self.submissions:
+                raise ViolationError(f"no client sent the body of {outcome}")
+            executed[get_key(outcome)] = self.submissions[outcome.digest]
+        return executed
+
+
+def get_key(item: mojave.Entry | mojave.Outcome) -> RequestKey:
+    return item.sender, item.request_id

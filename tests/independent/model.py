@@ -1,0 +1,277 @@
+"""A sequential ledger, written from docs/requests.md. It takes only the order of hops and their time from the feed."""
+
+import re
+from collections import Counter
+from dataclasses import dataclass, field, replace
+
+import mojave_ledger as mojave
+
+from history import History, RequestKey, Submission, ViolationError, get_key, require_equal
+
+BASIS_POINTS = 10_000
+KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount)
+TicketOperation = (
+    mojave.ListTicket | mojave.CancelListing | mojave.RedeemTicket | mojave.TransferTicket | mojave.RefundTicket
+)
+
+
+@dataclass(frozen=True, slots=True)
+class AccountState:
+    balance: int
+    key: str
+    recovery_key: str | None = None
+    is_frozen: bool = False
+    tickets: dict[mojave.TicketId, mojave.Ticket] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """An account's state at the end of a block that has an entry on it."""
+
+    shard: int
+    height: int
+    state: AccountState | None
+    not_before: float
+
+
+@dataclass
+class EventState:
+    issued_seats: set[int] = field(default_factory=set)
+    unsold_seats: dict[int, mojave.SeatRange] = field(default_factory=dict)
+    opening_times_ms: list[int] = field(default_factory=list)
+    is_cancelled: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    kind: str
+    account: str
+    amount: int = 0
+    tickets: tuple[mojave.Ticket, ...] = ()
+    rejection: str | None = None
+
+
+class RejectionError(Exception):
+    """Its argument is the rejection code."""
+
+
+def reject_if(condition: bool, code: str) -> None:
+    if condition:
+        raise RejectionError(code)
+
+
+def mark_held(ticket: mojave.Ticket) -> mojave.Ticket:
+    return replace(ticket, state="held", price=None)
+
+
+class Model:
+    """Replays a history's feed, and raises `ViolationError` at the first entry that differs from its own."""
+
+    def __init__(self, history: History) -> None:
+        self.accounts = {name: AccountState(balance, key) for name, (key, balance) in history.genesis_accounts.items()}
+        self.events: dict[mojave.EventId, EventState] = {}
+        self.versions = {name: [Version(0, 0, state, 0.0)] for name, state in self.accounts.items()}
+        self.sold_seats: dict[RequestKey, list[int]] = {}
+        self._history = history
+        self._submissions = history.find_executed_submissions()
+        # None marks a finished request.
+        self._next_receipts: dict[RequestKey, Receipt | None] = {}
+        # A royalty or a fee may precede its sale in the feed, so these are matched at the end.
+        self._unmatched_payouts: Counter[tuple[RequestKey, str, str, int]] = Counter()
+        for entry in history.feed:
+            self._replay_entry(entry)
+        require_equal({key: item for key, item in self._next_receipts.items() if item}, {}, "lost receipts")
+        require_equal({key: count for key, count in self._unmatched_payouts.items() if count}, {}, "unmatched payouts")
+
+    def _replay_entry(self, entry: mojave.Entry) -> None:
+        submission = self._submissions.get(get_key(entry))
+        if submission is None or submission.kind == "forged":
+            raise ViolationError(f"no valid request has a certificate for {entry}")
+        balance_before = self._get_balance(entry.account)
+        result = self._apply_hop(entry, submission)
+        state = self.accounts.get(entry.account)
+        balance = self._get_balance(entry.account)
+        actual = (entry.status, entry.rejection, entry.balance_change, entry.balance)
+        require_equal(actual, (*result, balance - balance_before, balance), (entry, submission.body))
+        versions = self.versions.setdefault(entry.account, [Version(0, 0, None, 0.0)])
+        not_before = max(versions[-1].not_before, submission.created_at)
+        if (versions[-1].shard, versions[-1].height) == (entry.shard, entry.height):
+            versions.pop()
+        versions.append(Version(entry.shard, entry.height, state, not_before))
+
+    def _apply_hop(self, entry: mojave.Entry, submission: Submission) -> tuple[str, str | None]:
+        """Returns the hop's status and rejection code."""
+        key = submission.key
+        if entry.kind in ("royalty", "fee"):
+            self._unmatched_payouts[key, entry.kind, entry.account, entry.balance_change] -= 1
+            self._update_account(entry.account, entry.balance_change)
+            return "saved", None
+        receipt = self._next_receipts.get(key)
+        if key in self._next_receipts and receipt is None:
+            raise ViolationError(f"a finished request was applied again: {entry}")
+        operation_name = re.sub(r"\B([A-Z])", r"_\1", type(submission.body.operation).__name__).lower()
+        expected_hop = (receipt.kind, receipt.account) if receipt else (operation_name, submission.body.sender)
+        require_equal((entry.kind, entry.account), expected_hop, entry)
+        self._next_receipts[key] = None
+        try:
+            if receipt:
+                self._next_receipts[key] = self._apply_receipt(receipt, submission, entry.ledger_time_ms)
+            else:
+                self._next_receipts[key] = self._apply_request(submission, entry.ledger_time_ms)
+        except RejectionError as error:
+            return "rejected", str(error)
+        return "saved" if self._next_receipts[key] else "settled", None
+
+    def _get_balance(self, account: str) -> int:
+        return self.accounts[account].balance if account in self.accounts else 0
+
+    def _update_account(
+        self,
+        account: str,
+        balance_change: int = 0,
+        stored: tuple[mojave.Ticket, ...] = (),
+        removed: tuple[mojave.Ticket, ...] = (),
+    ) -> None:
+        state = self.accounts[account]
+        tickets = dict(state.tickets) if stored or removed else state.tickets
+        for ticket in removed:
+            del tickets[ticket.id]
+        tickets.update((ticket.id, ticket) for ticket in stored)
+        self.accounts[account] = replace(state, balance=state.balance + balance_change, tickets=tickets)
+
+    def _apply_request(self, submission: Submission, time_ms: int) -> Receipt | None:
+        sender, operation, expiry_ms = submission.body.sender, submission.body.operation, submission.body.expires_at_ms
+        state = self.accounts.get(sender)
+        if state is None or submission.public_key not in (state.key, state.recovery_key):
+            raise ViolationError(f"key {submission.public_key} does not control the sender of {submission.body}")
+        reject_if(expiry_ms is not None and time_ms > expiry_ms, "expired")
+        if not isinstance(operation, KEY_OPERATIONS):
+            reject_if(state.is_frozen, "account_frozen")
+            reject_if(submission.public_key != state.key, "not_authorized")
+        is_restricted = state.recovery_key not in (None, submission.public_key)
+        match operation:
+            case mojave.OpenAccount():
+                reject_if(sender != self._history.registrar, "not_authorized")
+                return Receipt("open", operation.account)
+            case mojave.Transfer(to=account, amount=amount) | mojave.Purchase(seller=account, max_total=amount):
+                reject_if(state.balance < amount, "insufficient_funds")
+                self._update_account(sender, -amount)
+                return Receipt("credit" if isinstance(operation, mojave.Transfer) else "order", account, amount)
+            case mojave.FreezeAccount():
+                self.accounts[sender] = replace(state, is_frozen=True)
+            case mojave.UnfreezeAccount():
+                reject_if(is_restricted, "not_authorized")
+                self.accounts[sender] = replace(state, is_frozen=False)
+            case mojave.RotateKey(key, recovery_key):
+                reject_if(is_restricted and (state.is_frozen or recovery_key is not None), "not_authorized")
+                self.accounts[sender] = replace(state, key=key, recovery_key=recovery_key or state.recovery_key)
+            case mojave.IssueTickets(number, seat_range):
+                event = self.events.setdefault(mojave.EventId(sender, number), EventState())
+                seats = range(seat_range.first_seat, seat_range.first_seat + seat_range.seat_count)
+                reject_if(event.is_cancelled, "event_cancelled")
+                reject_if(not event.issued_seats.isdisjoint(seats), "seats_already_issued")
+                event.issued_seats.update(seats)
+                event.unsold_seats.update(dict.fromkeys(seats, seat_range))
+                event.opening_times_ms.append(seat_range.opens_at_ms)
+            case mojave.CancelEvent(number):
+                self._get_running_event(mojave.EventId(sender, number)).is_cancelled = True
+            case _:
+                return self._apply_ticket_operation(sender, operation)
+        return None
+
+    def _get_running_event(self, event: mojave.EventId) -> EventState:
+        reject_if(event not in self.events, "unknown_event")
+        reject_if(self.events[event].is_cancelled, "event_cancelled")
+        return self.events[event]
+
+    def _apply_ticket_operation(self, sender: str, operation: TicketOperation) -> Receipt | None:
+        ticket = self.accounts[sender].tickets.get(operation.ticket)
+        if ticket is None or ticket.state == "void":
+            raise RejectionError("ticket_not_held")
+        reject_if(ticket.state == "redeemed", "ticket_redeemed")
+        if isinstance(operation, mojave.CancelListing):
+            reject_if(ticket.state == "held", "ticket_not_listed")
+            self._update_account(sender, stored=(mark_held(ticket),))
+            return None
+        reject_if(ticket.state == "listed", "ticket_listed")
+        match operation:
+            case mojave.ListTicket(price=price):
+                reject_if(sender == ticket.id.event.issuer, "not_authorized")
+                reject_if(price > ticket.terms.resale_cap, "above_resale_cap")
+                self._update_account(sender, stored=(replace(ticket, state="listed", price=price),))
+            case mojave.RedeemTicket():
+                self._update_account(sender, stored=(replace(ticket, state="redeemed"),))
+            case mojave.TransferTicket(to=recipient):
+                self._update_account(sender, removed=(ticket,))
+                return Receipt("ticket", recipient, tickets=(ticket,))
+            case mojave.RefundTicket():
+                self._update_account(sender, removed=(ticket,))
+                return Receipt("refund_claim", ticket.id.event.issuer, tickets=(ticket,))
+        return None
+
+    def _apply_receipt(self, receipt: Receipt, submission: Submission, time_ms: int) -> Receipt | None:
+        sender, operation = submission.body.sender, submission.body.operation
+        if isinstance(operation, mojave.OpenAccount):
+            reject_if(receipt.account in self.accounts, "account_exists")
+            self.accounts[receipt.account] = AccountState(0, operation.key, operation.recovery_key)
+            return None
+        try:
+            reject_if(receipt.account not in self.accounts, "unknown_recipient")
+            if receipt.kind == "order" and isinstance(operation, mojave.Purchase):
+                return self._apply_order(submission.key, operation, time_ms)
+            if receipt.kind == "refund_claim":
+                return self._apply_refund_claim(sender, receipt.tickets[0])
+        except RejectionError as error:
+            kind = "return_ticket" if receipt.tickets else "return"
+            return replace(receipt, kind=kind, account=sender, rejection=str(error))
+        self._update_account(receipt.account, receipt.amount, stored=receipt.tickets)
+        if receipt.rejection:
+            raise RejectionError(receipt.rejection)
+        return None
+
+    def _apply_refund_claim(self, holder: str, ticket: mojave.Ticket) -> Receipt:
+        issuer, price = ticket.id.event.issuer, ticket.terms.face_price
+        reject_if(not self.events[ticket.id.event].is_cancelled, "event_not_cancelled")
+        reject_if(self.accounts[issuer].is_frozen or self.accounts[issuer].balance < price, "issuer_cannot_pay")
+        self._update_account(issuer, -price, stored=(replace(ticket, state="void"),))
+        return Receipt("refund", holder, price)
+
+    def _select_unsold_tickets(self, order: mojave.Purchase, time_ms: int) -> tuple[mojave.Ticket, ...]:
+        event = self._get_running_event(order.event)
+        unsold = event.unsold_seats
+        if isinstance(order.seats, mojave.NamedSeats):
+            seats = order.seats.numbers
+            for seat in seats:
+                reject_if(seat not in unsold, "seat_unavailable")
+                reject_if(time_ms < unsold[seat].opens_at_ms, "sale_not_open")
+        else:
+            reject_if(time_ms < min(event.opening_times_ms), "sale_not_open")
+            seats = sorted(seat for seat in unsold if time_ms >= unsold[seat].opens_at_ms)[: order.seats.count]
+            reject_if(len(seats) < order.seats.count, "seat_unavailable")
+        return tuple(
+            mojave.Ticket(mojave.TicketId(order.event, seat), unsold[seat].terms, "held", None) for seat in seats
+        )
+
+    def _select_listed_tickets(self, order: mojave.Purchase) -> tuple[mojave.Ticket, ...]:
+        if not isinstance(order.seats, mojave.NamedSeats):
+            raise RejectionError("seat_unavailable")
+        held = self.accounts[order.seller].tickets
+        ids = [mojave.TicketId(order.event, seat) for seat in order.seats.numbers]
+        reject_if(any(ticket not in held or held[ticket].state != "listed" for ticket in ids), "seat_unavailable")
+        return tuple(held[ticket] for ticket in ids)
+
+    def _apply_order(self, key: RequestKey, order: mojave.Purchase, time_ms: int) -> Receipt:
+        reject_if(self.accounts[order.seller].is_frozen, "seat_unavailable")
+        is_primary = order.seller == order.event.issuer
+        tickets = self._select_unsold_tickets(order, time_ms) if is_primary else self._select_listed_tickets(order)
+        total = sum(ticket.terms.face_price if ticket.price is None else ticket.price for ticket in tickets)
+        reject_if(total > order.max_total, "price_too_high")
+        royalty = sum((ticket.price or 0) * ticket.terms.royalty_bps // BASIS_POINTS for ticket in tickets)
+        fee = min(total * self._history.fee_bps // BASIS_POINTS, total - royalty)
+        self._update_account(order.seller, total - royalty - fee, removed=() if is_primary else tickets)
+        self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
+        for seat in self.sold_seats[key] if is_primary else []:
+            del self.events[order.event].unsold_seats[seat]
+        for payout in (("royalty", order.event.issuer, royalty), ("fee", self._history.fee_account, fee)):
+            self._unmatched_payouts[(key, *payout)] += payout[2] > 0
+        return Receipt("delivery", key[0], order.max_total - total, tuple(map(mark_held, tickets)))

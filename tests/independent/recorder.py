@@ -1,0 +1,225 @@
+"""Clients that write, resend, read, follow the feed, move buckets and audit, and record all of it."""
+
+import contextlib
+import json
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import mojave_ledger as mojave
+
+from cluster import HANG_TIMEOUT_S, SERVERS, SHARD_COUNT, Cluster
+from history import Answer, History, Lookup, Read, Submission
+from workload import INITIAL_BALANCE, Workload
+
+WRITER_COUNT = 6
+READER_COUNT = 4
+REQUESTS_PER_BATCH = 15
+MIN_BATCH_INTERVAL_S = 0.15
+# Short, so that many calls end unresolved and are resent through the other server.
+CALL_TIMEOUT_S = 1.5
+PAGE_SIZE = 1000
+READ_ERROR_CODES = ("timeout", "overloaded", "unavailable", "unreachable", "outcome_unknown")
+
+
+@contextlib.contextmanager
+def ignore_read_errors() -> Iterator[None]:
+    """Ignores the errors that a fault or a pruned id may cause."""
+    try:
+        yield
+    except mojave.LedgerError as error:
+        if error.code not in READ_ERROR_CODES:
+            raise
+
+
+class Recorder:
+    """`heights` has each shard's highest block that a client has a certificate of."""
+
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        genesis_path = cluster.directory / "genesis.json"
+        network = mojave.Network.load(genesis_path)
+        accounts = {a["id"]: (a["key"], a["balance"]) for a in json.loads(genesis_path.read_text())["accounts"]}
+        self.history = History(accounts, network.registrar, network.fee_account, network.fee_bps)
+        self.heights = [0] * SHARD_COUNT
+        self.abort_count = 0
+        self._cluster = cluster
+        self._random = random.Random(seed)
+        self._workload = Workload(network.id, seed)
+        self._ledgers = [mojave.Ledger(cluster.get_url(name), network, CALL_TIMEOUT_S) for name in SERVERS]
+        self._indexer = mojave.Ledger(cluster.get_url("indexer"), network, HANG_TIMEOUT_S)
+        self._lock = threading.Lock()
+        self._send_queue: deque[Submission] = deque()
+        self._created: list[Submission] = []
+        self._resolved_digests: set[str] = set()
+        self._feed_cursor: str | None = None
+        self._futures: list[Future[None]] = []
+
+    def close(self) -> None:
+        for ledger in (*self._ledgers, self._indexer):
+            ledger.close()
+
+    def _register_submissions(self, submissions: list[Submission]) -> list[Submission]:
+        self.history.submissions.update((submission.signed.digest, submission) for submission in submissions)
+        self._created += submissions
+        return submissions
+
+    def _submit_batch(
+        self, ledger: mojave.Ledger, batch: list[Submission], wait_for: mojave.WaitFor = "settled"
+    ) -> list[Submission]:
+        """Records the answers, and returns the submissions that need a resend."""
+        results = ledger.submit_batch([submission.signed for submission in batch], wait_for=wait_for)
+        finished_at = time.monotonic()
+        unresolved = []
+        with self._lock:
+            for submission, result in zip(batch, results, strict=True):
+                code = result.code if isinstance(result, mojave.LedgerError) else None
+                if isinstance(result, mojave.Outcome):
+                    outcome: mojave.Outcome | None = result
+                else:
+                    outcome = result.outcome if isinstance(result, mojave.RejectedError) else result.saved
+                digest = submission.signed.digest
+                self.history.answers.append(Answer(digest, outcome, code, finished_at))
+                if outcome:
+                    self.heights[outcome.shard] = max(self.heights[outcome.shard], outcome.height)
+                if outcome and outcome.status == "settled" and code is None and digest not in self._resolved_digests:
+                    self._workload.observe_settlement(submission.body, outcome.seats)
+                is_final = (
+                    outcome and (outcome.status != "saved" or code == "id_conflict")
+                ) or code == "outcome_unknown"
+                if is_final or submission.kind == "forged":
+                    self._resolved_digests.add(digest)
+                else:
+                    unresolved.append(submission)
+        return unresolved
+
+    def _resolve_submissions(self, submissions: list[Submission]) -> None:
+        def resend_unresolved() -> bool:
+            submissions[:] = self._submit_batch(self._indexer, submissions)
+            return not submissions
+
+        self._cluster.wait_until(resend_unresolved, "the final outcome of every request")
+
+    def open_wallets(self) -> None:
+        registrar, treasury = (
+            mojave.Signer.load(self._cluster.directory / "keys" / f"{name}.key") for name in ("registrar", "treasury")
+        )
+        self._resolve_submissions(self._register_submissions(self._workload.create_openings(registrar)))
+        top_ups = [mojave.Transfer(wallet.account, INITIAL_BALANCE) for wallet in self._workload.wallets]
+        self._resolve_submissions(
+            self._register_submissions([self._workload.sign_request(treasury, t) for t in top_ups])
+        )
+
+    def _write_batch(self) -> None:
+        started_at = time.monotonic()
+        with self._lock:
+            batch = [self._send_queue.popleft() for _ in range(min(len(self._send_queue), 3 * REQUESTS_PER_BATCH))]
+            batch += self._random.sample(self._created, 2) + self._random.sample(self._created[-200:], 2)
+            for _ in range(REQUESTS_PER_BATCH):
+                first, *conflicting = self._register_submissions(self._workload.create_requests())
+                batch.append(first)
+                self._send_queue.extendleft(conflicting)
+        wait_for: mojave.WaitFor = "saved" if self._random.random() < 0.3 else "settled"
+        unresolved = self._submit_batch(self._random.choice(self._ledgers), batch, wait_for)
+        with self._lock:
+            self._send_queue.extend(unresolved)
+        time.sleep(max(0.0, started_at + MIN_BATCH_INTERVAL_S - time.monotonic()))
+
+    def _read_once(self) -> None:
+        """Reads what the newest answer touched, which is where a stale read would show."""
+        ledger, draw = self._random.choice(self._ledgers), self._random.random()
+        submission = self.history.submissions[self._random.choice(self.history.answers[-20:]).digest]
+        account = submission.body.sender
+        time.sleep(0.01)
+        started_at = time.monotonic()
+        with ignore_read_errors():
+            if draw < 0.25:
+                self.history.lookups.append(Lookup(submission.key, ledger.get_request(*submission.key), started_at))
+                return
+            value = (
+                ledger.get_account(account) if draw < 0.9 else list(ledger.list_tickets(account, page_size=PAGE_SIZE))
+            )
+            if not isinstance(value, list) or len(value) < PAGE_SIZE:
+                self.history.reads.append(Read(account, value, started_at, time.monotonic()))
+
+    def _read_feed(self, ledger: mojave.Ledger) -> int:
+        """Appends the next page to the history, and returns its length."""
+        page = ledger.read_changes(self._feed_cursor)
+        self.history.feed += page.items
+        self._feed_cursor = page.next_cursor
+        return len(page.items)
+
+    def _follow_feed(self) -> None:
+        with ignore_read_errors():
+            self._read_feed(self._ledgers[SERVERS.index("indexer")])
+        time.sleep(0.1)
+
+    def _move_buckets(self) -> None:
+        """A plan may be rejected or time out during a fault. The feed shows which moves took place."""
+        accounts = [wallet.account for wallet in self._workload.wallets] + [self.history.fee_account]
+        moved = {*self._random.sample(accounts[:6], 1), *self._random.sample(accounts, 3)}
+        destination = str(self._random.randrange(SHARD_COUNT))
+        result = self._cluster.run_command("plan", "submit", *moved, "--to", destination, "--no-wait", "--timeout", "5")
+        if result.returncode == 0 and self._random.random() < 0.2:
+            result = self._cluster.run_command("plan", "show", "--timeout", "5", "--json")
+            for move in json.loads(result.stdout)["moves"][-2:] if result.returncode == 0 else []:
+                result = self._cluster.run_command("plan", "abort", str(move["id"]), "--timeout", "5")
+                self.abort_count += result.returncode == 0
+        time.sleep(0.1)
+
+    @contextlib.contextmanager
+    def run_load(self) -> Iterator[None]:
+        is_stopping = threading.Event()
+
+        def repeat_step(step: Callable[[], None]) -> None:
+            while not is_stopping.is_set():
+                step()
+
+        steps = [self._write_batch] * WRITER_COUNT + [self._read_once] * READER_COUNT
+        steps += [self._follow_feed, self._move_buckets]
+        with ThreadPoolExecutor(len(steps)) as executor:
+            self._futures = [executor.submit(repeat_step, step) for step in steps]
+            try:
+                yield
+            finally:
+                is_stopping.set()
+        self.raise_client_errors()
+
+    def raise_client_errors(self) -> None:
+        for future in self._futures:
+            if future.done():
+                future.result()
+
+    def _is_feed_complete(self, markers: list[Submission]) -> bool:
+        """Each marker is the last request of its account, so only receipts can follow the markers."""
+        while self._read_feed(self._indexer):
+            pass
+        hops = self.history.group_feed_by_request()
+        return (
+            all(marker.key in hops for marker in markers)
+            and all(entries[-1].status != "saved" for entries in hops.values())
+            and sum(entry.balance_change for entry in self.history.feed) == 0
+        )
+
+    def drain_load(self) -> None:
+        """Resends every request once more, and until it is final. Then reads the final state."""
+        recovery_keys = {signer.key.public_key for signer in self._workload.recovery_signers}
+        self._resolve_submissions([item for item in self._created if item.public_key in recovery_keys])
+        self._resolve_submissions(self._register_submissions(self._workload.create_key_restorations()))
+        self._resolve_submissions(list(self._created))
+        markers = [self._workload.sign_request(w, mojave.Transfer(w.account, 0)) for w in self._workload.wallets]
+        self._resolve_submissions(list(self._register_submissions(markers)))
+        self._cluster.wait_until(lambda: self._is_feed_complete(markers), "a feed with no value in flight")
+        history, ledger = self.history, self._indexer
+        for name in {entry.account for entry in history.feed}:
+            if account := ledger.get_account(name):
+                history.accounts[name] = account
+                history.tickets[name] = list(ledger.list_tickets(name))
+                history.statements[name] = list(ledger.list_statement(name, page_size=PAGE_SIZE))
+        bodies = [submission.body for submission in self._created]
+        issues = [(b.sender, b.operation.event_number) for b in bodies if isinstance(b.operation, mojave.IssueTickets)]
+        for event in {mojave.EventId(*issue) for issue in issues}:
+            if ledger.get_event(event):
+                history.unsold_seats[event] = list(ledger.list_unsold_seats(event))

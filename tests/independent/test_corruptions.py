@@ -1,0 +1,114 @@
+"""Each check fails on a copy of the recorded history with one planted error."""
+
+import copy
+from collections.abc import Callable
+from dataclasses import replace
+
+import mojave_ledger as mojave
+import pytest
+
+import checks
+from history import History, Lookup, Read, ViolationError, get_key
+
+
+def find_entry(history: History, kind: str) -> int:
+    """Returns the index of the last entry of `kind` that changes a balance."""
+    return max(index for index, entry in enumerate(history.feed) if entry.kind == kind and entry.balance_change)
+
+
+def find_last_outcome(history: History) -> mojave.Outcome:
+    return [outcome for outcome in history.list_outcomes() if outcome.status == "settled"][-1]
+
+
+def append_outcome(history: History, outcome: mojave.Outcome) -> None:
+    history.answers.append(replace(history.answers[-1], outcome=outcome))
+
+
+def reject_a_settled_request(history: History) -> None:
+    append_outcome(history, replace(find_last_outcome(history), status="rejected", rejection="expired"))
+
+
+def execute_both_conflicting_bodies(history: History) -> None:
+    answer = next(answer for answer in history.answers if answer.error_code == "id_conflict")
+    assert answer.outcome
+    append_outcome(history, replace(answer.outcome, digest=answer.digest))
+
+
+def revert_a_saved_request(history: History) -> None:
+    key = get_key(find_last_outcome(history))
+    history.feed = [entry for entry in history.feed if get_key(entry) != key]
+
+
+def fork_a_block(history: History) -> None:
+    outcome = find_last_outcome(history)
+    append_outcome(history, replace(outcome, proof=outcome.proof[:10] + bytes(32) + outcome.proof[42:]))
+
+
+def repeat_a_credit(history: History) -> None:
+    history.feed.append(history.feed[find_entry(history, "credit")])
+
+
+def lose_a_fee(history: History) -> None:
+    del history.feed[find_entry(history, "fee")]
+
+
+def mint_one_unit(history: History) -> None:
+    account = history.accounts[history.fee_account]
+    history.accounts[account.id] = replace(account, balance=account.balance + 1)
+
+
+def give_a_ticket_two_holders(history: History) -> None:
+    history.tickets[history.registrar] = next(tickets for tickets in history.tickets.values() if tickets)[:1]
+
+
+def keep_the_payment_of_a_rejected_order(history: History) -> None:
+    hops = history.group_feed_by_request().values()
+    returned = next(entries[-1] for entries in hops if (entries[0].kind, entries[-1].kind) == ("purchase", "return"))
+    history.feed.remove(returned)
+
+
+def drop_a_statement_entry(history: History) -> None:
+    history.statements[history.fee_account] = history.statements[history.fee_account][1:]
+
+
+def forget_a_request(history: History) -> None:
+    history.lookups.append(Lookup(get_key(find_last_outcome(history)), None, history.answers[-1].finished_at + 1))
+
+
+def read_a_stale_balance(history: History) -> None:
+    """The fee account is the treasury, which has its genesis balance only until the first top-up."""
+    account = history.accounts[history.fee_account]
+    stale_account = replace(account, balance=history.genesis_accounts[account.id][1])
+    history.reads.append(replace(history.reads[0], account=account.id, value=stale_account))
+
+
+def read_a_future_balance(history: History) -> None:
+    history.reads.append(Read(history.fee_account, history.accounts[history.fee_account], 1e-3, 2e-3))
+
+
+@pytest.mark.parametrize(
+    ("corrupt_history", "check"),
+    [
+        (reject_a_settled_request, checks.check_single_outcome),
+        (execute_both_conflicting_bodies, checks.check_single_outcome),
+        (revert_a_saved_request, checks.check_saved_never_reverts),
+        (fork_a_block, checks.check_saved_never_reverts),
+        (repeat_a_credit, checks.check_execution),
+        (lose_a_fee, checks.check_execution),
+        (mint_one_unit, checks.check_conservation),
+        (mint_one_unit, checks.check_statements),
+        (give_a_ticket_two_holders, checks.check_conservation),
+        (keep_the_payment_of_a_rejected_order, checks.check_purchases),
+        (drop_a_statement_entry, checks.check_statements),
+        (forget_a_request, checks.check_lookups),
+        (read_a_stale_balance, checks.check_linearizability),
+        (read_a_future_balance, checks.check_linearizability),
+    ],
+)
+def test_check_detects_corruption(
+    history: History, corrupt_history: Callable[[History], None], check: Callable[[History], None]
+) -> None:
+    corrupted = replace(history, **{name: copy.copy(value) for name, value in vars(history).items()})
+    corrupt_history(corrupted)
+    with pytest.raises(ViolationError):
+        check(corrupted)

@@ -1,0 +1,170 @@
+"""Random requests on a few contended accounts. Outcomes supply hints, so most ticket operations find their ticket."""
+
+import random
+import time
+from collections import deque
+
+import mojave_ledger as mojave
+
+from history import Submission, SubmissionKind
+
+WALLET_COUNT = 60
+GUARDED_WALLET_COUNT = 4
+PROMOTER_COUNT = 3
+INITIAL_BALANCE = 200_000
+RECORD_RETENTION_MS = 24 * 3_600_000
+SEATS_PER_RANGE = 12
+RANGES_PER_EVENT = 40
+HINT_COUNT = 150
+
+
+def get_time_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+class Workload:
+    """Not thread-safe. Only guarded wallets have a recovery key, are frozen and rotate their key."""
+
+    def __init__(self, network_id: str, seed: int) -> None:
+        self._network_id = network_id
+        self._random = random.Random(seed)
+        self.wallets = [self._create_signer() for _ in range(WALLET_COUNT)]
+        self.recovery_signers = [self._create_signer(wallet.account) for wallet in self.wallets[-GUARDED_WALLET_COUNT:]]
+        self._promoters = self.wallets[:PROMOTER_COUNT]
+        self._signers = {wallet.account: wallet for wallet in self.wallets}
+        self._unknown_signer = self._create_signer()
+        self._range_count = 0
+        self._holdings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT)
+        self._listings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT // 5)
+
+    def _create_signer(self, account: str | None = None) -> mojave.Signer:
+        return mojave.Signer(account or self._random.randbytes(16).hex(), mojave.SecretKey(self._random.randbytes(32)))
+
+    def sign_request(
+        self,
+        signer: mojave.Signer,
+        operation: mojave.Operation,
+        request_id: str | None = None,
+        kind: SubmissionKind = "valid",
+        expires_at_ms: int | None = None,
+    ) -> Submission:
+        body = mojave.Request(signer.account, request_id or mojave.create_request_id(), expires_at_ms, operation)
+        signed = mojave.SignedRequest.sign(self._network_id, signer.key, body)
+        return Submission(signed, body, signer.key.public_key, kind, time.monotonic())
+
+    def create_openings(self, registrar: mojave.Signer) -> list[Submission]:
+        keys = {signer.account: signer.key.public_key for signer in self.recovery_signers}
+        operations = [mojave.OpenAccount(w.account, w.key.public_key, keys.get(w.account)) for w in self.wallets]
+        return [self.sign_request(registrar, operation) for operation in operations]
+
+    def create_key_restorations(self) -> list[Submission]:
+        return [self.sign_request(signer, self._create_rotation(signer, True)) for signer in self.recovery_signers]
+
+    def observe_settlement(self, body: mojave.Request, seats: list[int]) -> None:
+        match body.operation:
+            case mojave.Purchase(event=event):
+                self._holdings.extend((self._signers[body.sender], mojave.TicketId(event, seat)) for seat in seats)
+            case mojave.TransferTicket(ticket, recipient):
+                self._holdings.append((self._signers[recipient], ticket))
+            case mojave.ListTicket(ticket):
+                self._listings.append((self._signers[body.sender], ticket))
+
+    def create_requests(self) -> list[Submission]:
+        """Returns one request, or two that conflict and should be sent separately."""
+        draw, wallet = self._random.random(), self._pick_wallet()
+        if draw < 0.05:
+            request_id = mojave.create_request_id()
+            return [
+                self.sign_request(wallet, item, request_id) for item in (self._create_transfer(), self._create_order())
+            ]
+        if draw < 0.07:
+            return self._create_forgery(wallet)
+        if draw < 0.10:
+            id_time_ms = get_time_ms() - RECORD_RETENTION_MS + self._random.randrange(8000)
+            request_id = f"{id_time_ms:012x}{mojave.create_request_id()[12:]}"
+            return [self.sign_request(wallet, self._create_transfer(), request_id, "backdated")]
+        if draw < 0.15 and self._holdings:
+            holder, ticket = self._random.choice(self._holdings)
+            return [self.sign_request(holder, self._create_ticket_operation(ticket)) for _ in range(2)]
+        expires_at_ms = get_time_ms() + self._random.randrange(-200, 500) if draw > 0.95 else None
+        return [self.sign_request(*self._create_operation(wallet), expires_at_ms=expires_at_ms)]
+
+    def _create_forgery(self, wallet: mojave.Signer) -> list[Submission]:
+        """Returns a forged request and a valid one, whose id it must not consume."""
+        valid = self.sign_request(wallet, self._create_transfer())
+        theft = mojave.Transfer(self._pick_wallet().account, 1)
+        signer = mojave.Signer(wallet.account, self._unknown_signer.key)
+        forged = self.sign_request(signer, theft, valid.body.request_id, "forged")
+        if self._random.random() < 0.5:
+            data = forged.signed.data[:-96] + bytes.fromhex(wallet.key.public_key) + forged.signed.data[-64:]
+            forged = Submission(
+                mojave.SignedRequest(data), forged.body, wallet.key.public_key, "forged", forged.created_at
+            )
+        return [forged, valid]
+
+    def _pick_wallet(self) -> mojave.Signer:
+        return self.wallets[int(WALLET_COUNT * self._random.random() ** 2)]
+
+    def _pick_recipient(self) -> str:
+        return (self._unknown_signer if self._random.random() < 0.04 else self._pick_wallet()).account
+
+    def _get_range(self, index: int) -> tuple[mojave.Signer, mojave.EventId, int]:
+        """Returns the issuer, the event and the first seat of a seat range."""
+        number, offset = divmod(max(index, 0), RANGES_PER_EVENT)
+        promoter = self._promoters[number % PROMOTER_COUNT]
+        return promoter, mojave.EventId(promoter.account, number), offset * SEATS_PER_RANGE
+
+    def _create_transfer(self) -> mojave.Transfer:
+        limit = INITIAL_BALANCE if self._random.random() < 0.05 else 1000
+        return mojave.Transfer(self._pick_recipient(), self._random.randrange(2, limit))
+
+    def _create_order(self) -> mojave.Purchase:
+        _, event, first_seat = self._get_range(self._range_count - self._random.randrange(1, 12))
+        count = self._random.randint(1, 3)
+        named = sorted(self._random.sample(range(first_seat, first_seat + SEATS_PER_RANGE), count))
+        seats = mojave.AnySeats(count) if self._random.random() < 0.6 else mojave.NamedSeats(named)
+        return mojave.Purchase(event.issuer, event, seats, count * self._random.randrange(170, 400))
+
+    def _create_ticket_operation(self, ticket: mojave.TicketId) -> mojave.Operation:
+        operations: list[mojave.Operation] = [
+            mojave.ListTicket(ticket, self._random.randrange(100, 330)),
+            mojave.TransferTicket(ticket, self._pick_recipient()),
+            mojave.RefundTicket(ticket),
+            mojave.RedeemTicket(ticket),
+            mojave.CancelListing(ticket),
+        ]
+        return self._random.choices(operations, weights=[4, 3, 2, 1, 1])[0]
+
+    def _create_rotation(self, signer: mojave.Signer, is_restored: bool) -> mojave.RotateKey:
+        return mojave.RotateKey(
+            (self._signers[signer.account] if is_restored else self._create_signer()).key.public_key
+        )
+
+    def _create_operation(self, wallet: mojave.Signer) -> tuple[mojave.Signer, mojave.Operation]:
+        draw = self._random.random()
+        if draw < 0.03:
+            is_overlap = self._random.random() < 0.1
+            promoter, event, first_seat = self._get_range(self._range_count - is_overlap)
+            self._range_count += not is_overlap
+            terms = mojave.TicketTerms(self._random.randrange(100, 200), self._random.randrange(2000), 300)
+            opens_at_ms = get_time_ms() + self._random.randrange(-1000, 500)
+            seats = mojave.SeatRange(first_seat, SEATS_PER_RANGE, terms, opens_at_ms)
+            return promoter, mojave.IssueTickets(event.number, seats)
+        if draw < 0.034:
+            promoter, event, _ = self._get_range(self._range_count - RANGES_PER_EVENT * 3 // 4)
+            return promoter, mojave.CancelEvent(event.number)
+        if draw < 0.045:
+            signer = self._random.choice(self.recovery_signers)
+            rotation = self._create_rotation(signer, self._random.random() < 0.8)
+            operations: list[mojave.Operation] = [mojave.FreezeAccount(), mojave.UnfreezeAccount(), rotation]
+            return signer, self._random.choices(operations, weights=[1, 3, 2])[0]
+        if draw < 0.25:
+            return wallet, self._create_order()
+        if draw < 0.50 and self._holdings:
+            holder, ticket = self._random.choice(self._holdings)
+            return holder, self._create_ticket_operation(ticket)
+        if draw < 0.60 and self._listings:
+            seller, ticket = self._random.choice(self._listings)
+            seats_named = mojave.NamedSeats([ticket.seat])
+            return wallet, mojave.Purchase(seller.account, ticket.event, seats_named, self._random.randrange(200, 400))
+        return wallet, self._create_transfer()
