@@ -5,8 +5,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
-/// Longer than a snapshot interval, so that each flush reuses the buffers of the one before.
-const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
+/// Longer than the time between the flushes and moves of a sale, so that each reuses the buffers of the one before.
+const PURGE_DELAY_MS: std::ffi::c_long = 600_000;
 
 /// Makes the allocator keep freed memory. A virtual machine can take several CPU-seconds to fault in a gigabyte.
 /// Call it before any thread starts.

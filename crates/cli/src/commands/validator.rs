@@ -64,7 +64,7 @@ pub struct Settings {
     #[arg(long)]
     archive_certificates_only: bool,
     /// Faults in this much heap at the start, so that the first burst of load does not stall on page faults. It is
-    /// off because an idle validator would hold the memory for a minute. Use it on virtual machines before a sale.
+    /// off because an idle validator would hold the memory for ten minutes. Use it on virtual machines before a sale.
     // See journal/one-machine-on-sale.md.
     #[arg(long, value_name = "MIB", default_value_t = 0)]
     prefault_heap_mib: u16,
