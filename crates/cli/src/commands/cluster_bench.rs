@@ -66,6 +66,9 @@ struct PartArguments {
     /// The number of machines that generate load
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     part_count: u16,
+    /// Part 0 generates no load, so that its download of all blocks delays no request. Give it to every part
+    #[arg(long)]
+    dedicated_observer: bool,
     /// When the load starts, the same on all machines
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u32,
@@ -88,6 +91,7 @@ impl From<PartArguments> for LoadPart {
         Self {
             index: arguments.part.into(),
             count: arguments.part_count.into(),
+            has_dedicated_observer: arguments.dedicated_observer,
             start_at: u64::from(arguments.start_at) * 1_000_000,
             clock_error: u64::from(arguments.clock_error_ms) * 1000,
             thread_count: arguments.generator_threads.map(usize::from),

@@ -50,19 +50,19 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
     let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
     let start_part = |index| {
         let command = format!(
-            "cluster-bench load w.toml --directory client --part {index} --part-count 2 --start-at {start_at} \
-             --output part{index}"
+            "cluster-bench load w.toml --directory client --part {index} --part-count 3 --start-at {start_at} \
+             --dedicated-observer --output part{index}"
         );
         Background::start(directory, &split_words(&command))
     };
-    for mut part in [0, 1].map(start_part) {
+    for mut part in [0, 1, 2].map(start_part) {
         let (has_succeeded, output) = part.wait();
         assert!(has_succeeded, "{output}");
     }
 
     let check = "cluster-bench check w.toml --directory client --report r.json --parts part0";
     expect_failure(directory, &split_words(check), "the directories hold parts [0]");
-    expect_success(directory, &split_words(&format!("{check} part1")));
+    expect_success(directory, &split_words(&format!("{check} part1 part2")));
     let report: serde_json::Value =
         serde_json::from_slice(&std::fs::read(directory.join("r.json")).unwrap()).unwrap();
     assert!((1400..1800).contains(&report["requests"]["offered"].as_u64().unwrap()));

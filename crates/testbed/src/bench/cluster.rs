@@ -25,6 +25,8 @@ use crate::{Console, NetworkDirectory, NetworkSpec};
 pub struct LoadPart {
     pub index: usize,
     pub count: usize,
+    /// Part 0 only observes, so that its download of all blocks delays no request. The same on all machines.
+    pub has_dedicated_observer: bool,
     /// The same on all machines.
     pub start_at: Micros,
     /// The most by which this machine's clock differs from any other generator's.
@@ -32,6 +34,19 @@ pub struct LoadPart {
     pub thread_count: Option<usize>,
     pub emulation: Option<LinkEmulation>,
     pub output_directory: PathBuf,
+}
+
+impl LoadPart {
+    fn compute_traffic_share(&self) -> Result<f64> {
+        ensure!(self.index < self.count, "the part index must be below {}, got {}", self.count, self.index);
+        let first_generator = usize::from(self.has_dedicated_observer);
+        ensure!(
+            first_generator < self.count,
+            "a dedicated observer needs at least 2 parts, got {}",
+            self.count
+        );
+        Ok(if self.index < first_generator { 0.0 } else { 1.0 / (self.count - first_generator) as f64 })
+    }
 }
 
 /// The start of a `.recording` file. All but `part_index` is equal in the parts of one run.
@@ -43,6 +58,7 @@ struct PartHeader {
     /// It reveals another workload or rate scale.
     expected_request_count: u64,
     part_count: usize,
+    has_dedicated_observer: bool,
     part_index: usize,
 }
 
@@ -96,6 +112,7 @@ impl ClusterBench<'_> {
         start_at: Micros,
         part_index: usize,
         part_count: usize,
+        has_dedicated_observer: bool,
     ) -> PartHeader {
         PartHeader {
             format_version: FORMAT_VERSION,
@@ -103,13 +120,14 @@ impl ClusterBench<'_> {
             start_at,
             expected_request_count: self.workload.estimate_request_count() as u64,
             part_count,
+            has_dedicated_observer,
             part_index,
         }
     }
 
     /// Generates one part of the load against the running network, and writes what it recorded.
     pub fn generate_load(&self, part: LoadPart, on_second: &mut dyn FnMut(&LiveSecond)) -> Result<()> {
-        ensure!(part.index < part.count, "the part index must be below {}, got {}", part.count, part.index);
+        let traffic_share = part.compute_traffic_share()?;
         let network = self.load_network()?;
         host::raise_file_limit();
         if !self.workload.faults.is_empty() {
@@ -117,7 +135,8 @@ impl ClusterBench<'_> {
                 .progress
                 .show_warning("[[faults]] are not injected into a network on other machines");
         }
-        let header = self.create_header(&network, part.start_at, part.index, part.count);
+        let header =
+            self.create_header(&network, part.start_at, part.index, part.count, part.has_dedicated_observer);
         let path = part.output_directory.join(format!("{}.recording", part.index));
         let run = Run {
             workload: self.workload,
@@ -127,6 +146,7 @@ impl ClusterBench<'_> {
                 thread_count: part.thread_count,
                 part_index: part.index,
                 part_count: part.count,
+                traffic_share,
                 cpus: CpuPlan::new(1, None)?.get_all_cpus().to_vec(),
                 emulation: part.emulation,
                 clock_error: part.clock_error,
@@ -152,7 +172,13 @@ impl ClusterBench<'_> {
             let part: (PartHeader, Recording) =
                 read_file(&path, |mut reader| borsh::from_reader(&mut reader))?;
             let first = parts.first().map_or(part.0, |first| first.0);
-            let expected = self.create_header(&network, first.start_at, part.0.part_index, first.part_count);
+            let expected = self.create_header(
+                &network,
+                first.start_at,
+                part.0.part_index,
+                first.part_count,
+                first.has_dedicated_observer,
+            );
             ensure!(
                 part.0 == expected,
                 "{} is from another network, workload, rate scale or start time: expected {expected:?}, got {:?}",

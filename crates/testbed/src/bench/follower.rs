@@ -25,6 +25,9 @@ use crate::lock;
 
 /// Without a new block for this long, the follower also asks the next validator.
 const RETRY_TIMEOUT: Micros = 300_000;
+/// The same for validators on other machines. Replies queue on the follower's link, and asking twice lengthens
+/// that queue.
+const REMOTE_RETRY_TIMEOUT: Micros = 2_000_000;
 const POLL_TIMEOUT: Duration = Duration::from_millis(20);
 const MIN_TURN_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -139,11 +142,12 @@ fn follow_blocks(
     let mut endpoint = open_observer_endpoint(network)?;
     let mut cursors = vec![Cursor::default(); network.shard_count()];
     let mut log = BlockLog::default();
+    let retry_timeout = if shared.should_verify { REMOTE_RETRY_TIMEOUT } else { RETRY_TIMEOUT };
     while !shared.should_stop.load(Ordering::Relaxed) {
         let (now, sources) = (clock.now(), lock(&shared.sources).clone());
         for ((shard, cursor), sources) in network.shards().zip(&mut cursors).zip(sources) {
             if !sources.contains(cursor.source)
-                || cursor.asked_at.is_some_and(|time| now - time > RETRY_TIMEOUT)
+                || cursor.asked_at.is_some_and(|time| now - time > retry_timeout)
             {
                 let later = sources.iter().filter(|index| *index > cursor.source);
                 *cursor =

@@ -138,6 +138,7 @@ impl Bench {
                 thread_count: self.generator_thread_count,
                 part_index: 0,
                 part_count: 1,
+                traffic_share: 1.0,
                 cpus: cpus.get_launcher_cpus().to_vec(),
                 emulation: self.workload.get_emulation(),
                 clock_error: 0,

@@ -43,9 +43,11 @@ pub struct LiveCounts {
 pub struct LoadOptions {
     /// The default follows from the peak rate.
     pub thread_count: Option<usize>,
-    /// This process generates part `part_index` of `part_count` equal parts of the traffic.
+    /// This process is part `part_index` of `part_count`.
     pub part_index: usize,
     pub part_count: usize,
+    /// Its fraction of the traffic. With 0, it starts no thread.
+    pub traffic_share: f64,
     pub cpus: Vec<usize>,
     pub emulation: Option<LinkEmulation>,
     /// The history shows each call as starting this much earlier, to allow for the clocks of other machines.
@@ -118,10 +120,10 @@ impl Load {
         clock: Clock,
         options: &LoadOptions,
     ) -> Result<Self> {
-        let needed_count =
-            (model.workload.get_peak_rate() / options.part_count as f64 / RATE_PER_THREAD).ceil();
+        let needed_count = (model.workload.get_peak_rate() * options.traffic_share / RATE_PER_THREAD).ceil();
         let thread_count =
             options.thread_count.unwrap_or((needed_count as usize).clamp(1, options.cpus.len()));
+        let thread_count = if options.traffic_share > 0.0 { thread_count } else { 0 };
         let shared = Arc::new(SharedLoad {
             network: network.clone(),
             model: model.clone(),
@@ -137,7 +139,7 @@ impl Load {
         let config =
             ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
         let emulation = options.emulation;
-        let share = 1.0 / (thread_count * options.part_count) as f64;
+        let share = options.traffic_share / thread_count.max(1) as f64;
         for thread_index in 0..thread_count {
             let name = format!("{}-{thread_index}", options.part_index);
             let path = options.output_directory.join(format!("{name}.history"));
