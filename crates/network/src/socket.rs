@@ -24,6 +24,10 @@ fn configure_socket(socket: &Socket, dead_peer_timeout: Duration) -> io::Result<
     #[cfg(target_os = "linux")]
     socket
         .set_tcp_user_timeout(Some(dead_peer_timeout + KEEPALIVE_PROBE_INTERVAL * KEEPALIVE_PROBE_COUNT))?;
+    // CUBIC carries only 400 kB/s at 0.5% loss and a 50 ms round trip; see journal/many-machines.md. If the kernel
+    // lacks BBR or does not allow it for this user, the socket keeps the system's default.
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_congestion(b"bbr");
     Ok(())
 }
 
