@@ -200,7 +200,10 @@ impl Traffic {
         }
         let mut signed = Request { key, expires_at_ms, operation }.sign(network, &secret_key);
         if kind == 31 {
+            // The mutating client changes at most 8 adjacent bytes, so it cannot restore both. The history lacks its
+            // frames, and the checker would report a restored request as unsigned.
             signed.signature.0[40] ^= 1;
+            signed.signature.0[52] ^= 1;
         }
         self.sent.push(signed.clone());
         signed
