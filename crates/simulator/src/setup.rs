@@ -90,7 +90,7 @@ impl Scenario {
             &mut tuning.commit_time_bounds.0,
             &mut tuning.commit_time_bounds.1,
             &mut tuning.certificate_timeout,
-            &mut tuning.certificate_sync_timeout,
+            &mut tuning.stall_timeout,
             &mut tuning.attestation_timeout,
             &mut tuning.attestation_delay,
             &mut tuning.congestion_delay,

@@ -48,8 +48,6 @@ pub(crate) struct Certification {
     waiting_since: Option<Micros>,
     last_request_at: Micros,
     request_count: usize,
-    /// Whether a peer has shown a valid certificate beyond the executed blocks since the last progress.
-    is_behind: bool,
     certified: Vec<(Certificate, PendingBlock)>,
     pub misbehaving: ValidatorSet,
 }
@@ -67,7 +65,6 @@ impl Certification {
             waiting_since: None,
             last_request_at: 0,
             request_count: 0,
-            is_behind: false,
             certified: Vec::new(),
             misbehaving: ValidatorSet::default(),
         }
@@ -140,8 +137,6 @@ impl Certification {
             || certificate.verify(&self.config.network, &mut self.rng).is_err()
         {
             self.misbehaving.insert(from);
-        } else if certificate.header.height > self.get_executed_height() {
-            self.is_behind = true;
         } else {
             self.apply_certificate(certificate, outbox, now);
         }
@@ -172,7 +167,7 @@ impl Certification {
         self.signed_height = self.signed_height.max(height);
         self.signatures = self.signatures.split_off(&(height + 1));
         self.waiting_since = (!self.pending.is_empty()).then_some(now);
-        (self.is_behind, self.request_count) = (false, 0);
+        self.request_count = 0;
     }
 
     /// Returns the log position that must be durable before every pending block can be signed.
@@ -282,14 +277,6 @@ impl Certification {
         let is_urgent = self.is_full() && self.request_count == 0;
         let timeout = if is_urgent { 0 } else { self.config.tuning.certificate_timeout.max(1) };
         Some(since.max(self.last_request_at).saturating_add(timeout))
-    }
-
-    /// Returns whether peers are ahead and no longer serve the certificates that execution is waiting for.
-    pub fn needs_snapshot(&self, now: Micros) -> bool {
-        let timeout = self.config.tuning.certificate_sync_timeout;
-        self.is_behind
-            && self.is_full()
-            && self.waiting_since.is_some_and(|since| now >= since.saturating_add(timeout))
     }
 
     pub fn take_certified(&mut self) -> Vec<(Certificate, PendingBlock)> {

@@ -30,8 +30,8 @@ pub struct Tuning {
     pub commit_time_bounds: (Micros, Micros),
     /// How long a block may lack a certificate before peers are asked for one.
     pub certificate_timeout: Micros,
-    /// How long execution may wait for certificates that peers do not serve before a state sync starts.
-    pub certificate_sync_timeout: Micros,
+    /// How long execution may wait for batches or certificates before it seeks a snapshot.
+    pub stall_timeout: Micros,
     /// How long after its arrival a large batch waits for attestations before it is verified locally.
     pub attestation_timeout: Micros,
     /// How long a small batch waits for others to be verified with, and its attestation for another message to
@@ -55,7 +55,7 @@ impl Default for Tuning {
             cache: CacheConfig::default(),
             commit_time_bounds: (30_000, 1_000_000),
             certificate_timeout: 150_000,
-            certificate_sync_timeout: 10_000_000,
+            stall_timeout: 10_000_000,
             attestation_timeout: 150_000,
             attestation_delay: 12_000,
             congestion_delay: 600_000,

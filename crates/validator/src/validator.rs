@@ -6,7 +6,7 @@ use mojave_consensus::{Commit, Consensus};
 use mojave_execution::Executor;
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::Log;
-use mojave_types::{ClientId, Micros, ShardId, ValidatorId};
+use mojave_types::{ClientId, Height, Micros, ShardId, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -72,6 +72,8 @@ pub struct Validator {
     pub(crate) statistics: Statistics,
     /// The ledger time at which the executed state needs another block.
     pub(crate) tick_deadline_ms: Option<u64>,
+    /// While commits wait: the executed height, and when to seek a snapshot if it is still the same.
+    stall: Option<(Height, Micros)>,
     /// The earliest time for another `Item::Tick`.
     next_tick_at: Micros,
     /// Whether the last turn left work that needs no further event.
@@ -129,6 +131,7 @@ impl Validator {
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             tick_deadline_ms: None,
+            stall: None,
             next_tick_at: now,
             has_more_work: true,
             last_polled_at: now,
@@ -217,10 +220,8 @@ impl Validator {
         self.execute_commits(now);
         let was_execution_paused = self.certification.is_full();
         let has_certified = self.certify_blocks(now);
-        if self.certification.needs_snapshot(now) {
-            self.sync.start_state_sync(self.executor.get_height(), now);
-        }
         self.update_readiness();
+        self.poll_stall(now);
         self.process_consensus_outputs(now);
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
@@ -250,6 +251,23 @@ impl Validator {
             status.pending_commit_count + self.certification.count_pending() > MAX_CERTIFICATION_LAG;
         self.consensus.set_execution_lag(self.is_behind);
         self.is_ready = self.can_report_height && status.is_ready && !self.sync.is_execution_blocked();
+    }
+
+    /// Seeks a snapshot when execution has work but makes no progress, whatever the cause. Peers that have synced
+    /// their own state lack older batches and certificates without having deleted them.
+    fn poll_stall(&mut self, now: Micros) {
+        let height = self.executor.get_height();
+        let has_work = self.consensus.get_status().pending_commit_count > 0 || self.certification.is_full();
+        let deadline = now.saturating_add(self.config.tuning.stall_timeout.max(1));
+        self.stall = match self.stall {
+            _ if !has_work => None,
+            Some((stalled_height, due_at)) if stalled_height == height && now < due_at => self.stall,
+            Some((stalled_height, _)) if stalled_height == height => {
+                self.sync.start_state_sync(height, now);
+                Some((height, deadline))
+            }
+            _ => Some((height, deadline)),
+        };
     }
 
     fn get_tick_time(&self) -> Option<Micros> {
@@ -340,6 +358,7 @@ impl Validator {
         [
             self.has_more_work.then_some(now),
             self.execute_at,
+            self.stall.map(|(_, due_at)| due_at),
             self.consensus.next_deadline(),
             self.verification.next_deadline(),
             self.certification.next_deadline(),
