@@ -132,8 +132,13 @@ fn no_altered_block_or_bundle_verifies() -> TestResult {
             .verify_contents(bundle.state.peer)
             .and_then(|()| bundle.certificate.verify(network, rng))
             .is_ok();
-        let is_known = |known: &Bundle| (known.state, &known.run) == (bundle.state, &bundle.run);
-        assert!(!is_valid || bundles.iter().any(is_known), "{bundle:?}");
+        // A splice may pair a run with a later state that has the same head and differs only in `received_count`.
+        let get_chain = |bundle: &Bundle| {
+            (bundle.source(), bundle.state.peer, bundle.state.sent_count, bundle.state.head)
+        };
+        let has_state = |known: &Bundle| (known.source(), known.state) == (bundle.source(), bundle.state);
+        let has_run = |known: &Bundle| get_chain(known) == get_chain(&bundle) && known.run == bundle.run;
+        assert!(!is_valid || (bundles.iter().any(has_state) && bundles.iter().any(has_run)), "{bundle:?}");
     });
     Ok(())
 }
