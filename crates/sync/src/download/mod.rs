@@ -259,8 +259,10 @@ impl Downloader {
         let mut used_bytes =
             self.count_held_bytes() + self.peers.values().map(Peer::count_requested_bytes).sum::<usize>();
         let waiting = self.transfers.iter().filter(|(_, transfer)| !transfer.unrequested.is_empty());
-        let mut subjects: Vec<(usize, Subject)> =
-            waiting.map(|(subject, transfer)| (transfer.unrequested.len(), *subject)).collect();
+        // Urgent ones go first, or a download that no source can serve could keep the budget from them for ever.
+        let mut subjects: Vec<((bool, usize), Subject)> = waiting
+            .map(|(subject, transfer)| ((!transfer.is_urgent, transfer.unrequested.len()), *subject))
+            .collect();
         subjects.sort();
         while !subjects.is_empty() {
             subjects.retain(|(_, subject)| {
