@@ -69,3 +69,17 @@ again failed seeds 70, 116 and 130.
 
 A vote before its fsync should rarely cause a double vote, because the recovery fence usually notices the lost
 signature. The simulator therefore checks the rule itself at each crash: the newest signature that was sent is on disk.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 ran on commit `1dba896`, and 29 failed. The 3,770 seeds before them had all passed.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 6 with `InvalidRequestExecuted` | The harness. The mutating client undid the flipped bit of a bad signature, so a valid request was missing from the history. Traced on two of them. | The harness is fixed |
+| 4412; probably 64675, 66780 and 40509, which look alike | A validator decided every block but never executed the first. It apparently waited for a batch that its peers lacked without reporting it as deleted, so it never asked for a snapshot. | Fixed: any stall of execution seeks a snapshot. 4412 passes; the others no longer reproduced on that commit. |
+| 47367 | A shard halted. A validator that its committee needed lacked a required bucket, and asked for another bucket, which nobody could serve, first. With the simulator's 600-byte chunks one request fills the download budget. | Fixed: urgent downloads go first. The seed passes on `1dba896` with only that change. |
+| Those stuck in `Copying`, all with every disk of the source replaced | Presumably the exported snapshot is gone from too many validators. Not traced. | Open. A new export after a state sync would fix it at the root. |
+| 26401, 39920 | Every disk replaced, with huge timers | Open |
+
+The run has not been repeated since these fixes.
