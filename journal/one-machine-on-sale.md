@@ -32,6 +32,13 @@ Measured by themselves, in smaller experiments:
 | Entries archived by 4 of 10 validators | 65 MB/s written; all ten would write 2.5 times that |
 | Faster exclusion and repair | The p99 of the two seconds around the start of withholding fell from 2,111 and 2,528 to 1,882 and 1,891 ms |
 
+## Against the baseline
+
+Three alternating runs of a 60 s version at the full rate, on another machine of the same size with a busier host, gave a worst-window p99 of
+50.3, 37.5 and 38.1 s for the baseline, and 13.6, 6.4 and 3.0 s for `42abaa9`. Both used 1,420 to 1,520 CPU-seconds, since rounds fill
+the machine. The spread followed the time that the vCPUs waited for the host. Most requests were sent late, so the generator now gets a
+sixth thread and a larger share of a busy CPU. That change was not measured on that machine.
+
 ## Wrong guesses
 
 - **We expected CPU to be the first limit. It was the disk, and then page faults.** One request wrote about 1,080 bytes on each of

@@ -27,7 +27,7 @@ use crate::lock;
 /// A client gives up after this time.
 pub const CLIENT_TIMEOUT: Micros = 60_000_000;
 /// The rate per thread for which threads are provisioned. It leaves room for a machine that is busy.
-const RATE_PER_THREAD: f64 = 12_000.0;
+const RATE_PER_THREAD: f64 = 10_000.0;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Progress since the previous call of [`Load::take_live_counts`].

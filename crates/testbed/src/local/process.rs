@@ -18,7 +18,7 @@ const SUPERVISED_VARIABLE: &str = "MOJAVE_SUPERVISED";
 const LOG_TAIL_BYTES: u64 = 16 << 10;
 const LOG_TAIL_LINE_COUNT: usize = 20;
 /// The load generator stands for clients on other machines, so it must not queue for a CPU behind 160 validators.
-const CHILD_NICE_INCREMENT: i32 = 7;
+const CHILD_NICE_INCREMENT: i32 = 13;
 
 /// In a child of the launcher, asks the kernel for SIGKILL when the launcher dies, and yields the CPU to the
 /// launcher. Call it in `main`, before any thread starts.
