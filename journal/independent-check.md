@@ -46,8 +46,9 @@ durations say little; the fastest run of the final schedule took 81 s, and one c
 | Before the fixes | 4 | 12,700 and 13,000 in the two complete ones | 179 and 141 | 2 passed, 1 found bug 1, and 1 was stopped when other work filled the machine's disk |
 | With the fixes | 5 | 12,500 to 19,500 | 178 to 280 | All passed |
 | The release candidate | 3 | 11,700 to 15,600 | 152 to 212 | All passed |
+| The same with two later liveness fixes | 3 | 15,000 to 22,300 | 197 to 266 | All passed |
 
-Most runs kept their data on a tmpfs. One run in each of the last two rows, and the first run, used the disk.
+Most runs kept their data on a tmpfs. One run in each of the last three rows, and the first run, used the disk.
 
 Two experiments were run once, with the fixes, and are not in the suite:
 
