@@ -45,3 +45,16 @@ the square roots of Ristretto decompression, three per share. The latter were 12
 
 Not tried: one combined proof of `P + rho * S = s * (G + rho * H)`, which saves a point per share. It is not the published
 scheme, and the gain is a few percent.
+
+## Readiness after a lost disk
+
+Simulator seed 39920 replaced four disks in turn while no block was decided (rounds 65 to 70). Each validator reported ready
+once it could sign, although it might still lack batches of certified, uncommitted vertices. Afterwards rounds and decisions
+continued, but no validator could execute the next block. The first guess, a deadlock of the fence, was wrong.
+
+A validator is now ready only when its log has every certified, uncommitted vertex below `min_round` with its batches. Later
+rounds are excluded: the lost log has no vote for them, and under load one of their batches is often in transit.
+
+Instrumentation confirmed the cause: all four validators lacked the batch of vertex (68, 3), and the first three had reported
+ready with batches missing. Three versions of a `Cluster` test (one withheld batch, one wipe) passed without the fix too, and
+were not kept. Only the seed reproduces the bug.

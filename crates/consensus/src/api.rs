@@ -110,7 +110,8 @@ pub struct Status {
     pub dag_bytes: u64,
     /// Decided blocks that `next_commit` has not returned yet.
     pub pending_commit_count: usize,
-    /// The validator may sign, and its DAG has caught up with the committee.
+    /// The validator may sign, its DAG has caught up with the committee, and it stores the uncommitted
+    /// vertices and batches that it may have voted for in a lost log.
     pub is_ready: bool,
     /// `next_commit` has returned every decision that was in the log at the start.
     pub has_replayed: bool,

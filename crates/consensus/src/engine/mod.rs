@@ -161,7 +161,9 @@ impl Consensus {
             misbehaving: self.reputation.list_offenders(),
             dag_bytes: (self.dag.estimate_bytes() + self.batches.get_memory_bytes()) as u64,
             pending_commit_count: self.commits.count_pending(),
-            is_ready: self.fence.can_sign(self.dag.quorum_round() + 1) && !self.is_catching_up(),
+            is_ready: self.fence.can_sign(self.dag.quorum_round() + 1)
+                && !self.is_catching_up()
+                && self.has_restored_vertices(),
             has_replayed: self.commits.get_consumed_round() >= self.replayed_round,
         }
     }
