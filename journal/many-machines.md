@@ -1,0 +1,102 @@
+# The first runs on separate machines
+
+## Problem
+
+Every latency figure came from one machine with an emulated link, and no test had ever discarded unsynced writes on a
+real file system. We ran on 40 to 520 virtual machines; [scaling.md](../docs/scaling.md) has the hardware and results.
+All runs took place within 50 minutes, often two at once on different machines, and most settings ran once. Three
+on-sale runs used a newer build than the rest.
+
+## The observer delayed its own clients
+
+In the first on-sale, part 0 saw a p99 of 3 to 8 s. It received 344 Mbit/s against 111 for the other parts, its tunnel
+thread was saturated, and its TCP round trip was 220 ms. It downloads every block, and the follower asked a second
+validator after 300 ms. We added `--dedicated-observer` and made the remote retry 2 s, both at once. The observer's round
+trip fell to 58 ms, though it also got large packets then. The generators' was 64 to 77 ms.
+
+## Real loss costs far more than emulated loss
+
+We expected the emulated latencies plus some noise. The median doubled.
+
+| Setting, 60,000 requests/s | Withholding | p50 per window, ms | p99 per window, ms |
+|---|---|---|---|
+| BBR, loss only from clients, 1,500-byte packets | No | 457 to 459 | 544 to 632 |
+| The same with 60,000-byte packets | No | 430 to 443 | 550 to 561 |
+| BBR, no loss, 1,500 | 2 | 508 to 536 | 781 to 1,308 |
+| BBR, 0.5%, 1,500 | No | 619 to 957 | 1,295 to 2,704 |
+| BBR, 0.5%, 1,500 | 2 | 749 to 1,548 | 1,543 to 5,817 |
+| That, at the peak, before and after `rto_min 10ms` on the route | 2 | 1,005 to 1,118, then 957 to 1,183 | 4,060 to 4,484, then 3,230 to 4,104 |
+| CUBIC, 0.5%, 1,500 | 2 | 692 to 785 | 38 s to infinite |
+| CUBIC, 0.5%, 60,000 | 2 | 495 to 516 | 1,273 to 1,647 |
+
+- **Packet size alone is not the cause**, and neither is withholding. Loss is.
+- **A shorter retransmission timeout changed nothing that we could see.** We had guessed that single lost votes waited
+  for the 200 ms minimum.
+- **Pacing is our remaining suspect.** BBR spreads a batch over the rate that it has measured, which for a bursty sender
+  is low. The test, `fq nopacing`, was not possible, because the kernel had no `fq`.
+- The emulation was not changed. Raising its penalty would fit one number without a known mechanism, so the docs state
+  the difference instead.
+
+## CUBIC, and a congestion collapse
+
+CUBIC had a better median than BBR and a ruinous tail. Its window stayed at 11 to 18 packets, about 400 kB/s. Shard 0 fell
+behind at the start and had a commit gap of 69 s. It recovered while loss was off or packets were large, and collapsed
+again under loss and two power losses of all machines. Each of its up-to-date validators then had about 95 MB queued for
+peers, had dropped about 500 frames, and had sent 420 MB, while two members still lagged by 110 blocks.
+
+Our reading, not confirmed by a trace: a fetch is repeated after at most 1 s, and each repeat queues another full reply
+behind the first. The limit of 64 MB/s per peer does not help on a link that carries 0.4. The planner also kept moving up
+to 128 buckets over the same links.
+
+**That run failed its check.** The drain gave up after 120 s with 27 moves and their receipts in flight, and the checker
+reported those receipts as lost. Heights were still rising, but we did not keep the network to see it finish. We repeated
+the power loss of all machines with BBR, and it passed with nothing unresolved.
+
+Sockets now request BBR. That avoids the trigger and does not remove the weakness: both BBR runs of
+1dba896 under loss also collapsed, each on four shards that share ten machines. In the second, shard 1 had run only 224
+rounds in three minutes and had 4 eligible authors. Most of its validators had sent about 900 MB and dropped 2,000 frames,
+and their tunnels were 97 to 99% busy. That run also failed its check, with receipts in flight after the drain.
+
+We then ran the older build, cffc0f2, on the same machines and workload, and it did not collapse: a worst-window p99 of
+5.2 s and nothing unresolved. That makes 0 of 3 runs against 2 of 2. The suspect is 41726ed, which was tuned on the emulated
+link. It halves a relay timeout and lets the commit-time average rise only slowly, so a slow shard should attract more
+duplicate bundles. It also makes authors ineligible sooner. We did not test the two parts separately.
+
+Still to do:
+
+- Serve no fetch while an earlier reply to that peer is unsent.
+- Keep the planner from moving buckets of a shard that is slow rather than popular.
+- Vary the placement. With 40 hosts, shards 3, 7, 11 and 15 get exactly the same ten, so they degrade together.
+- Find why one machine was not ready 60 s after the rolling restart.
+
+## One-core validators are bound by packets
+
+At 16 shards the validator used a quarter of the core, and the tunnel and kernel half. Raising `--min-turn-interval-us`
+from 5,000 to 20,000, with nothing else changed on purpose:
+
+| Offered/s | p50 / p99 at 5,000, ms | At 20,000 |
+|---|---|---|
+| 48,000 | 449 / 620 | 575 / 786 |
+| 96,000 | 510 / 1,003 | 617 / 998 |
+| 144,000 | 687 / 2,067 | 716 / 1,578 |
+| 192,000 | 1,058 / 3,631 | 727 / 1,329 |
+| 240,000 | 1,640 / 12,800 | 918 / 2,119 |
+| 288,000 | 2,690 / 20,381 | 1,301 / 3,431 |
+
+Stolen CPU time also differed, with a median of 12% and 2% at 192,000/s, so not all of the gain is the option's.
+
+At 48 shards the p99 went from 1.4 s at 288,000/s to 11 s at 432,000/s, and to 5.2 s for buckets that never moved. The
+generators' tunnels were about 80% busy by then. We could not separate the cost per pair of shards from these, and did not run
+96 shards, which would have measured the tunnel again.
+
+## 100,000 simulator seeds
+
+Seeds 0 to 99,999 at commit 1dba896 took 32 CPU-hours. 99,971 passed.
+
+| Failure | Seeds | Cause |
+|---|---|---|
+| An executed request without a valid signature | 6 | The harness. A bad signature had one flipped bit, and the mutating client flipped it back. We traced this in the two seeds that still failed on a later commit. Two distant bytes are now corrupted. |
+| A move never finishes | 12 | Not diagnosed in these runs |
+| Requests or validators never settle | 11 | Not diagnosed in these runs |
+
+The 3,600 seeds that had run before found none of them.
