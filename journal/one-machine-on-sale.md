@@ -19,7 +19,7 @@ which limit was reached, not the gain of each change. Changes that share a row w
 | Rows per transfer from 308 to 212 bytes; the planner ignores short stalls | 709 / 2,523 | 20.1 | CPU |
 | Thin LTO; a preallocated log; a short time slice for the log writer; no extra snapshot after a move | 603 / 1,843 | 20.1 | The start of withholding, and moves |
 | The same with `SCHED_BATCH` and 5 ms between turns (rejected) | 1,474 / 5,692 | 15.1 | Not separated; compilers may have had more CPU in this run |
-| Faster exclusion of withholders and faster relay repair; the whole 180 s | Collapsed at 85 s | | Compaction |
+| Faster exclusion of withholders and faster relay repair ([reverted since](validator-pipeline.md#who-relays)); the whole 180 s | Collapsed at 85 s | | Compaction |
 | Compaction at 32 to 56 runs instead of 12; the whole 180 s | 604 / 1,731 | 19.8 | Moves, then the start of withholding |
 
 Measured by themselves, in smaller experiments:

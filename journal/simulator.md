@@ -80,6 +80,7 @@ Seeds 0 to 99,999 ran on commit `1dba896`, and 29 failed. The 3,770 seeds before
 | 4412; probably 64675, 66780 and 40509, which look alike | A validator decided every block but never executed the first. It apparently waited for a batch that its peers lacked without reporting it as deleted, so it never asked for a snapshot. | Fixed: any stall of execution seeks a snapshot. 4412 passes; the others no longer reproduced on that commit. |
 | 47367 | A shard halted. A validator that its committee needed lacked a required bucket, and asked for another bucket, which nobody could serve, first. With the simulator's 600-byte chunks one request fills the download budget. | Fixed: urgent downloads go first. The seed passes on `1dba896` with only that change. |
 | Those stuck in `Copying`, all with every disk of the source replaced | Presumably the exported snapshot is gone from too many validators. Not traced. | Open. A new export after a state sync would fix it at the root. |
-| 26401, 39920 | Every disk replaced, with huge timers | Open |
+| 39920 | Wiped validators reported ready before they held the batches of uncommitted vertices, so replacing every disk in turn lost one. | [Fixed](consensus-certificates.md) |
+| 26401 and the rest | Not traced | They no longer reproduce, which any change of timing can cause |
 
 The run has not been repeated since these fixes.

@@ -42,8 +42,11 @@ Sending every segment to two proposers would double the receipts in the log and 
 
 The first version gave the backup role to the next index. The workloads make the two lowest indexes withhold, as one failed rack would, so
 a tenth of the segments lost both copies until eligibility caught up. They then waited for a pull after 3T, by the same two validators
-first, and T itself grew during the stall. The backup now comes from the other half of the committee, a gap is pulled after 1.5T, and one
-sample can raise T by 3% at most.
+first, and T itself grew during the stall. The backup now comes from the other half of the committee.
+
+Commit `41726ed` also pulled a gap after 1.5T, halved the time between turns, let one sample raise T by 3% at most, and scored every absent
+leader of a round with the first skipped one. That helped on one machine. But on 40 machines with real loss, both runs with it ended in
+congestion collapse, and none of three without it ([many-machines.md](many-machines.md)). We did not find which part is to blame, so all four are reverted.
 
 ## What a review found
 

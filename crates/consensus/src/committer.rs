@@ -91,7 +91,7 @@ impl Committer {
             self.commit_history(leader, dag);
             self.slots.pop();
             if leader.round > round {
-                self.position.score_skipped_slots(self.eligible);
+                self.position.score_skipped_slot(author);
                 self.slots.clear();
             }
             if self.slots.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{CommitteeSize, Round, ValidatorSet};
+use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
 use crate::VertexId;
 
@@ -84,13 +84,9 @@ impl Position {
         }
     }
 
-    /// Scores at once every slot of the current round that the history of a fallback leader lacks. 2f+1 children omit
-    /// such a vertex, but their round is scored only later, and until then its author would stall another round.
-    pub fn score_skipped_slots(&mut self, eligible: ValidatorSet) {
-        let committed = self.get_committed_authors(self.round);
-        for author in eligible.iter().filter(|author| !committed.contains(*author)) {
-            self.miss_scores[author.index()] += MISS_UNIT;
-        }
+    /// Scores a skipped slot at once. 2f+1 children omit its vertex, but their round is scored only later.
+    pub fn score_skipped_slot(&mut self, author: ValidatorIndex) {
+        self.miss_scores[author.index()] += MISS_UNIT;
     }
 
     /// Returns the authors whose score is close to the (f+1)-th best. There are at least f+1.

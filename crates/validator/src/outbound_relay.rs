@@ -195,7 +195,12 @@ impl OutboundRelay {
                 progress.acknowledged_count,
                 self.commit_time.get_acknowledgement_timeout(),
             ),
-            (&mut channel.gap, progress.has_gap, progress.next_missing, self.commit_time.get_gap_timeout()),
+            (
+                &mut channel.gap,
+                progress.has_gap,
+                progress.next_missing,
+                self.commit_time.get_execution_timeout(),
+            ),
         ];
         for (stall, is_waiting, count, timeout) in timers {
             if stall.is_some_and(|stall| stall.count != count || !is_waiting) {

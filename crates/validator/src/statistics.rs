@@ -23,10 +23,8 @@ impl CommitTime {
     }
 
     pub fn record(&mut self, sample: Micros) {
-        // A stall is when the relay needs its timeouts most, so a few long samples must not inflate them.
-        let sample =
-            sample.min(self.average.saturating_add(self.average / 2)).clamp(self.bounds.0, self.bounds.1);
-        self.average = (self.average - self.average / 16).saturating_add(sample / 16);
+        self.average =
+            (self.average - self.average / 8).saturating_add(sample.clamp(self.bounds.0, self.bounds.1) / 8);
     }
 
     /// How long a backup waits to see the primary's proposal: one round and one delay, with a margin.
@@ -39,11 +37,6 @@ impl CommitTime {
         self.average.saturating_mul(3)
     }
 
-    /// How long a channel may have a gap before its segment is pulled. The backup is due by then.
-    pub fn get_gap_timeout(self) -> Micros {
-        self.average.saturating_add(self.average / 2)
-    }
-
     /// How long an acknowledgement may take on reverse traffic: a hop in each direction, with a margin.
     pub fn get_acknowledgement_timeout(self) -> Micros {
         self.average.saturating_mul(6)
@@ -51,7 +44,7 @@ impl CommitTime {
 
     /// How long one validator has to repair a channel before the next one tries.
     pub fn get_turn_delay(self) -> Micros {
-        self.average
+        self.average.saturating_mul(2)
     }
 }
 
