@@ -58,7 +58,7 @@ rounds in three minutes and had 4 eligible authors. Most of its validators had s
 and their tunnels were 97 to 99% busy. That run also failed its check, with receipts in flight after the drain.
 
 We then ran the older build, cffc0f2, on the same machines and workload, and it did not collapse: a worst-window p99 of
-5.2 s and nothing unresolved. That makes 0 of 3 runs against 2 of 2. The suspect is 41726ed, which was tuned on the emulated
+5.2 s and nothing unresolved. That makes 0 of 3 runs against 2 of 2. The suspect is 41726ed (since reverted, without a new run here), which was tuned on the emulated
 link. It halves a relay timeout and lets the commit-time average rise only slowly, so a slow shard should attract more
 duplicate bundles. It also makes authors ineligible sooner. We did not test the two parts separately.
 
