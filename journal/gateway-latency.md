@@ -40,3 +40,6 @@ validator in use instead of one.
 The gain at p50 is clear. The p99 is not settled: the direct sample has only 945 batches, and in two of the three runs
 with four clients the tail of *both* paths was near 700 ms. That may have been the other work on the machine or an
 effect of the change on the validators. Repeat the comparison on a quiet machine, in the opposite order.
+
+On an otherwise idle machine, three further runs added 1.5, −1.7 and 2.4 ms at p99, with an absolute p99 of 450 to 469 ms. The tails above were
+the machine's.

@@ -21,6 +21,7 @@ which limit was reached, not the gain of each change. Changes that share a row w
 | The same with `SCHED_BATCH` and 5 ms between turns (rejected) | 1,474 / 5,692 | 15.1 | Not separated; compilers may have had more CPU in this run |
 | Faster exclusion of withholders and faster relay repair ([reverted since](validator-pipeline.md#who-relays)); the whole 180 s | Collapsed at 85 s | | Compaction |
 | Compaction at 32 to 56 runs instead of 12; the whole 180 s | 604 / 1,731 | 19.8 | Moves, then the start of withholding |
+| Faster exclusion and repair reverted; freed memory kept for 10 minutes; six generator threads; an otherwise idle machine | 587 / 1,743 | 21.3 | The same. We had suspected the purge after 60 s of causing the spike at 60 s, but the spikes follow the plans. |
 
 Measured by themselves, in smaller experiments:
 
