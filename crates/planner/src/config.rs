@@ -4,7 +4,7 @@
 pub struct PlannerConfig {
     /// A shard is hot above this multiple of the mean load.
     pub trigger_ratio: f64,
-    /// A plan brings a hot shard down to this multiple of the mean load.
+    /// After a step in its load, a plan brings a hot shard down to this multiple of the mean load.
     pub target_ratio: f64,
     /// A shard with a lower cost per second is never hot.
     pub min_hot_cost_per_s: u64,
@@ -17,8 +17,8 @@ pub struct PlannerConfig {
 impl Default for PlannerConfig {
     fn default() -> Self {
         Self {
-            trigger_ratio: 1.25,
-            target_ratio: 1.05,
+            trigger_ratio: 1.1,
+            target_ratio: 1.03,
             min_hot_cost_per_s: 400,
             stuck_timeout_ms: 20_000,
             min_copy_bytes_per_s: 10 << 20,

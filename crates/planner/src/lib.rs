@@ -5,6 +5,7 @@ mod planner;
 mod selection;
 mod service;
 mod spread;
+mod trend;
 
 pub use config::PlannerConfig;
 pub use planner::{Planner, build_plan};

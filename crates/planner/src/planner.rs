@@ -7,16 +7,14 @@ use mojave_types::{BUCKET_COUNT, ControlView, MovePhase, Network, Plan, PlanActi
 
 use crate::PlannerConfig;
 use crate::selection::Selection;
+use crate::trend::{LoadSample, LoadTrend, Urgency};
 
 /// How long a plan stays valid, in ledger time.
 const PLAN_LIFETIME_MS: u64 = 10_000;
-/// The time constant of the moving average that ranks buckets.
-const SMOOTHING_MS: f64 = 2000.0;
+/// The time constant of the moving average of each bucket's cost.
+const SMOOTHING_MS: f64 = 3000.0;
 /// A shard is hot only this many standard deviations of Poisson noise above the mean.
 const NOISE_DEVIATIONS: f64 = 4.0;
-/// A shard that catches up after a stall looks hot until it has done the work of that stall. It must therefore do
-/// this much more work than the mean, in milliseconds of the mean load, before it counts as hot.
-const MIN_EXCESS_MS: f64 = 1500.0;
 /// A shard that reports again after an outage is ignored this long, while it works off its backlog.
 const RECOVERY_MS: u64 = 5000;
 /// The destination of a stuck move is ignored this long.
@@ -25,9 +23,7 @@ const STUCK_DESTINATION_MS: u64 = 60_000;
 #[derive(Clone, Default)]
 struct ShardHistory {
     has_reported: bool,
-    hot_since_ms: Option<u64>,
-    /// The work above the mean since then, in milliseconds of the mean load.
-    excess_ms: f64,
+    trend: LoadTrend,
     ignored_until_ms: u64,
 }
 
@@ -101,39 +97,63 @@ impl Planner {
         network.shards().filter(is_available).collect()
     }
 
-    fn plan_moves(&mut self, network: &Network, view: &ControlView, elapsed_ms: u64) -> Option<PlanAction> {
-        let available = self.list_available_shards(network, view);
-        let loads = project_shard_loads(network, view, &[]);
-        let total_load: u64 = available.iter().map(|shard| loads[shard.index()]).sum();
-        let mean_load = total_load as f64 / available.len().max(1) as f64;
-        let noise = NOISE_DEVIATIONS * (f64::from(REQUEST_COST) * mean_load).sqrt();
-        let threshold = ((mean_load * self.config.trigger_ratio).max(mean_load + noise) as u64)
-            .max(self.config.min_hot_cost_per_s);
+    /// Returns each shard's smoothed load after the moves in progress.
+    fn sum_smoothed_loads(&self, view: &ControlView) -> Vec<f64> {
+        let mut owners = view.ownership.owners.clone();
+        for status in &view.moves {
+            owners[status.route.bucket.index()] = status.route.destination;
+        }
+        let mut loads = vec![0.0; self.shards.len()];
+        for (owner, cost) in owners.iter().zip(&self.smoothed_costs) {
+            loads[owner.index()] += cost;
+        }
+        loads
+    }
 
-        // A shard must be hot for longer than one interval, and thus in two reports.
-        let confirmation_ms = network.genesis.parameters.load_report_interval_ms.saturating_mul(5) / 4;
+    fn plan_moves(&mut self, network: &Network, view: &ControlView, elapsed_ms: u64) -> Option<PlanAction> {
+        let mut available = self.list_available_shards(network, view);
+        let (loads, smoothed_loads) =
+            (project_shard_loads(network, view, &[]), self.sum_smoothed_loads(view));
+        let compute_mean = |get_load: &dyn Fn(usize) -> f64| {
+            let total: f64 = available.iter().map(|shard| get_load(shard.index())).sum();
+            (total / available.len().max(1) as f64).max(1.0)
+        };
+        let mean_load = compute_mean(&|index| loads[index] as f64);
+        let smoothed_mean_load = compute_mean(&|index| smoothed_loads[index]);
+        let noise = NOISE_DEVIATIONS * (f64::from(REQUEST_COST) * mean_load).sqrt();
+        let hot_load = (mean_load * self.config.trigger_ratio)
+            .max(mean_load + noise)
+            .max(self.config.min_hot_cost_per_s as f64);
+
+        let report_interval_ms = network.genesis.parameters.load_report_interval_ms;
         let mut hot_shards = Vec::new();
         for (shard, history) in network.shards().zip(&mut self.shards) {
-            let is_hot = loads[shard.index()] > threshold && available.contains(&shard);
-            let excess_ratio = loads[shard.index()] as f64 / mean_load.max(1.0) - 1.0;
-            let was_hot = history.hot_since_ms.is_some();
-            history.excess_ms =
-                if is_hot && was_hot { history.excess_ms + excess_ratio * elapsed_ms as f64 } else { 0.0 };
-            history.hot_since_ms = is_hot.then(|| history.hot_since_ms.unwrap_or(view.ledger_time_ms));
-            if history.excess_ms >= MIN_EXCESS_MS
-                && history
-                    .hot_since_ms
-                    .is_some_and(|since_ms| view.ledger_time_ms - since_ms >= confirmation_ms)
-            {
-                hot_shards.push(shard);
+            if !available.contains(&shard) {
+                history.trend = LoadTrend::default();
+                continue;
+            }
+            let sample = LoadSample {
+                ratio: loads[shard.index()] as f64 / mean_load,
+                smoothed_ratio: smoothed_loads[shard.index()] / smoothed_mean_load,
+                hot_ratio: hot_load / mean_load,
+                elapsed_ms,
+            };
+            hot_shards
+                .extend(history.trend.update(sample, report_interval_ms).map(|urgency| (shard, urgency)));
+        }
+        hot_shards.sort_by_key(|(shard, _)| std::cmp::Reverse(loads[shard.index()]));
+        available
+            .sort_by(|left, right| smoothed_loads[left.index()].total_cmp(&smoothed_loads[right.index()]));
+
+        let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
+        for (shard, _) in hot_shards.iter().filter(|(_, urgency)| *urgency == Urgency::Immediate) {
+            selection.relieve(*shard, (mean_load * self.config.target_ratio) as u64, &available);
+        }
+        for (shard, _) in hot_shards {
+            if view.moves.is_empty() && selection.is_empty() {
+                selection.relieve_gradually(shard, &available);
             }
         }
-        hot_shards.sort_by_key(|shard| std::cmp::Reverse(loads[shard.index()]));
-
-        let mut selection = Selection::new(network, view, loads, available);
-        for shard in hot_shards {
-            selection.relieve(shard, (mean_load * self.config.target_ratio) as u64, &self.smoothed_costs);
-        }
-        Some(selection.into_routes()).filter(|routes| !routes.is_empty()).map(PlanAction::Move)
+        (!selection.is_empty()).then(|| PlanAction::Move(selection.into_routes()))
     }
 }

@@ -58,7 +58,7 @@ fn step_is_spread_within_five_seconds_and_then_left_alone() {
 }
 
 #[test]
-fn ramp_moves_each_promoter_bucket_at_most_once() {
+fn ramp_moves_few_buckets_at_a_time_and_each_at_most_once() {
     let mut model = Model::new(16, 230_000.0);
     let mut worst_ratio: f64 = 0.0;
     for _ in 0..120 {
@@ -68,12 +68,25 @@ fn ramp_moves_each_promoter_bucket_at_most_once() {
     }
     let (move_count, promoter_count) = (model.started.len(), count_promoter_moves(&model, 128));
     println!(
-        "{} plans, {move_count} moves, {promoter_count} of the promoter, peak {worst_ratio:.2}",
-        model.plan_count
+        "{} plans, {move_count} moves, {promoter_count} of the promoter, peak {worst_ratio:.2}, at most {} at once",
+        model.plan_count, model.max_concurrent_count
     );
+    assert!(model.max_concurrent_count <= 10, "{} moves at once", model.max_concurrent_count);
     assert!(worst_ratio < 1.4, "peak ratio {worst_ratio}");
     assert!(promoter_count * 10 >= move_count * 9);
     assert_eq!(model.started.iter().map(|route| route.bucket).collect::<BTreeSet<_>>().len(), move_count);
+}
+
+#[test]
+fn step_during_a_ramp_is_spread_within_five_seconds() {
+    let mut model = Model::new(16, 230_000.0);
+    for _ in 0..25 {
+        model.add_promoter_cost(128, 300.0);
+        model.run(1000);
+    }
+    model.add_promoter_cost(128, 28_000.0);
+    model.run(5000);
+    assert!(model.compute_peak_ratio() < 1.25, "peak ratio {}", model.compute_peak_ratio());
 }
 
 #[test]

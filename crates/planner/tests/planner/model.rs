@@ -25,6 +25,8 @@ pub struct Model {
     pub started: Vec<BucketMove>,
     pub abort_count: usize,
     pub plan_count: usize,
+    /// The most moves that were in progress at once.
+    pub max_concurrent_count: usize,
     state: ControlState,
     planner: Planner,
     now_ms: u64,
@@ -45,6 +47,7 @@ impl Model {
             started: Vec::new(),
             abort_count: 0,
             plan_count: 0,
+            max_concurrent_count: 0,
             planner: Planner::new(PlannerConfig::default()),
             now_ms: 1_000_000,
             rng: ChaCha8Rng::seed_from_u64(1),
@@ -103,6 +106,7 @@ impl Model {
             }
             self.state.end_block(self.now_ms, &mut effects);
             let view = self.build_view();
+            self.max_concurrent_count = self.max_concurrent_count.max(view.moves.len());
             if let Some(plan) = self.planner.propose_plan(&self.network, &view) {
                 let signed = plan.sign(&self.network, &derive_key("planner"));
                 self.state.apply_plan(&self.network, &signed, self.now_ms, &mut effects);

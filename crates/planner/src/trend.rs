@@ -1,0 +1,79 @@
+//! Classifies the load of one shard over time: normal, slowly rising, or a step.
+
+/// A step is a rise by this multiple of the mean load above the shard's baseline.
+const STEP_RATIO: f64 = 0.25;
+/// The time constant of the baseline.
+const BASELINE_MS: f64 = 5000.0;
+/// The baseline never exceeds this, so a shard that small plans cannot keep up with counts as a step.
+const MAX_BASELINE_RATIO: f64 = 1.35;
+/// A shard that catches up after a stall looks hot until it has done the work of that stall. It must therefore do
+/// this much more work than the mean, in milliseconds of the mean load, before it counts as hot.
+const MIN_EXCESS_MS: f64 = 1500.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// One small plan at a time.
+    Gradual,
+    /// One plan that removes the whole excess.
+    Immediate,
+}
+
+/// Loads are multiples of the mean load.
+#[derive(Clone, Copy)]
+pub struct LoadSample {
+    /// From the newest reports.
+    pub ratio: f64,
+    pub smoothed_ratio: f64,
+    /// The shard is never hot at or below this.
+    pub hot_ratio: f64,
+    /// The time since the previous sample.
+    pub elapsed_ms: u64,
+}
+
+/// An uninterrupted period of high load.
+#[derive(Clone, Copy, Default)]
+struct Period {
+    duration_ms: u64,
+    /// The work above the mean, in milliseconds of the mean load.
+    excess_ms: f64,
+}
+
+fn extend_period(period: Option<Period>, sample: LoadSample) -> Period {
+    period.map_or_else(Period::default, |Period { duration_ms, excess_ms }| Period {
+        duration_ms: duration_ms.saturating_add(sample.elapsed_ms),
+        excess_ms: excess_ms + (sample.ratio - 1.0) * sample.elapsed_ms as f64,
+    })
+}
+
+#[derive(Clone, Default)]
+pub struct LoadTrend {
+    /// The moving average of the ratio before any step in progress.
+    baseline_ratio: f64,
+    step: Option<Period>,
+    /// It follows the smoothed ratio, so that one low report does not end it.
+    hot: Option<Period>,
+}
+
+impl LoadTrend {
+    /// Returns `None` unless the shard needs a plan.
+    pub fn update(&mut self, sample: LoadSample, report_interval_ms: u64) -> Option<Urgency> {
+        let baseline_ratio = self.baseline_ratio.clamp(1.0, MAX_BASELINE_RATIO);
+        let is_hot = sample.ratio > sample.hot_ratio;
+        let is_step = is_hot && sample.ratio > baseline_ratio + STEP_RATIO;
+        self.step = is_step.then(|| extend_period(self.step, sample));
+        self.hot = (sample.smoothed_ratio > sample.hot_ratio).then(|| extend_period(self.hot, sample));
+        if !is_step {
+            let weight = sample.elapsed_ms as f64 / (sample.elapsed_ms as f64 + BASELINE_MS);
+            self.baseline_ratio = baseline_ratio + weight * (sample.ratio - baseline_ratio);
+        }
+        // A period must last longer than one interval, and thus two reports.
+        let is_confirmed = |period: Period| {
+            period.duration_ms >= report_interval_ms.saturating_mul(5) / 4
+                && period.excess_ms >= MIN_EXCESS_MS
+        };
+        match self.step {
+            Some(period) => is_confirmed(period).then_some(Urgency::Immediate),
+            None => (is_hot && self.hot.is_some_and(is_confirmed)).then_some(Urgency::Gradual),
+        }
+    }
+}
