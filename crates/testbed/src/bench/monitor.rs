@@ -32,8 +32,9 @@ pub struct SecondSample {
     pub max_rss_bytes: u64,
     pub max_dag_bytes: u64,
     pub max_log_bytes: u64,
-    /// The sum over all validators.
+    /// This and the next are sums over all validators.
     pub cpu_s: f64,
+    pub written_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -85,7 +86,7 @@ impl Monitor {
     }
 
     /// Records the next second from the newest statuses and the given figures of the operating system.
-    pub fn add_second(&mut self, max_rss_bytes: u64, cpu_s: f64) {
+    pub fn add_second(&mut self, max_rss_bytes: u64, cpu_s: f64, written_bytes: u64) {
         let get_max =
             |read: fn(&ValidatorStatus) -> u64| self.views.values().map(|view| read(&view.status)).max();
         self.measurements.seconds.push(SecondSample {
@@ -93,6 +94,7 @@ impl Monitor {
             max_dag_bytes: get_max(|status| status.dag_bytes).unwrap_or(0),
             max_log_bytes: get_max(|status| status.log_bytes).unwrap_or(0),
             cpu_s,
+            written_bytes,
         });
     }
 

@@ -77,6 +77,9 @@ pub struct Supervisor<'a> {
     /// Per shard, at the start of the load and at the newest sample.
     initial_cpu: Vec<CpuTime>,
     sampled_cpu_s: f64,
+    /// Over all validators, at the start of the load and since then.
+    initial_written_bytes: u64,
+    written_bytes: u64,
     quiet_time: Micros,
     follower: Follower,
     monitor: Monitor,
@@ -101,6 +104,8 @@ impl<'a> Supervisor<'a> {
             injector: FaultInjector::new(&run.workload.faults, started_at),
             initial_cpu: Vec::new(),
             sampled_cpu_s: 0.0,
+            initial_written_bytes: 0,
+            written_bytes: 0,
             quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
             usage: ResourceUsage::default(),
             output_directory: &run.load.output_directory,
@@ -131,15 +136,19 @@ impl<'a> Supervisor<'a> {
         let Some(local) = &self.local else { return (Vec::new(), 0) };
         let network = local.get_network();
         let (mut shard_cpu, mut max_rss_bytes) = (vec![CpuTime::default(); network.shard_count()], 0);
+        let mut written_bytes = 0;
         for id in network.validators() {
             let usage = local.read_usage(id);
+            written_bytes += usage.written_bytes;
             shard_cpu[id.shard.index()] = shard_cpu[id.shard.index()].plus(usage.cpu);
             max_rss_bytes = max_rss_bytes.max(usage.rss_bytes);
             self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(usage.peak_rss_bytes);
         }
         if self.initial_cpu.is_empty() {
             self.initial_cpu.clone_from(&shard_cpu);
+            self.initial_written_bytes = written_bytes;
         }
+        self.written_bytes = written_bytes.saturating_sub(self.initial_written_bytes);
         (
             shard_cpu.iter().zip(&self.initial_cpu).map(|(cpu, initial)| cpu.minus(*initial)).collect(),
             max_rss_bytes,
@@ -208,7 +217,9 @@ impl<'a> Supervisor<'a> {
         let (shard_cpu, max_rss_bytes) = self.measure_validators();
         let cpu_s: f64 = shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum();
         let validator_cpu_s = cpu_s - std::mem::replace(&mut self.sampled_cpu_s, cpu_s);
-        self.monitor.add_second(max_rss_bytes, validator_cpu_s);
+        let written_bytes = self.written_bytes.saturating_sub(self.usage.written_bytes);
+        self.usage.written_bytes = self.written_bytes;
+        self.monitor.add_second(max_rss_bytes, validator_cpu_s, written_bytes);
         self.monitor.request_all_statuses();
         let root = self.output_directory;
         let free_bytes = host::get_free_bytes(root)?;

@@ -157,6 +157,8 @@ pub struct ProcessUsage {
     pub rss_bytes: u64,
     /// The kernel's high-water mark, which also covers the time between two samples.
     pub peak_rss_bytes: u64,
+    /// The bytes that the process sent to a disk, counted in whole pages. 0 if the kernel does not count them.
+    pub written_bytes: u64,
 }
 
 /// Returns `None` if the process no longer exists.
@@ -168,6 +170,7 @@ pub fn read_usage(pid: u32) -> Option<ProcessUsage> {
         cpu: CpuTime { user_s: stat.utime as f64 / ticks_per_s, system_s: stat.stime as f64 / ticks_per_s },
         rss_bytes: status.vmrss.unwrap_or(0) * 1024,
         peak_rss_bytes: status.vmhwm.unwrap_or(0) * 1024,
+        written_bytes: process.io().map_or(0, |io| io.write_bytes),
     })
 }
 

@@ -21,7 +21,7 @@ use rustix::process::Signal;
 
 pub use self::directory::NetworkDirectory;
 pub use self::genesis::NetworkSpec;
-use self::host::{CpuPlan, CpuTime, PortReservation, ProcessUsage};
+use self::host::{CpuPlan, PortReservation, ProcessUsage};
 use self::process::Process;
 pub use self::process::bind_lifetime_to_launcher;
 use crate::Console;
@@ -63,8 +63,7 @@ struct ValidatorSlot {
     has_started: bool,
     process: Option<Process>,
     /// The usage of the validator's earlier processes.
-    past_cpu: CpuTime,
-    past_peak_rss_bytes: u64,
+    past_usage: ProcessUsage,
 }
 
 /// Dropping it kills every process, and then deletes the directory if that is temporary.
@@ -241,7 +240,7 @@ impl LocalNetwork {
         for id in validators {
             let usage = self.read_usage(*id);
             let slot = self.validators.entry(*id).or_default();
-            (slot.past_cpu, slot.past_peak_rss_bytes) = (usage.cpu, usage.peak_rss_bytes);
+            slot.past_usage = usage;
             slot.process.iter_mut().for_each(Process::kill);
             dying.extend(slot.process.take());
         }
@@ -286,8 +285,9 @@ impl LocalNetwork {
         let Some(slot) = self.validators.get(&id) else { return ProcessUsage::default() };
         let usage = slot.process.as_ref().map(Process::read_usage).unwrap_or_default();
         ProcessUsage {
-            cpu: usage.cpu.plus(slot.past_cpu),
-            peak_rss_bytes: usage.peak_rss_bytes.max(slot.past_peak_rss_bytes),
+            cpu: usage.cpu.plus(slot.past_usage.cpu),
+            peak_rss_bytes: usage.peak_rss_bytes.max(slot.past_usage.peak_rss_bytes),
+            written_bytes: usage.written_bytes + slot.past_usage.written_bytes,
             ..usage
         }
     }

@@ -63,12 +63,13 @@ impl Report {
         writeln!(
             out,
             "validators  {:.1} cores ({:.1} in the kernel), {:.0} us per request\n            \
-             at most {} resident each, {} on disk in all",
+             at most {} resident each; in all {} on disk, {} written",
             self.validator_cpu_s.unwrap_or(0.0) / self.duration_s,
             resources.validator_system_cpu_s / self.duration_s,
             resources.validator_cpu_us_per_request,
             HumanBytes(self.max_validator_rss_bytes.unwrap_or(0)),
-            HumanBytes(resources.max_disk_bytes)
+            HumanBytes(resources.max_disk_bytes),
+            HumanBytes(resources.validator_written_bytes)
         )?;
         writeln!(
             out,
