@@ -80,9 +80,9 @@ impl Strategy for Equivocate {
                 blocks.iter_mut().filter_map(|block| block.last_mut()).for_each(|byte| *byte ^= 1)
             }
             ServerMessage::Entries { entries, .. } if context.rng.random_bool(0.5) => {
-                for proven in entries {
-                    let is_settled = proven.entry.status == Status::Settled;
-                    proven.entry.status = if is_settled {
+                for entry in entries {
+                    let is_settled = entry.status == Status::Settled;
+                    entry.status = if is_settled {
                         Status::Rejected(RejectCode::InsufficientFunds)
                     } else {
                         Status::Settled
@@ -90,7 +90,7 @@ impl Strategy for Equivocate {
                 }
             }
             ServerMessage::Entries { entries, .. } => {
-                for proven in entries {
+                for entry in entries {
                     let owner = ShardId(context.rng.random_range(0..=context.network.shard_count() as u16));
                     let refusals = [
                         Refusal::WrongShard { owner },
@@ -101,11 +101,7 @@ impl Strategy for Equivocate {
                     let refusal = refusals[context.rng.random_range(0..refusals.len())];
                     context.reply(
                         to,
-                        ServerMessage::Refused {
-                            key: proven.entry.key,
-                            account: proven.entry.account,
-                            refusal,
-                        },
+                        ServerMessage::Refused { key: entry.key, account: entry.account, refusal },
                     );
                 }
                 return;

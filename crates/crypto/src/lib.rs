@@ -6,10 +6,12 @@ pub mod coin;
 mod hash;
 mod hex_bytes;
 mod merkle;
+mod multi_proof;
 mod signature;
 
 pub use hash::{Digest, hash_bulk, hash_parts};
-pub use merkle::{MerklePath, MerkleTree, PathVerifier, hash_leaf, hash_leaves};
+pub use merkle::{MerklePath, MerkleTree, hash_leaf, hash_leaves};
+pub use multi_proof::{MultiProof, PartialTree};
 pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature};
 
 #[doc(hidden)]

@@ -48,7 +48,7 @@ fn hash_node(left: &Digest, right: &Digest) -> Digest {
     hash_parts(&[&encode_node(left, right)])
 }
 
-fn hash_parents(level: &[Digest]) -> Vec<Digest> {
+pub(crate) fn hash_parents(level: &[Digest]) -> Vec<Digest> {
     let mut parents = Vec::with_capacity(level.len().div_ceil(2));
     for children in level.chunks(2 * HASH_BATCH_SIZE) {
         let encode_pair = |pair: &[Digest]| encode_node(&pair[0], pair.get(1).unwrap_or(&Digest::default()));
@@ -77,12 +77,18 @@ impl MerkleTree {
         self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default()
     }
 
+    /// Returns the number of levels below the root.
+    pub(crate) fn get_depth(&self) -> usize {
+        self.levels.len() - 1
+    }
+
+    pub(crate) fn get_node(&self, depth: usize, index: usize) -> Digest {
+        self.levels[depth].get(index).copied().unwrap_or_default()
+    }
+
     /// Returns the path of the leaf at `index`, which must exist.
     pub fn build_path(&self, index: usize) -> MerklePath {
-        let siblings = self.levels[..self.levels.len() - 1]
-            .iter()
-            .enumerate()
-            .map(|(depth, level)| level.get((index >> depth) ^ 1).copied().unwrap_or_default());
+        let siblings = (0..self.get_depth()).map(|depth| self.get_node(depth, (index >> depth) ^ 1));
         MerklePath { index: index as u32, siblings: siblings.collect() }
     }
 }
@@ -107,74 +113,9 @@ impl MerklePath {
     }
 }
 
-/// Verifies many paths of one tree. It hashes each path only up to where it joins the previous valid one.
-pub struct PathVerifier {
-    root: Digest,
-    /// The previous valid path, and the node on it at each depth, lowest first.
-    path: MerklePath,
-    nodes: Vec<Digest>,
-}
-
-impl PathVerifier {
-    pub fn new(root: Digest) -> Self {
-        Self { root, path: MerklePath::default(), nodes: Vec::new() }
-    }
-
-    /// Returns the same as `path.verify(leaf, root)`.
-    pub fn verify(&mut self, leaf: Digest, path: &MerklePath) -> bool {
-        let length = path.siblings.len();
-        if length > 32 || u64::from(path.index) >> length != 0 {
-            return false;
-        }
-        let mut is_comparable = length == self.nodes.len();
-        self.nodes.resize(length, Digest::default());
-        let mut node = leaf;
-        for (depth, sibling) in path.siblings.iter().enumerate() {
-            if is_comparable && path.index >> depth == self.path.index >> depth {
-                if node == self.nodes[depth] && path.siblings[depth..] == self.path.siblings[depth..] {
-                    node = self.root;
-                    break;
-                }
-                is_comparable = false;
-            }
-            self.nodes[depth] = node;
-            node = if path.index >> depth & 1 == 0 {
-                hash_node(&node, sibling)
-            } else {
-                hash_node(sibling, &node)
-            };
-        }
-        if node == self.root {
-            self.path.index = path.index;
-            self.path.siblings.clone_from(&path.siblings);
-        } else {
-            self.nodes.clear();
-        }
-        node == self.root
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn path_verifier_rejects_any_altered_sibling_after_a_valid_path() {
-        let leaves: Vec<_> = (0..13_u8).map(|byte| hash_leaf(&[byte])).collect();
-        let tree = MerkleTree::new(leaves.clone());
-        let mut verifier = PathVerifier::new(tree.root());
-        for (first, second) in (0..13).flat_map(|first| (0..13).map(move |second| (first, second))) {
-            for depth in 0..4 {
-                let mut path = tree.build_path(second);
-                assert!(verifier.verify(leaves[second], &path));
-                assert!(verifier.verify(leaves[first], &tree.build_path(first)));
-                assert_eq!(verifier.verify(leaves[first], &path), first == second);
-                assert!(verifier.verify(leaves[first], &tree.build_path(first)));
-                path.siblings[depth].0[0] ^= 1;
-                assert!(!verifier.verify(leaves[second], &path));
-            }
-        }
-    }
 
     #[test]
     fn batched_hashing_equals_hashing_one_by_one() {

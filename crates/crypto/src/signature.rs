@@ -24,6 +24,11 @@ impl Domain {
     pub fn new(tag: &str, network_id: &Digest) -> Self {
         Self([tag.as_bytes(), &network_id.0].concat())
     }
+
+    /// Returns the bytes that Ed25519 signs for `digest`.
+    pub fn encode_message(&self, digest: &Digest) -> Vec<u8> {
+        [&[self.0.len() as u8], self.0.as_slice(), &digest.0].concat()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

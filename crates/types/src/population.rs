@@ -104,7 +104,12 @@ impl Population {
 
     /// Returns the key of a derived account. Anyone who reads genesis can compute it.
     pub fn derive_secret_key(&self, id: AccountId) -> SecretKey {
-        SecretKey::from_seed(&hash_parts(&[b"mojave/test-key:", &self.seed.to_le_bytes(), &id.0]).0)
+        SecretKey::from_seed(&self.derive_seed(id))
+    }
+
+    /// Returns the RFC 8032 seed of [`Self::derive_secret_key`].
+    pub fn derive_seed(&self, id: AccountId) -> [u8; 32] {
+        hash_parts(&[b"mojave/test-key:", &self.seed.to_le_bytes(), &id.0]).0
     }
 
     pub fn compute_supply(&self) -> u128 {

@@ -1,11 +1,12 @@
 //! Messages between clients and validators. Each is one frame.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::MultiProof;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Answer, Certificate, Epoch, Height, ProvenEntry, Query, Refusal, RequestKey, Round,
-    SignedPlan, SignedRequest, ValidatorSet,
+    AccountId, Answer, Certificate, Entry, Epoch, Height, Query, Refusal, RequestKey, Round, SignedPlan,
+    SignedRequest, ValidatorSet,
 };
 
 /// A validator forgets a watch or an unanswered read after this time. The client sends it again.
@@ -51,10 +52,11 @@ pub const MAX_READ_WEIGHT: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "the largest variant is also the most frequent")]
 pub enum ServerMessage {
-    /// The watched entries of one block.
+    /// The watched entries of one block, in its order, and their proof against `BlockHeader::entries_root`.
     Entries {
         certificate: Certificate,
-        entries: Vec<ProvenEntry>,
+        entries: Vec<Entry>,
+        proof: MultiProof,
     },
     /// Refuses a submission or a watch on `account`, and ends that watch.
     Refused {

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use mojave_crypto::MerkleTree;
 use mojave_execution::EntryList;
 use mojave_types::storage::BlockArchive;
-use mojave_types::{Certificate, ChannelState, Height, ProvenEntry, ShardEvent, encode, encode_into};
+use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode, encode_into};
 
 /// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
 const MAX_RECENT_BLOCKS: usize = 64;
@@ -26,8 +26,13 @@ pub(crate) struct RecentBlock {
 }
 
 impl RecentBlock {
-    pub fn prove_entry(&self, index: usize) -> ProvenEntry {
-        ProvenEntry { entry: self.entries.get(index), path: self.entry_tree.build_path(index) }
+    /// Returns the reply with the entries at `indexes`, which ascend strictly.
+    pub fn prove_entries(&self, indexes: Vec<u32>) -> ServerMessage {
+        ServerMessage::Entries {
+            certificate: self.certificate.clone(),
+            entries: indexes.iter().map(|index| self.entries.get(*index as usize)).collect(),
+            proof: self.entry_tree.build_multi_proof(indexes),
+        }
     }
 }
 

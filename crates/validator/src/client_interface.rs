@@ -116,12 +116,13 @@ impl Validator {
         };
         if let Some(record) = record.filter(|record| record.status.is_final() || !watch.awaits_final) {
             let recent = self.chain.get_recent(record.height).and_then(|block| {
-                let indexes =
+                let mut indexes =
                     (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
-                let mut entries = indexes.map(|index| block.prove_entry(index));
-                let proven = entries
-                    .find(|proven| proven.entry.status == record.status && is_on_route(&proven.entry))?;
-                Some(ServerMessage::Entries { certificate: block.certificate.clone(), entries: vec![proven] })
+                let index = indexes.find(|index| {
+                    let entry = block.entries.get(*index);
+                    entry.status == record.status && is_on_route(&entry)
+                })?;
+                Some(block.prove_entries(vec![index as u32]))
             });
             if let Some(message) = recent {
                 return self.outbox.reply(client, message);

@@ -6,8 +6,8 @@ use hashbrown::HashMap;
 use mojave_crypto::Signature;
 use mojave_execution::RefusedItem;
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, ProvenEntry, ReceiptBody, RequestKey,
-    SUBSCRIPTION_LIFETIME_MS, ServerMessage, Step,
+    AccountId, BucketId, ClientId, Entry, Height, Micros, ReceiptBody, RequestKey, SUBSCRIPTION_LIFETIME_MS,
+    Step,
 };
 
 use crate::chain::RecentBlock;
@@ -96,7 +96,7 @@ impl Watches {
     /// Sends each watcher a final entry of its request if `block` has one, and otherwise the last on its account.
     pub fn notify(&mut self, block: &RecentBlock, outbox: &mut Outbox) {
         let height = block.certificate.header.height;
-        let mut replies: BTreeMap<ClientId, Vec<ProvenEntry>> = BTreeMap::new();
+        let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
         for index in (0..block.entries.len()).rev() {
             let key = block.entries.get_key(index);
             let Some(watches) = self.by_key.get_mut(&key) else { continue };
@@ -110,15 +110,17 @@ impl Watches {
                     return true;
                 }
                 *notified_height = height;
-                replies.entry(watch.client).or_default().push(block.prove_entry(index));
+                replies.entry(watch.client).or_default().push(index as u32);
                 !is_final && watch.awaits_final
             });
             if watches.is_empty() {
                 self.by_key.remove(&key);
             }
         }
-        for (client, entries) in replies {
-            outbox.reply(client, ServerMessage::Entries { certificate: block.certificate.clone(), entries });
+        for (client, mut indexes) in replies {
+            indexes.reverse();
+            indexes.dedup();
+            outbox.reply(client, block.prove_entries(indexes));
         }
     }
 

@@ -20,8 +20,12 @@ use crate::{ClientConfig, ClientCounters, ClientError, ClientEvent};
 /// The delay after a first refusal. It doubles with each further one.
 const MIN_REFUSAL_DELAY: Micros = 40_000;
 const MAX_REFUSAL_DELAY: Micros = 2_000_000;
+/// One turn sends this many submissions and watches to one validator of a shard before it takes the next.
+const MAX_RUN_LENGTH: usize = 32;
 
 pub struct ShardState {
+    /// The validator that gets this turn's messages, so that they share one write, and how many it has got.
+    run: Option<(ValidatorIndex, usize)>,
     pub write_health: Health,
     pub read_health: Health,
     /// From the newest verified header, which has `newest_height`.
@@ -62,6 +66,7 @@ impl Context {
         let size = network.committee_size;
         let mut create_health = || Health::new(size, ValidatorIndex(rng.random_range(0..size.0 as u8)));
         let shards = network.shards().map(|_| ShardState {
+            run: None,
             write_health: create_health(),
             read_health: create_health(),
             eligible: size.members(),
@@ -108,6 +113,7 @@ impl Context {
         let mut start = 0;
         for (to, end) in self.frames.drain(..) {
             send(to, &self.frame_bytes[start..end]);
+            self.shards.get_mut(to.shard.index()).into_iter().for_each(|state| state.run = None);
             start = end;
         }
         self.frame_bytes.clear();
@@ -119,7 +125,12 @@ impl Context {
             *tried = ValidatorSet::default();
         }
         let state = &mut self.shards[shard.index()];
-        let index = state.write_health.choose(state.eligible, *tried).unwrap_or_default();
+        let run = state.run.filter(|(index, length)| {
+            *length < MAX_RUN_LENGTH && !tried.contains(*index) && !state.write_health.is_suspect(*index)
+        });
+        let (index, length) =
+            run.unwrap_or_else(|| (state.write_health.choose(state.eligible, *tried).unwrap_or_default(), 0));
+        state.run = Some((index, length + 1));
         tried.insert(index);
         ValidatorId { shard, index }
     }

@@ -57,6 +57,10 @@ impl Health {
         Some(self.last_chosen)
     }
 
+    pub fn is_suspect(&self, validator: ValidatorIndex) -> bool {
+        self.suspects.contains(validator)
+    }
+
     /// Returns the validators that answered a message sent at `sent_at` or later.
     pub fn list_answered_since(&self, sent_at: Micros) -> ValidatorSet {
         let members = self.size.members().iter();

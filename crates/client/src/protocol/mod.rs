@@ -26,7 +26,7 @@ use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, Shar
 use procedures::{Continuation, Procedure};
 use reads::{Reads, Target};
 use reply::decode_reply;
-use submissions::Submissions;
+use submissions::{Reply, Submissions};
 use timers::Timer;
 
 use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, ReadResult};
@@ -94,8 +94,9 @@ impl ClientCore {
         context.shards[from.shard.index()].last_heard_at = Some(context.now);
         let Some(message) = decode_reply(frame) else { return context.report_invalid_reply(from) };
         match message {
-            ServerMessage::Entries { certificate, entries } => {
-                self.submissions.handle_entries(from, certificate, entries, frame.len(), context);
+            ServerMessage::Entries { certificate, entries, proof } => {
+                let reply = Reply { from, certificate, entries, proof };
+                self.submissions.handle_entries(reply, frame.len(), context);
             }
             ServerMessage::Refused { key, account, refusal } => {
                 self.submissions.handle_refusal(from, key, account, refusal, context);

@@ -138,12 +138,9 @@ fn outcome_never_holds_an_unverified_copy_of_a_cached_certificate() {
     });
     let resend = world.core.submit(request.unwrap(), world.now).unwrap();
     let leaves = block.entries.iter().map(|entry| mojave_crypto::hash_leaf(&encode(entry))).collect();
-    let path = mojave_crypto::MerkleTree::new(leaves).build_path(0);
+    let proof = mojave_crypto::MerkleTree::new(leaves).build_multi_proof(vec![0]);
     let certificate = Certificate { signatures: Vec::new(), ..block.certificate };
-    let message = ServerMessage::Entries {
-        certificate,
-        entries: vec![ProvenEntry { entry: block.entries[0].clone(), path }],
-    };
+    let message = ServerMessage::Entries { certificate, entries: vec![block.entries[0].clone()], proof };
     world.core.handle_frame(
         ValidatorId { shard: ShardId(1), index: ValidatorIndex(0) },
         &encode(&message),

@@ -279,13 +279,8 @@ impl World {
         let mut certificate =
             testing::certify_header(&self.network, BlockHeader { shard: from.shard, ..Default::default() });
         certificate.header.entries_root = tree.root();
-        self.reply(
-            from,
-            ServerMessage::Entries {
-                certificate,
-                entries: vec![ProvenEntry { entry, path: tree.build_path(0) }],
-            },
-        );
+        let proof = tree.build_multi_proof(vec![0]);
+        self.reply(from, ServerMessage::Entries { certificate, entries: vec![entry], proof });
     }
 
     fn close_block(&mut self, shard: ShardId) {
@@ -297,29 +292,27 @@ impl World {
             return;
         };
         let block = ledger.blocks.last().unwrap().clone();
-        let mut replies: BTreeMap<ValidatorId, Vec<ProvenEntry>> = BTreeMap::new();
+        let mut replies: BTreeMap<ValidatorId, BTreeSet<u32>> = BTreeMap::new();
         for (index, entry) in block.entries.iter().enumerate().rev() {
             let is_match = |(validator, account): &(ValidatorId, AccountId)| {
                 validator.shard == shard && (entry.status.is_final() || *account == entry.account)
             };
             for (validator, _) in self.watches.entry(entry.key).or_default().extract_if(.., is_match) {
-                replies
-                    .entry(validator)
-                    .or_default()
-                    .push(ProvenEntry { entry: entry.clone(), path: tree.build_path(index) });
+                replies.entry(validator).or_default().insert(index as u32);
             }
         }
-        for (validator, mut entries) in replies {
+        for (validator, indexes) in replies {
+            let mut entries: Vec<_> =
+                indexes.iter().map(|index| block.entries[*index as usize].clone()).collect();
+            let proof = tree.build_multi_proof(indexes.into_iter().collect());
             let mut certificate = block.certificate.clone();
             match self.behaviors.get(&validator) {
                 Some(Behavior::Silent | Behavior::Down) => continue,
                 Some(Behavior::CorruptSignatures) => certificate.signatures[0].0[0] ^= 1,
-                Some(Behavior::AlterEntries) => {
-                    entries[0].entry.status = Status::Rejected(RejectCode::Expired)
-                }
+                Some(Behavior::AlterEntries) => entries[0].status = Status::Rejected(RejectCode::Expired),
                 _ => {}
             }
-            self.reply(validator, ServerMessage::Entries { certificate, entries });
+            self.reply(validator, ServerMessage::Entries { certificate, entries, proof });
         }
         for receipt in receipts {
             self.ledgers[self.ownership.get_owner(receipt.account.bucket()).index()].order(receipt, self.now);

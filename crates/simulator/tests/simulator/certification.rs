@@ -97,7 +97,7 @@ fn block_that_only_its_child_certifies_stays_provable_after_a_state_sync() -> Te
     script.run_for(SECOND)?;
     let reply = script.list_raw_replies(1).next();
     assert!(
-        matches!(reply, Some(ServerMessage::Entries { entries, .. }) if entries[0].entry.step == Step::Replay),
+        matches!(reply, Some(ServerMessage::Entries { entries, .. }) if entries[0].step == Step::Replay),
         "{reply:?}"
     );
     script.finish()

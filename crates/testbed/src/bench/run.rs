@@ -47,8 +47,7 @@ impl Run<'_> {
         console.progress.show_stage("Connecting the clients");
         let directory: &PathBuf = &self.load.output_directory;
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let mut model = TrafficModel::new(workload);
-        model.cache_keys(workload.estimate_request_count() * self.load.traffic_share);
+        let model = TrafficModel::new(workload);
         let (model, clock) = (Arc::new(model), Clock::new());
         if let Some(local) = &mut local {
             faults::back_up_disks(&workload.faults, local)?;

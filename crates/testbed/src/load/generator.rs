@@ -15,12 +15,12 @@ use rand::RngExt;
 
 use super::sample::{INFINITE_LATENCY_US, LoadResult, RequestKind, Resolution, Sample};
 use super::sampling::{Arrival, ArrivalProcess};
-use super::traffic::{Action, TicketEffect, Traffic, Write};
+use super::traffic::{Action, Actor, TicketEffect, Traffic, Write};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
 use crate::background_file::BackgroundFile;
 
-/// A thread wakes at most this often, so that one write per connection carries several requests.
-const TURN_INTERVAL: Micros = 2000;
+/// A thread wakes at most this often, so that one write and one field inversion serve several requests.
+const TURN_INTERVAL: Micros = 4000;
 /// A thread that is behind handles replies after this many arrivals.
 const MAX_ARRIVALS_PER_TURN: usize = 512;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
@@ -37,6 +37,19 @@ enum Call {
     Duplicate { tag: RequestTag },
 }
 
+/// What becomes of a request once it is signed.
+enum Purpose {
+    Submit(TicketEffect),
+    Invalid(Defect),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Defect {
+    AlteredAfterSigning,
+    NoSeats,
+    Truncated,
+}
+
 pub(super) struct Generator<'a> {
     shared: &'a SharedLoad,
     driver: Driver,
@@ -49,6 +62,9 @@ pub(super) struct Generator<'a> {
     /// The time of the current step on the driver's clock.
     core_now: Micros,
     calls: HashMap<CallId, Call>,
+    /// This turn's requests, which are signed together, and the scheduled time and the purpose of each.
+    unsigned: Vec<(Actor, Request)>,
+    purposes: Vec<(Micros, Purpose)>,
     /// Keyed by the time to send and a unique number.
     delayed_duplicates: BTreeMap<(Micros, u64), (SignedRequest, RequestTag)>,
     /// Duplicates drawn for arrivals that were not writes. The next writes take them.
@@ -76,6 +92,8 @@ impl<'a> Generator<'a> {
             now: 0,
             core_now: 0,
             calls: HashMap::new(),
+            unsigned: Vec::new(),
+            purposes: Vec::new(),
             delayed_duplicates: BTreeMap::new(),
             deferred_duplicate_count: 0,
             rejection_counts: BTreeMap::new(),
@@ -101,6 +119,7 @@ impl<'a> Generator<'a> {
                 next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
                 arrival_count += 1;
             }
+            self.sign_and_send()?;
             self.send_delayed_duplicates()?;
             self.driver.run_once(Duration::ZERO)?;
             self.read_clocks();
@@ -174,17 +193,18 @@ impl<'a> Generator<'a> {
             let shared_id = self.traffic.rng.random_bool(0.5).then(|| self.create_request_id());
             for write in self.traffic.draw_conflicting_pair() {
                 let id = shared_id.unwrap_or_else(|| self.create_request_id());
-                self.send_write(scheduled_at, write, id)?;
+                self.queue_write(scheduled_at, write, id, None);
             }
         }
         if self.traffic.rng.random_bool(phase.invalid_fraction) {
-            self.send_invalid(scheduled_at);
+            self.queue_invalid(scheduled_at);
             return Ok(());
         }
         match self.traffic.draw_action(arrival) {
             Action::Write(write) => {
                 let id = self.create_request_id();
-                self.send_write(scheduled_at, write, id)
+                self.queue_write(scheduled_at, write, id, None);
+                Ok(())
             }
             Action::Read(account) => {
                 let sample_index = self.add_sample(scheduled_at, RequestKind::Read, account, None);
@@ -210,7 +230,7 @@ impl<'a> Generator<'a> {
         sender: AccountId,
         counterparty: Option<AccountId>,
     ) -> usize {
-        self.result.counters.sent_late += u64::from(self.shared.clock.now() - scheduled_at > LATE_THRESHOLD);
+        self.result.counters.sent_late += u64::from(self.now - scheduled_at > LATE_THRESHOLD);
         self.live.offered += 1;
         self.result.samples.push(Sample {
             scheduled_ms: ((scheduled_at - self.started_at) / 1000) as u32,
@@ -227,20 +247,38 @@ impl<'a> Generator<'a> {
         self.result.samples.len() - 1
     }
 
-    fn sign(&self, write: Write, id: RequestId) -> SignedRequest {
+    fn queue_write(&mut self, scheduled_at: Micros, write: Write, id: RequestId, defect: Option<Defect>) {
         let key = RequestKey { account: self.shared.model.get_account(write.sender), id };
-        let request = Request { key, expires_at_ms: None, operation: write.operation };
-        self.shared.model.sign(&self.shared.network, write.sender, request)
+        self.unsigned.push((write.sender, Request { key, expires_at_ms: None, operation: write.operation }));
+        self.purposes.push((scheduled_at, defect.map_or(Purpose::Submit(write.effect), Purpose::Invalid)));
     }
 
-    fn send_write(&mut self, scheduled_at: Micros, write: Write, id: RequestId) -> Result<()> {
-        let kind = match write.operation {
+    fn sign_and_send(&mut self) -> Result<()> {
+        let SharedLoad { wallets, model, network, .. } = self.shared;
+        let requests = wallets.sign_requests(model, network, std::mem::take(&mut self.unsigned));
+        self.read_clocks();
+        for (request, (scheduled_at, purpose)) in requests.into_iter().zip(std::mem::take(&mut self.purposes))
+        {
+            match purpose {
+                Purpose::Submit(effect) => self.send_write(scheduled_at, request, effect)?,
+                Purpose::Invalid(defect) => self.send_invalid(scheduled_at, request, defect),
+            }
+        }
+        Ok(())
+    }
+
+    fn send_write(
+        &mut self,
+        scheduled_at: Micros,
+        request: SignedRequest,
+        effect: TicketEffect,
+    ) -> Result<()> {
+        let kind = match request.request.operation {
             Operation::Transfer { .. } => RequestKind::Transfer,
             Operation::Purchase { .. } => RequestKind::Purchase,
             _ => RequestKind::TicketOperation,
         };
-        let (effect, counterparty) = (write.effect, write.operation.get_counterparty());
-        let request = self.sign(write, id);
+        let counterparty = request.request.operation.get_counterparty();
         let sample_index = self.add_sample(scheduled_at, kind, request.request.key.account, counterparty);
         let tag = self.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());
@@ -277,25 +315,30 @@ impl<'a> Generator<'a> {
         Ok(())
     }
 
-    /// Sends a body altered after signing (1/2), a purchase of no seats (1/4) or a truncated frame (1/4).
-    fn send_invalid(&mut self, scheduled_at: Micros) {
-        let variant = self.traffic.rng.random_range(0..4);
+    fn queue_invalid(&mut self, scheduled_at: Micros) {
+        let defects =
+            [Defect::AlteredAfterSigning, Defect::AlteredAfterSigning, Defect::NoSeats, Defect::Truncated];
+        let defect = defects[self.traffic.rng.random_range(0..defects.len())];
         let mut write = self.traffic.draw_transfer();
-        let account = self.shared.model.get_account(write.sender);
-        if variant == 2 {
-            let (event, seats) = (EventId { issuer: account, number: 0 }, SeatChoice::Named(Vec::new()));
-            write.operation = Operation::Purchase { seller: account, event, seats, max_total: 1 };
+        if defect == Defect::NoSeats {
+            let seller = self.shared.model.get_account(write.sender);
+            let (event, seats) = (EventId { issuer: seller, number: 0 }, SeatChoice::Named(Vec::new()));
+            write.operation = Operation::Purchase { seller, event, seats, max_total: 1 };
         }
         let id = self.create_request_id();
-        let mut request = self.sign(write, id);
-        if variant < 2 {
+        self.queue_write(scheduled_at, write, id, Some(defect));
+    }
+
+    fn send_invalid(&mut self, scheduled_at: Micros, mut request: SignedRequest, defect: Defect) {
+        let account = request.request.key.account;
+        if defect == Defect::AlteredAfterSigning {
             request.request.expires_at_ms = Some(u64::MAX);
         }
-        if variant < 3 {
+        if defect != Defect::Truncated {
             self.history.record_request(self.get_call_start(), &request);
         }
         let mut frame = encode(&ClientMessage::Submit(request));
-        if variant == 3 {
+        if defect == Defect::Truncated {
             frame.truncate(frame.len() / 2);
         }
         self.add_sample(scheduled_at, RequestKind::Invalid, account, None);

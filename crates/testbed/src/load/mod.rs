@@ -3,7 +3,9 @@
 mod generator;
 mod sample;
 mod sampling;
+mod signer;
 mod traffic;
+mod wallets;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -20,6 +22,7 @@ use self::generator::Generator;
 pub use self::sample::{INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample};
 pub use self::sampling::Arrival;
 pub use self::traffic::{Actor, TrafficModel};
+use self::wallets::Wallets;
 use crate::background_file::BackgroundFile;
 use crate::local::host;
 use crate::lock;
@@ -27,7 +30,7 @@ use crate::lock;
 /// A client gives up after this time.
 pub const CLIENT_TIMEOUT: Micros = 60_000_000;
 /// The rate per thread for which threads are provisioned. It leaves room for a machine that is busy.
-const RATE_PER_THREAD: f64 = 10_000.0;
+const RATE_PER_THREAD: f64 = 20_000.0;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Progress since the previous call of [`Load::take_live_counts`].
@@ -59,6 +62,7 @@ pub struct LoadOptions {
 struct SharedLoad {
     network: Arc<Network>,
     model: Arc<TrafficModel>,
+    wallets: Wallets,
     clock: Clock,
     clock_error: Micros,
     connected_count: AtomicUsize,
@@ -127,6 +131,7 @@ impl Load {
         let shared = Arc::new(SharedLoad {
             network: network.clone(),
             model: model.clone(),
+            wallets: Wallets::new(model, model.workload.estimate_request_count() * options.traffic_share),
             clock,
             clock_error: options.clock_error,
             connected_count: AtomicUsize::new(0),

@@ -1,20 +1,16 @@
 //! Turns arrivals into operations according to the mixes of a workload.
 
-use mojave_crypto::SecretKey;
 use mojave_types::{
-    AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Network, Operation, Population,
-    Request, SeatChoice, SignedRequest, TicketId,
+    AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Operation, Population,
+    SeatChoice, TicketId,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rayon::prelude::*;
 
 use super::sampling::{Arrival, Permutation, RankSampler, draw_weighted};
 use crate::workload::{Phase, Promoter, Workload};
 
 const RESALE_PRICE: Amount = 6000;
-/// Keys of at most this many of the busiest wallets are derived before the load.
-const MAX_CACHED_KEYS: u32 = 2_000_000;
 /// The draws from which the load per bucket is estimated.
 const LOAD_SAMPLE_COUNT: usize = 50_000;
 
@@ -68,9 +64,6 @@ pub struct TrafficModel {
     first_account_indexes: Vec<u32>,
     /// Indexed by phase, then by promoter: the shares at the start and at the end, and the ticket ranks.
     promoter_phases: Vec<Vec<((f64, f64), RankSampler)>>,
-    /// Indexed by rank.
-    wallet_keys: Vec<SecretKey>,
-    promoter_keys: Vec<SecretKey>,
 }
 
 impl TrafficModel {
@@ -99,43 +92,14 @@ impl TrafficModel {
                 .map(|index| workload.get_account_range(index).start as u32)
                 .collect(),
             promoter_phases: workload.phases.iter().map(describe_phase).collect(),
-            wallet_keys: Vec::new(),
-            promoter_keys: Vec::new(),
             workload: workload.clone(),
         }
-    }
-
-    /// Derives the keys that `request_count` requests will use most, as real wallets hold theirs.
-    pub fn cache_keys(&mut self, request_count: f64) {
-        let derive_keys = |count: u32, to_actor: fn(u32) -> Actor| {
-            let derive_key = |index| self.population.derive_secret_key(self.get_account(to_actor(index)));
-            (0..count).into_par_iter().map(derive_key).collect()
-        };
-        let wallet_count =
-            self.population.wallet_count.min(MAX_CACHED_KEYS).min((request_count / 2.0) as u32);
-        let promoter_count = self.population.promoter_accounts.len() as u32;
-        (self.wallet_keys, self.promoter_keys) =
-            (derive_keys(wallet_count, Actor::Wallet), derive_keys(promoter_count, Actor::Promoter));
     }
 
     pub fn get_account(&self, actor: Actor) -> AccountId {
         match actor {
             Actor::Wallet(rank) => self.population.get_wallet_id(self.wallet_permutation.apply(rank)),
             Actor::Promoter(index) => self.population.get_promoter_id(index as usize),
-        }
-    }
-
-    pub fn sign(&self, network: &Network, sender: Actor, request: Request) -> SignedRequest {
-        let cached = match sender {
-            Actor::Wallet(rank) => self.wallet_keys.get(rank as usize),
-            Actor::Promoter(index) => self.promoter_keys.get(index as usize),
-        };
-        match cached {
-            Some(secret_key) => request.sign(network, secret_key),
-            None => {
-                let secret_key = self.population.derive_secret_key(request.key.account);
-                request.sign(network, &secret_key)
-            }
         }
     }
 

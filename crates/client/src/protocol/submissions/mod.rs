@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use mojave_crypto::{PathVerifier, hash_leaf};
+use mojave_crypto::{MultiProof, hash_leaf};
 use mojave_types::{
-    AccountId, Certificate, Micros, ProvenEntry, Refusal, RequestKey, ValidatorId, encode_into,
+    AccountId, Certificate, Entry, Micros, ProvenEntry, Refusal, RequestKey, ValidatorId, encode_into,
 };
 pub use submission::Submission;
 use submission::get_test_token;
@@ -24,10 +24,12 @@ const MAX_UNVERIFIED_BYTES: usize = 4 << 20;
 /// Rerouting visits every submission, so it runs at most once per this interval.
 const MIN_REROUTE_INTERVAL: Micros = 20_000;
 
-struct Reply {
-    from: ValidatorId,
-    certificate: Certificate,
-    entries: Vec<ProvenEntry>,
+/// An unverified `Entries` message.
+pub struct Reply {
+    pub from: ValidatorId,
+    pub certificate: Certificate,
+    pub entries: Vec<Entry>,
+    pub proof: MultiProof,
 }
 
 #[derive(Default)]
@@ -78,21 +80,15 @@ impl Submissions {
         Some(self.calls.get(self.by_key.get(key)?)?.get_sender_validator())
     }
 
-    pub fn handle_entries(
-        &mut self,
-        from: ValidatorId,
-        certificate: Certificate,
-        entries: Vec<ProvenEntry>,
-        frame_bytes: usize,
-        context: &mut Context,
-    ) {
-        if certificate.header.shard != from.shard {
+    pub fn handle_entries(&mut self, reply: Reply, frame_bytes: usize, context: &mut Context) {
+        let from = reply.from;
+        if reply.certificate.header.shard != from.shard {
             return context.report_invalid_reply(from);
         }
-        let tokens = entries.iter().map(|proven| get_test_token(&proven.entry.key));
+        let tokens = reply.entries.iter().map(|entry| get_test_token(&entry.key));
         context.shards[from.shard.index()].write_health.finish_test(from.index, tokens, context.now);
-        if entries.iter().any(|proven| self.by_key.contains_key(&proven.entry.key)) {
-            self.unverified_replies.push(Reply { from, certificate, entries });
+        if reply.entries.iter().any(|entry| self.by_key.contains_key(&entry.key)) {
+            self.unverified_replies.push(reply);
             self.unverified_bytes += frame_bytes;
         }
         if self.unverified_bytes >= MAX_UNVERIFIED_BYTES {
@@ -110,30 +106,29 @@ impl Submissions {
         let certificates = verify_certificates(&certificates, context);
         for (reply, certificate) in replies.into_iter().zip(certificates) {
             match certificate {
-                Some(certificate) => self.apply_reply(reply.from, &certificate, reply.entries, context),
+                Some(certificate) => self.apply_reply(reply, &certificate, context),
                 None => context.report_invalid_reply(reply.from),
             }
         }
     }
 
-    fn apply_reply(
-        &mut self,
-        from: ValidatorId,
-        certificate: &Arc<Certificate>,
-        entries: Vec<ProvenEntry>,
-        context: &mut Context,
-    ) {
+    /// `certificate` is the verified one for the header of `reply`.
+    fn apply_reply(&mut self, reply: Reply, certificate: &Arc<Certificate>, context: &mut Context) {
+        let Reply { from, entries, proof, .. } = reply;
         context.observe_header(&certificate.header);
-        let mut paths = PathVerifier::new(certificate.header.entries_root);
-        let mut saved_calls = Vec::new();
-        for proven in entries {
-            let Some(&call) = self.by_key.get(&proven.entry.key) else { continue };
+        let leaves = entries.iter().map(|entry| {
             self.entry_bytes.clear();
-            encode_into(&proven.entry, &mut self.entry_bytes);
-            if !paths.verify(hash_leaf(&self.entry_bytes), &proven.path) {
-                context.report_invalid_reply(from);
-                break;
-            }
+            encode_into(entry, &mut self.entry_bytes);
+            hash_leaf(&self.entry_bytes)
+        });
+        let Some(tree) = proof.verify(leaves.collect(), &certificate.header.entries_root) else {
+            return context.report_invalid_reply(from);
+        };
+        let mut saved_calls = Vec::new();
+        // A request's later entry comes first, so a final one ends the call without a `Saved` event.
+        for (offset, entry) in entries.into_iter().enumerate().rev() {
+            let Some(&call) = self.by_key.get(&entry.key) else { continue };
+            let proven = ProvenEntry { entry, path: tree.build_path(offset) };
             let mut next = Some((call, Outcome { certificate: certificate.clone(), proven }));
             while let Some((call, outcome)) = next.take() {
                 let Some(submission) = self.calls.get_mut(&call) else { break };
