@@ -44,6 +44,8 @@ pub struct Limits {
     /// Arriving frames and timeouts end a wait no sooner than this after the previous turn began. It trades
     /// latency for fewer wake-ups; see `journal/transport-wake-ups.md`.
     pub min_turn_interval: Duration,
+    /// Whether a listening validator also exchanges small frames as UDP datagrams; see `journal/packet-loss.md`.
+    pub uses_datagrams: bool,
 }
 
 impl Default for Limits {
@@ -60,6 +62,7 @@ impl Default for Limits {
             max_dial_backoff: Duration::from_millis(250),
             dead_peer_timeout: Duration::from_secs(10),
             min_turn_interval: Duration::ZERO,
+            uses_datagrams: true,
         }
     }
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 const PACKET_BYTES: usize = 1500;
+/// The TCP payload of such a packet.
+pub(crate) const MAX_SEGMENT_BYTES: usize = PACKET_BYTES - 52;
 const RETRANSMISSION_ROUND_TRIPS: f64 = 1.5;
 const MAX_RETRANSMISSIONS: i32 = 8;
 /// One for TCP and one for TLS.
@@ -57,9 +59,27 @@ impl LinkEmulation {
         let retransmission_count = (1..=MAX_RETRANSMISSIONS)
             .take_while(|k| loss_sample < 1.0 - (1.0 - loss.powi(*k)).powi(packet_count))
             .count();
-        let delay_ms = (self.rtt_ms + jitter_sample * self.jitter_ms) / 2.0
-            + retransmission_count as f64 * RETRANSMISSION_ROUND_TRIPS * self.rtt_ms;
-        Duration::from_secs_f64(delay_ms / 1000.0)
+        let stall_ms = retransmission_count as f64 * RETRANSMISSION_ROUND_TRIPS * self.rtt_ms;
+        self.compute_packet_delay(jitter_sample) + Duration::from_secs_f64(stall_ms / 1000.0)
+    }
+
+    /// Returns the one-way delay of a packet that is not lost, given a uniform sample from 0 to 1.
+    pub(crate) fn compute_packet_delay(&self, jitter_sample: f64) -> Duration {
+        Duration::from_secs_f64((self.rtt_ms + jitter_sample * self.jitter_ms) / 2000.0)
+    }
+
+    /// Removes the lost datagrams from `packets`, given a source of uniform samples from 0 to 1.
+    pub(crate) fn drop_packets(
+        &self,
+        packets: &mut Vec<u8>,
+        packet_bytes: usize,
+        mut sample: impl FnMut() -> f64,
+    ) {
+        for offset in (0..packets.len()).step_by(packet_bytes).rev() {
+            if sample() < self.loss_percent / 100.0 {
+                packets.drain(offset..offset + packet_bytes);
+            }
+        }
     }
 }
 
@@ -104,6 +124,13 @@ mod tests {
         assert_eq!(compute_delay_ms(1500, 0.0, 0.011), 25);
         assert_eq!(compute_delay_ms(1501, 0.0, 0.011), 100);
         assert_eq!(compute_delay_ms(1500, 0.0, 0.00009), 175);
+    }
+
+    #[test]
+    fn each_datagram_is_lost_independently() {
+        let (mut packets, mut samples) = (vec![1, 1, 2, 2, 3, 3], [0.011, 0.009, 0.5].into_iter());
+        LINK.drop_packets(&mut packets, 2, || samples.next().unwrap());
+        assert_eq!(packets, [1, 1, 3, 3]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use mojave_types::Micros;
 
 use crate::ConnectionError;
 
-const LENGTH_BYTES: usize = 4;
+pub(crate) const LENGTH_BYTES: usize = 4;
 /// In place of a length, it precedes the 8-byte wall-clock time before which no later frame is delivered.
 const STAMP_MARKER: u32 = u32::MAX;
 pub(crate) const STAMP_BYTES: usize = LENGTH_BYTES + 8;
@@ -38,6 +38,12 @@ pub(crate) fn clear_buffer(buffer: &mut Vec<u8>) {
 pub(crate) struct FrameDecoder {
     buffer: Vec<u8>,
     start: usize,
+}
+
+impl From<Vec<u8>> for FrameDecoder {
+    fn from(buffer: Vec<u8>) -> Self {
+        Self { buffer, start: 0 }
+    }
 }
 
 impl FrameDecoder {

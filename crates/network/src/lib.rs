@@ -1,11 +1,12 @@
 //! Authenticated connections, framing, limits and link emulation, on one thread.
 //!
-//! An [`Endpoint`] delivers frames on a best-effort basis: a frame may be lost when a connection closes or a queue is
-//! full, and frames may be reordered when one connection replaces another. A frame is never altered or duplicated.
+//! An [`Endpoint`] delivers frames on a best-effort basis: a frame may be lost when a connection closes, a queue is
+//! full or datagrams are lost, and frames between validators may be reordered. A frame is never altered or duplicated.
 
 mod clock;
 mod config;
 mod connection;
+mod datagram;
 mod emulation;
 mod endpoint;
 mod error;

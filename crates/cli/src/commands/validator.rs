@@ -81,6 +81,11 @@ pub struct Settings {
     // See journal/one-machine-on-sale.md.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     min_turn_interval_us: u32,
+    /// Sends everything over TCP, which is much slower under packet loss. Validators fall back to TCP by themselves
+    /// where UDP is blocked, so use it only if a network forbids UDP or treats it badly.
+    // See journal/packet-loss.md.
+    #[arg(long, env = "MOJAVE_NO_DATAGRAMS")]
+    no_datagrams: bool,
     /// Writes logs to standard error as JSON lines.
     #[arg(long)]
     log_json: bool,
@@ -97,6 +102,7 @@ impl Settings {
         ];
         arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
         arguments.extend(self.archive_certificates_only.then(|| "--archive-certificates-only".to_owned()));
+        arguments.extend(self.no_datagrams.then(|| "--no-datagrams".to_owned()));
         arguments.extend(self.log_json.then(|| "--log-json".to_owned()));
         arguments
     }
@@ -147,6 +153,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         limits: Limits {
             max_clients: settings.max_clients,
             min_turn_interval: Duration::from_micros(settings.min_turn_interval_us.into()),
+            uses_datagrams: !settings.no_datagrams,
             ..Limits::default()
         },
     };

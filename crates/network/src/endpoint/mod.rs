@@ -1,6 +1,7 @@
 //! The endpoint: its state and its public methods. The submodules hold the steps of the event loop.
 
 mod accept;
+mod datagrams;
 mod link;
 mod receive;
 mod session;
@@ -20,6 +21,7 @@ use mojave_types::{
     ValidatorId,
 };
 
+use self::datagrams::Datagrams;
 use self::link::{Link, LinkKey};
 use self::session::{Role, Session};
 use self::turn::Timer;
@@ -31,6 +33,7 @@ use crate::tls::TlsContext;
 use crate::{ConnectionError, EndpointConfig, Limits, LinkEmulation, Waker};
 
 const LISTENER_TOKEN: Token = Token(0);
+const DATAGRAM_TOKEN: Token = Token(1);
 /// The most bytes in one `read` call.
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -62,6 +65,10 @@ pub struct Statistics {
     pub received_bytes: u64,
     /// Frames that `send` did not queue.
     pub dropped_frame_count: u64,
+    /// Sent frames that took a datagram path.
+    pub datagram_frame_count: u64,
+    /// Gaps in the numbers of received datagrams.
+    pub lost_packet_count: u64,
     /// The current number of connections to validators, on all lanes.
     pub validator_connection_count: usize,
     pub client_connection_count: usize,
@@ -80,6 +87,7 @@ pub struct Endpoint {
     resolver: Resolver<LinkKey>,
     listener: Option<TcpListener>,
     is_listener_ready: bool,
+    datagrams: Option<Datagrams>,
     /// Tokens are never reused, so a stale token in any queue refers to no session.
     next_token: usize,
     sessions: HashMap<Token, Session>,
@@ -136,7 +144,8 @@ impl Endpoint {
             poller,
             listener: None,
             is_listener_ready: false,
-            next_token: LISTENER_TOKEN.0 + 1,
+            datagrams: None,
+            next_token: DATAGRAM_TOKEN.0 + 1,
             sessions: HashMap::default(),
             handshake_count: 0,
             links: HashMap::default(),
@@ -165,6 +174,12 @@ impl Endpoint {
                 "a listener requires a validator identity",
             ));
         }
+        let address = listener.local_addr()?;
+        if self.limits.uses_datagrams
+            && let Err(error) = self.bind_datagram_socket(address)
+        {
+            tracing::warn!(%address, %error, "cannot bind the UDP port, so all frames will use TCP");
+        }
         let mut listener = configure_listener(listener, self.limits.dead_peer_timeout)?;
         self.poller.get_registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
         self.listener = Some(listener);
@@ -190,8 +205,13 @@ impl Endpoint {
     }
 
     fn queue_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> bool {
-        if matches!(to, Peer::Validator(validator) if self.unreachable.contains(&validator)) {
-            return false;
+        if let Peer::Validator(validator) = to {
+            if self.unreachable.contains(&validator) {
+                return false;
+            }
+            if self.queue_datagram_frame(validator, lane, frame).is_some() {
+                return true;
+            }
         }
         let session =
             self.find_sending_token(to, lane).and_then(|token| Some((token, self.sessions.get_mut(&token)?)));
@@ -230,6 +250,7 @@ impl Endpoint {
 
     /// Makes one write on each connection with queued frames. `poll` writes what the socket does not take.
     pub fn flush(&mut self) {
+        self.flush_datagrams();
         let mut tokens = std::mem::take(&mut self.dirty_sessions);
         for token in tokens.drain(..) {
             self.flush_session(token);

@@ -19,7 +19,7 @@ const HANDSHAKE_COST_BYTES: usize = 32 << 10;
 /// The window of an emulated link: a session is not read while it holds this much.
 const MAX_HELD_BYTES: usize = 8 << 20;
 
-type Handler<'a> = dyn FnMut(Event<'_>) + 'a;
+pub(super) type Handler<'a> = dyn FnMut(Event<'_>) + 'a;
 
 impl Endpoint {
     /// Queues the session for reading if its socket may have bytes and its emulated window is open.

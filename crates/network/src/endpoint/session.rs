@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use mio::{Interest, Token};
-use mojave_types::{ClientId, Micros};
+use mojave_types::{ClientId, Lane, Micros};
 
 use super::link::LinkKey;
 use super::turn::Timer;
@@ -13,6 +13,7 @@ use super::{Endpoint, Event, Peer};
 use crate::ConnectionError;
 use crate::clock::read_wall_clock;
 use crate::connection::Connection;
+use crate::datagram::PathId;
 use crate::framing::encode_stamp;
 
 /// The bytes that TLS and TCP add to a write, for the packet count of emulated loss.
@@ -42,6 +43,7 @@ pub(super) struct Session {
     pub is_closing: bool,
     /// Whether the token is in `held_sessions`.
     pub is_held: bool,
+    pub path_id: Option<PathId>,
     /// This session's share of the buffer totals in `Statistics`.
     buffered_bytes: usize,
 }
@@ -83,6 +85,7 @@ impl Endpoint {
             is_read_queued: false,
             is_closing: false,
             is_held: false,
+            path_id: None,
             buffered_bytes: 0,
         };
         self.sessions.insert(token, session);
@@ -106,6 +109,9 @@ impl Endpoint {
         session.role = key.map_or(Role::Client, Role::Validator);
         if let Some(key) = key {
             self.statistics.validator_connection_count += 1;
+            if key.1 == Lane::Data {
+                self.add_datagram_path(token, key.0);
+            }
             self.attach_session(key, token);
         } else {
             self.statistics.client_connection_count += 1;
@@ -171,6 +177,9 @@ impl Endpoint {
         let Some(mut session) = self.sessions.remove(&token) else { return };
         // Closing alone would leave the registration in place while a forked child shares the descriptor.
         self.poller.get_registry().deregister(&mut session.connection.stream).ok();
+        if let (Some(datagrams), Some(id)) = (&mut self.datagrams, session.path_id) {
+            datagrams.remove_path(id);
+        }
         let error = self.tls.explain_error(error);
         tracing::debug!(address = %session.remote_address, role = ?session.role, %error, "connection closed");
         match session.role {

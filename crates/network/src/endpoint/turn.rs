@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use mio::Token;
 
+use super::datagrams::Datagrams;
 use super::link::LinkKey;
-use super::{Endpoint, Event, LISTENER_TOKEN};
+use super::{DATAGRAM_TOKEN, Endpoint, Event, LISTENER_TOKEN};
 use crate::ConnectionError;
 use crate::clock::read_wall_clock;
 use crate::poller::Readiness;
@@ -38,6 +39,7 @@ impl Endpoint {
             if has_events || is_woken || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
                 return Ok(());
             }
+            self.flush_datagrams();
         }
     }
 
@@ -53,6 +55,7 @@ impl Endpoint {
         self.accept_connections();
         self.read_sockets(handle);
         self.release_held_frames(handle);
+        self.read_datagrams(handle);
         self.fire_timers();
         self.emit_pending_events(handle);
     }
@@ -60,15 +63,20 @@ impl Endpoint {
     /// Returns whether a waker was called.
     fn wait_for_work(&mut self, caller_deadline: Option<Instant>) -> io::Result<bool> {
         let now = Instant::now();
+        let datagrams = self.datagrams.as_ref();
         let has_backlog = self.is_listener_ready
+            || datagrams.is_some_and(|datagrams| datagrams.is_readable)
             || !(self.pending_events.is_empty()
                 && self.readable_validators.is_empty()
                 && self.readable_clients.is_empty());
         let next_timer = self.timers.peek().map(|Reverse((time, _))| *time);
-        let next_delivery = self.held_sessions.peek().and_then(|Reverse((wall_time, _))| {
+        let next_report = datagrams.and_then(Datagrams::get_report_deadline);
+        let stream_delivery = self.held_sessions.peek().map(|Reverse((wall_time, _))| *wall_time);
+        let deliveries = stream_delivery.into_iter().chain(datagrams.and_then(Datagrams::get_delivery_time));
+        let next_delivery = deliveries.min().and_then(|wall_time| {
             now.checked_add(Duration::from_micros(wall_time.saturating_sub(read_wall_clock())))
         });
-        let deadline = [caller_deadline, next_timer, next_delivery].into_iter().flatten().min();
+        let deadline = [caller_deadline, next_timer, next_report, next_delivery].into_iter().flatten().min();
         let is_immediate = has_backlog || caller_deadline.is_some_and(|deadline| deadline <= now);
         let earliest_turn = if is_immediate { now } else { self.turn_start + self.limits.min_turn_interval };
         let deadline =
@@ -98,6 +106,9 @@ impl Endpoint {
 
     fn handle_readiness(&mut self, Readiness { token, is_readable, is_writable, is_closed }: Readiness) {
         self.is_listener_ready |= token == LISTENER_TOKEN;
+        if let (DATAGRAM_TOKEN, Some(datagrams)) = (token, &mut self.datagrams) {
+            datagrams.is_readable = true;
+        }
         let Some(session) = self.sessions.get_mut(&token) else { return };
         session.is_closing |= is_closed;
         session.is_readable |= is_readable || is_closed;

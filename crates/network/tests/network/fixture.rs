@@ -9,7 +9,7 @@ use mojave_types::testing::{build_genesis, derive_validator_key};
 use mojave_types::{Genesis, Network, ShardId, ValidatorId, ValidatorIndex};
 
 /// Ends a test that hangs. No assertion depends on it.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn make_id(index: u8) -> ValidatorId {
     ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) }
@@ -34,7 +34,13 @@ impl Fixture {
         for (validator, listener) in genesis.committees[0].validators.iter_mut().zip(&listeners) {
             validator.address = listener.local_addr().expect("address").to_string();
         }
-        Self { genesis, listeners, emulation: None, limits: Limits::default() }
+        // Only streams keep frames in order, which most tests assert.
+        Self {
+            genesis,
+            listeners,
+            emulation: None,
+            limits: Limits { uses_datagrams: false, ..Limits::default() },
+        }
     }
 
     pub fn get_address(&mut self, index: usize) -> &mut String {

@@ -12,7 +12,7 @@ use crate::fixture::*;
 const MEBIBYTE: usize = 1 << 20;
 
 fn create_fixture(limits: Limits) -> Fixture {
-    Fixture { limits, ..Fixture::new() }
+    Fixture { limits: Limits { uses_datagrams: false, ..limits }, ..Fixture::new() }
 }
 
 /// Connects `dialer` to validator 1, and returns the name under which that validator knows it.

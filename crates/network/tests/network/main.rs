@@ -1,6 +1,7 @@
 //! Endpoints on loopback.
 
 mod authentication;
+mod datagrams;
 mod delivery;
 mod fixture;
 mod limits;

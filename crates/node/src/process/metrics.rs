@@ -62,6 +62,8 @@ impl Collector for Sample {
             ("sent_bytes", "Bytes in sent frames.", transport.sent_bytes),
             ("received_frames", "Frames received.", transport.received_frame_count),
             ("received_bytes", "Bytes in received frames.", transport.received_bytes),
+            ("datagram_frames", "Sent frames that took UDP.", transport.datagram_frame_count),
+            ("lost_packets", "UDP packets from peers that did not arrive.", transport.lost_packet_count),
             ("dropped_frames", "Frames for a full queue or a closed client.", transport.dropped_frame_count),
         ];
         for (name, help, value) in counters {

@@ -1,0 +1,137 @@
+//! Congestion control of a datagram path: a window of unreported bytes, which closes when the path fails.
+//!
+//! The window grows by one packet per report and shrinks by an eighth per lost packet. A closed window opens when the
+//! peer reports a probe.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+const INITIAL_WINDOW_BYTES: usize = 64 << 10;
+/// A smaller window closes, which takes about 20% loss.
+const MIN_WINDOW_BYTES: usize = 8 << 10;
+const MAX_WINDOW_BYTES: usize = 512 << 10;
+const WINDOW_INCREMENT_BYTES: usize = 1400;
+/// A write counts as at least this much, which bounds the number of writes in flight.
+const MIN_WRITE_COST_BYTES: usize = 256;
+/// A write that is unreported for this long closes the window. It exceeds `REPORT_DELAY` plus a round trip.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
+/// A window that was open for this long resets the probe interval.
+const MIN_STABLE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// What a receiver has seen of the path since its start.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Report {
+    /// The highest packet number plus one.
+    pub end_number: u64,
+    pub packet_count: u64,
+    /// The sender's share of the receiver's socket buffer.
+    pub max_window_bytes: u32,
+}
+
+struct Write {
+    end_number: u64,
+    cost_bytes: usize,
+    sent_at: Instant,
+}
+
+pub(super) struct SendWindow {
+    /// Zero while closed.
+    limit_bytes: usize,
+    opened_at: Instant,
+    in_flight: VecDeque<Write>,
+    in_flight_bytes: usize,
+    last_report: Report,
+    /// The number of the first probe since the window closed.
+    probe_number: Option<u64>,
+    next_probe_at: Instant,
+    probe_interval: Duration,
+}
+
+impl SendWindow {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            limit_bytes: 0,
+            opened_at: now,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            last_report: Report::default(),
+            probe_number: None,
+            next_probe_at: now,
+            probe_interval: MIN_PROBE_INTERVAL,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.limit_bytes > 0
+    }
+
+    fn close(&mut self, now: Instant) {
+        (self.limit_bytes, self.in_flight_bytes, self.probe_number) = (0, 0, None);
+        self.in_flight.clear();
+        if now.duration_since(self.opened_at) >= MIN_STABLE_LIFETIME {
+            self.probe_interval = MIN_PROBE_INTERVAL;
+        }
+        self.next_probe_at = now + self.probe_interval;
+    }
+
+    pub fn compute_capacity(&mut self, now: Instant) -> usize {
+        if self.in_flight.front().is_some_and(|write| now.duration_since(write.sent_at) >= REPORT_TIMEOUT) {
+            self.close(now);
+        }
+        self.limit_bytes.saturating_sub(self.in_flight_bytes)
+    }
+
+    pub fn is_probe_due(&self, now: Instant) -> bool {
+        !self.is_open() && self.next_probe_at <= now
+    }
+
+    /// Returns whether packet `number` is to be a probe.
+    pub fn start_probe(&mut self, number: u64, now: Instant) -> bool {
+        let is_due = self.is_probe_due(now);
+        if is_due {
+            self.probe_number.get_or_insert(number);
+            self.next_probe_at = now + self.probe_interval;
+            self.probe_interval = MAX_PROBE_INTERVAL.min(2 * self.probe_interval);
+        }
+        is_due
+    }
+
+    pub fn record_write(&mut self, end_number: u64, byte_count: usize, now: Instant) {
+        if byte_count > 0 && self.is_open() {
+            let cost_bytes = byte_count.max(MIN_WRITE_COST_BYTES);
+            self.in_flight.push_back(Write { end_number, cost_bytes, sent_at: now });
+            self.in_flight_bytes += cost_bytes;
+        }
+    }
+
+    pub fn apply_report(&mut self, report: Report, now: Instant) {
+        let previous = self.last_report;
+        if report.end_number <= previous.end_number {
+            return;
+        }
+        self.last_report = report;
+        let max_bytes = (report.max_window_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        if !self.is_open() {
+            if self.probe_number.is_some_and(|number| number < report.end_number) {
+                (self.limit_bytes, self.opened_at) = (INITIAL_WINDOW_BYTES.min(max_bytes), now);
+            }
+            return;
+        }
+        while let Some(write) = self.in_flight.pop_front_if(|write| write.end_number <= report.end_number) {
+            self.in_flight_bytes -= write.cost_bytes;
+        }
+        let arrived_count = report.packet_count.saturating_sub(previous.packet_count);
+        let lost_count = (report.end_number - previous.end_number).saturating_sub(arrived_count);
+        self.limit_bytes = max_bytes.min(self.limit_bytes + WINDOW_INCREMENT_BYTES);
+        for _ in 0..lost_count {
+            self.limit_bytes -= self.limit_bytes / 8;
+            if self.limit_bytes < MIN_WINDOW_BYTES.min(max_bytes / 2) {
+                return self.close(now);
+            }
+        }
+    }
+}
