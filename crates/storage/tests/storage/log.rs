@@ -148,3 +148,24 @@ fn released_segments_are_recycled_and_their_old_records_stay_invisible() {
     let values: Vec<u8> = list_records(&directory.log).iter().map(|record| record[0]).collect();
     assert_eq!(values, (first_kept..85).collect::<Vec<u8>>());
 }
+
+/// After a failed sync, a page can be cached and clean although the disk lacks it. Only a new write repairs that.
+#[cfg(target_os = "linux")]
+#[test]
+fn opening_rewrites_the_records_that_no_later_record_proves_durable() {
+    let count_written_bytes = || -> usize {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    };
+    let fixture = Fixture::new();
+    let mut log = fixture.open().log;
+    append_mebibytes(&mut log, 0..3);
+    append_mebibytes(&mut log, 3..5);
+    let expected = list_records(&log);
+    drop(log);
+
+    let previous_bytes = count_written_bytes();
+    drop(fixture.open());
+    assert_eq!((count_written_bytes() - previous_bytes) / MEBIBYTE, 2);
+    assert_eq!(list_records(&fixture.open().log), expected);
+}

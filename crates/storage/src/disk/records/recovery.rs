@@ -1,6 +1,7 @@
 //! Finds the valid records of a directory after a crash, and tells a torn tail from damage.
 
 use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::Profile;
@@ -74,7 +75,8 @@ pub fn recover(directory: &Path, profile: &Profile) -> Result<Recovered> {
     let &last_start =
         segment_starts.last().ok_or_else(|| StorageError::damaged(directory, "it has no segment"))?;
     let (salt, bytes) = read_segment(directory, last_start)?;
-    let valid_bytes = salt.visit_records(last_start, &bytes, &mut |_, _| {});
+    let mut last_position = last_start;
+    let valid_bytes = salt.visit_records(last_start, &bytes, &mut |position, _| last_position = position);
     let end = last_start + valid_bytes as u64;
     if profile.rejects_damage {
         if is_proven_durable(salt, end, &bytes[valid_bytes..]) {
@@ -91,6 +93,14 @@ pub fn recover(directory: &Path, profile: &Profile) -> Result<Recovered> {
     let path = get_segment_path(directory, last_start);
     let last_file = OpenOptions::new().write(true).open(&path).context("open", &path)?;
     last_file.set_len(SEGMENT_HEADER_BYTES + valid_bytes as u64).context("truncate", &path)?;
+    // After a failed sync, Linux keeps the unwritten pages cached and marks them clean, so another sync would
+    // succeed without writing them. Rewriting makes them dirty again.
+    let last_header = salt.decode_header(last_position, &bytes[(last_position - last_start) as usize..]);
+    let proven_end = last_header.map_or(0, |header| header.get_durable_end(last_position));
+    let proven_bytes = proven_end.saturating_sub(last_start);
+    last_file
+        .write_all_at(&bytes[proven_bytes as usize..valid_bytes], SEGMENT_HEADER_BYTES + proven_bytes)
+        .context("write", &path)?;
     last_file.sync_data().context("sync", &path)?;
     files::sync_directory(directory)?;
     Ok(Recovered { salt, segment_starts, end, last_file })
