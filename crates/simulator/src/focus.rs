@@ -100,7 +100,7 @@ impl World {
         for node in nodes {
             self.inject_fault(Fault::Wipe(node))?;
             self.inject_fault(Fault::Start(node))?;
-            if !self.wait_for(100, |world| world.is_ready(node))? {
+            if !self.wait_for(100 + 2 * GC_DEPTH, |world| world.is_ready(node))? {
                 return Ok(());
             }
         }

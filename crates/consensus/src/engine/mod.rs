@@ -163,7 +163,7 @@ impl Consensus {
             pending_commit_count: self.commits.count_pending(),
             is_ready: self.fence.can_sign(self.dag.quorum_round() + 1)
                 && !self.is_catching_up()
-                && self.has_restored_vertices(),
+                && !self.has_open_lost_votes(),
             has_replayed: self.commits.get_consumed_round() >= self.replayed_round,
         }
     }

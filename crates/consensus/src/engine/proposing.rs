@@ -134,12 +134,14 @@ impl Consensus {
     /// Proposes if there is a reason and nothing to wait for. Returns whether it did.
     pub(super) fn poll_proposer(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log) -> bool {
         self.retransmit_proposals();
+        let has_open_lost_votes = self.has_open_lost_votes();
         let (proposer, quorum_round) = (&mut self.proposer, self.dag.quorum_round());
         if proposer.quorum_time.0 != quorum_round {
             proposer.quorum_time = (quorum_round, self.now);
         }
         proposer.is_active = proposer.required_round.max(self.fence.state.min_round)
             > proposer.proposed_round
+            || has_open_lost_votes
             || !proposer.uncommitted_vertices.is_empty()
             || !proposer.uncommitted_batches.is_empty()
             || proposer.has_own_backlog()

@@ -27,7 +27,7 @@ use crate::record::{DecisionKind, Record};
 use crate::reputation::Reputation;
 use crate::retry::{Backoff, Timeouts};
 use crate::vertex::Node;
-use crate::{Config, GC_DEPTH, Message, Signer, VertexId, Votes};
+use crate::{Config, GC_DEPTH, Message, Signer, Votes};
 
 struct NewestDecision {
     position: Position,
@@ -225,20 +225,11 @@ impl Consensus {
         self.request_poll();
     }
 
-    /// Returns whether the log has every certified, uncommitted vertex below `min_round`, with its batches.
-    /// A lost vote may be part of such a certificate, which promises that the voter stores them. Until it does
-    /// again, the loss of further disks could delete the last copy of a batch that is committed later.
-    pub(super) fn has_restored_vertices(&self) -> bool {
-        let position = self.committer.position();
-        (self.dag.floor()..self.fence.state.min_round).all(|round| {
-            self.dag.iter_entries(round).all(|(author, entry)| {
-                entry.certified_digest.is_none()
-                    || position.is_committed(VertexId { round, author })
-                    || entry.node.as_ref().is_some_and(|node| {
-                        node.vertex().batches.iter().all(|digest| self.batches.is_logged(digest))
-                    })
-            })
-        })
+    /// Returns whether a vertex that this validator may have voted for before it lost its log can still be committed.
+    /// Such a vote promised to store the vertex's batches, and its certificate may stay hidden until the floor passes
+    /// it. Until then, the loss of further disks could delete the last copy of a batch that is committed later.
+    pub(super) fn has_open_lost_votes(&self) -> bool {
+        self.dag.floor() < self.fence.state.min_round
     }
 
     fn log_signing_state(&mut self, log: &mut dyn Log) {
