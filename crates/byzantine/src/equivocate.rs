@@ -101,7 +101,12 @@ impl Strategy for Equivocate {
                     let refusal = refusals[context.rng.random_range(0..refusals.len())];
                     context.reply(
                         to,
-                        ServerMessage::Refused { key: entry.key, account: entry.account, refusal },
+                        ServerMessage::Refused {
+                            key: entry.key,
+                            account: entry.account,
+                            signature: None,
+                            refusal,
+                        },
                     );
                 }
                 return;

@@ -1,6 +1,6 @@
 //! One simulated client process: the production client, and the record of what it sent and received.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_checker::{BlockLog, History, RequestTag};
@@ -39,9 +39,6 @@ pub struct ClientHost {
     has_short_retention: bool,
     pub core: ClientCore,
     calls: BTreeMap<CallId, Call>,
-    /// The request keys under which this client has sent a body that may be refused as `unknown_key`. A refusal
-    /// names only the request key, so it may end another call with that key too.
-    doubtful_keys: BTreeSet<RequestKey>,
     /// The read that a script waits for, and its result.
     pub awaited_read: Option<(CallId, Option<ReadResult>)>,
     /// The plan in flight. Nothing waits for its verdict.
@@ -59,7 +56,6 @@ impl ClientHost {
             has_short_retention: scenario.has_short_retention,
             core,
             calls: BTreeMap::new(),
-            doubtful_keys: BTreeSet::new(),
             awaited_read: None,
             plan_call: None,
             poll_timer: PollTimer::default(),
@@ -78,7 +74,6 @@ impl ClientHost {
     }
 
     pub fn submit(&mut self, request: SignedRequest, records: &mut Records, agenda: &mut Agenda) {
-        self.doubtful_keys.extend(may_have_unknown_key(&request).then_some(request.request.key));
         let tag = records.history.record_request(agenda.now, &request);
         let id = self.core.submit(request.clone(), agenda.now);
         self.track(id, Call::Submit(tag, Box::new(request)), agenda);
@@ -115,9 +110,7 @@ impl ClientHost {
             signed.request.key.id.timestamp_ms() + self.network.genesis.parameters.record_retention_ms;
         match refusal {
             Refusal::BadSignature if !signed.verify(&self.network) => Some(Counter::BadSignatures),
-            Refusal::UnknownKey if self.doubtful_keys.contains(&signed.request.key) => {
-                Some(Counter::UnknownKeys)
-            }
+            Refusal::UnknownKey if may_have_unknown_key(signed) => Some(Counter::UnknownKeys),
             Refusal::OutcomeUnknown if retained_until_ms < newest_ledger_time_ms => Some(Counter::PrunedIds),
             // Under faults, ledger time may trail even an undated id by more than a short lead.
             Refusal::IdInFuture if self.has_short_retention => Some(Counter::FutureIds),

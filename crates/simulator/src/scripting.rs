@@ -109,6 +109,12 @@ impl World {
         self.send_client_frame(CLIENT_COUNT + connection, to, &Rc::new(encode(message)));
     }
 
+    /// Hands `message` to the client that submits, as a reply of `from`.
+    pub fn deliver_reply(&mut self, from: ValidatorId, message: &ServerMessage) {
+        self.clients[0].core.handle_frame(from, &encode(message), self.agenda.now);
+        self.clients[0].wake(&mut self.agenda);
+    }
+
     /// Returns what validators have sent on the raw connection number `connection`.
     pub fn list_raw_replies(&self, connection: usize) -> impl Iterator<Item = &ServerMessage> {
         let replies = self.raw_replies.iter().filter(move |(client, _)| *client == CLIENT_COUNT + connection);

@@ -1,7 +1,7 @@
 //! Messages between clients and validators. Each is one frame.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::MultiProof;
+use mojave_crypto::{MultiProof, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -62,6 +62,8 @@ pub enum ServerMessage {
     Refused {
         key: RequestKey,
         account: AccountId,
+        /// The signature of the refused body, if execution refused it. Another body under `key` is not affected.
+        signature: Option<Signature>,
         refusal: Refusal,
     },
     Height {

@@ -82,7 +82,7 @@ impl Outbox {
     }
 
     pub fn refuse(&mut self, to: ClientId, key: RequestKey, account: AccountId, refusal: Refusal) {
-        self.reply(to, ServerMessage::Refused { key, account, refusal });
+        self.reply(to, ServerMessage::Refused { key, account, signature: None, refusal });
     }
 
     pub fn run(&mut self, queue: JobQueue, job: impl FnOnce() -> JobResult + Send + 'static) {

@@ -7,7 +7,7 @@ use mojave_crypto::Signature;
 use mojave_execution::RefusedItem;
 use mojave_types::{
     AccountId, BucketId, ClientId, Entry, Height, Micros, ReceiptBody, RequestKey, SUBSCRIPTION_LIFETIME_MS,
-    Step,
+    ServerMessage, Step,
 };
 
 use crate::chain::RecentBlock;
@@ -132,7 +132,7 @@ impl Watches {
         for (watch, _) in
             watches.filter(|(watch, _)| watch.account == account && watch.signature == signature)
         {
-            outbox.refuse(watch.client, key, account, refusal);
+            outbox.reply(watch.client, ServerMessage::Refused { key, account, signature, refusal });
         }
     }
 

@@ -98,8 +98,8 @@ impl ClientCore {
                 let reply = Reply { from, certificate, entries, proof };
                 self.submissions.handle_entries(reply, frame.len(), context);
             }
-            ServerMessage::Refused { key, account, refusal } => {
-                self.submissions.handle_refusal(from, key, account, refusal, context);
+            ServerMessage::Refused { key, account, signature, refusal } => {
+                self.submissions.handle_refusal(from, key, account, signature, refusal, context);
             }
             ServerMessage::Height { id, executed } => self.reads.handle_height(from, id, executed, context),
             ServerMessage::Answers { id, answers } => {

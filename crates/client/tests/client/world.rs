@@ -257,13 +257,18 @@ impl World {
         let needs_proof = record.is_some_and(|record| record.status.is_final() || account != key.account);
         match self.behaviors.get(&to).copied() {
             Some(Behavior::Refuse(refusal)) => {
-                return self.reply(to, ServerMessage::Refused { key, account, refusal });
+                return self.reply(to, ServerMessage::Refused { key, account, signature: None, refusal });
             }
             Some(Behavior::ForgeCertificate) => return self.forge_outcome(to, entry),
             _ if owner != to.shard => {
                 return self.reply(
                     to,
-                    ServerMessage::Refused { key, account, refusal: Refusal::WrongShard { owner } },
+                    ServerMessage::Refused {
+                        key,
+                        account,
+                        signature: None,
+                        refusal: Refusal::WrongShard { owner },
+                    },
                 );
             }
             Some(Behavior::OnlyWatch) => {}

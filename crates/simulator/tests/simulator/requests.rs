@@ -3,6 +3,7 @@
 use mojave_byzantine::Behavior;
 use mojave_client::ClientError;
 use mojave_simulator::{Fault, INITIAL_BALANCE, Role, Scenario, get_account_id};
+use mojave_types::testing::derive_key;
 use mojave_types::{
     ClientMessage, EventId, Operation, Refusal, RejectCode, SeatChoice, SeatRange, ServerMessage, ShardId,
     Status, TicketTerms,
@@ -71,11 +72,39 @@ fn watch_on_a_pruned_request_ends_with_outcome_unknown() -> TestResult {
     let refusal = Refusal::OutcomeUnknown;
     assert_eq!(script.get_result(key), Some(&Err(ClientError::Refused(refusal))));
     script.run_for(SECOND)?;
-    assert_eq!(script.list_raw_replies(0).next(), Some(&ServerMessage::Refused { key, account, refusal }));
+    assert_eq!(
+        script.list_raw_replies(0).next(),
+        Some(&ServerMessage::Refused { key, account, signature: None, refusal })
+    );
 
     // The receipt is applied whatever its age.
     script.set_filter(|_, _, _| true);
     script.run_until("the receipt", |world| world.is_settled())?;
     assert_eq!(script.read_balance(1)?, INITIAL_BALANCE + 6);
+    script.finish()
+}
+
+#[test]
+fn refusal_of_one_body_does_not_end_the_call_of_another_body_under_the_same_id() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let valid = script.sign_transfer(1, 2, 7);
+    let foreign = valid.request.clone().sign(script.get_network(), &derive_key("stranger"));
+    let (key, signature) = (valid.request.key, Some(foreign.signature));
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(foreign));
+    script.run_for(SECOND)?;
+    let refused =
+        ServerMessage::Refused { key, account: key.account, signature, refusal: Refusal::UnknownKey };
+    assert_eq!(script.list_raw_replies(0).next(), Some(&refused));
+
+    // Nothing commits, and every validator repeats that refusal to the client while it tries each of them.
+    script.set_filter(|_, _, _| false);
+    script.submit(valid);
+    for _ in 0..200 {
+        (0..4).for_each(|index| script.deliver_reply(get_validator_id(0, index), &refused));
+        script.run_for(50 * MILLISECOND)?;
+    }
+    assert_eq!(script.get_result(key), None);
+    script.set_filter(|_, _, _| true);
+    assert_eq!(script.wait_for_outcome(key)?.status(), Status::Settled);
     script.finish()
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use mojave_crypto::{MultiProof, hash_leaf};
+use mojave_crypto::{MultiProof, Signature, hash_leaf};
 use mojave_types::{
     AccountId, Certificate, Entry, Micros, ProvenEntry, Refusal, RequestKey, ValidatorId, encode_into,
 };
@@ -158,6 +158,7 @@ impl Submissions {
         from: ValidatorId,
         key: RequestKey,
         account: AccountId,
+        signature: Option<Signature>,
         refusal: Refusal,
         context: &mut Context,
     ) {
@@ -165,7 +166,9 @@ impl Submissions {
         while let Some(submission) = next.and_then(|call| self.calls.get_mut(&call)) {
             let call = submission.call;
             next = submission.next_with_key;
-            if let Err(error) = submission.handle_refusal(from, account, refusal, context) {
+            let is_other_body = (submission.request.as_ref().zip(signature))
+                .is_some_and(|(request, signature)| request.signature != signature);
+            if !is_other_body && let Err(error) = submission.handle_refusal(from, account, refusal, context) {
                 self.finish(call, Err(error), context);
             }
         }
