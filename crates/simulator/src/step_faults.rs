@@ -33,7 +33,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         ChannelMessage::Epoch { .. } => Some(Counter::CrashesAtEpoch),
         ChannelMessage::Handoff { .. } => Some(Counter::CrashesAtHandoff),
         ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
-        ChannelMessage::Abort { .. } => Some(Counter::CrashesAtAbort),
+        ChannelMessage::Abort { .. } | ChannelMessage::ExportLost { .. } => Some(Counter::CrashesAtAbort),
         ChannelMessage::Receipt(_) | ChannelMessage::Load(_) => None,
     }
 }

@@ -23,7 +23,7 @@ pub struct SyncService {
     pub(crate) rng: ChaCha20Rng,
     pub(crate) outbox: Outbox,
     pub(crate) catalog: Catalog,
-    server: Server,
+    pub(crate) server: Server,
     pub(crate) downloader: Downloader,
 
     pub(crate) executed_height: Height,
@@ -78,6 +78,11 @@ impl SyncService {
     pub fn is_execution_blocked(&self) -> bool {
         self.phase.blocks_execution()
             || self.stages.values().any(|stage| stage.is_required && !stage.is_complete)
+    }
+
+    /// Returns whether this validator's attestation counts for a staged bucket that it does not have.
+    pub fn lacks_attested_copy(&self) -> bool {
+        self.stages.values().any(Stage::lacks_attested_copy)
     }
 
     /// Returns whether the store may already hold another height than the executor was opened on.

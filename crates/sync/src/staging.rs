@@ -17,6 +17,13 @@ pub struct Stage {
     has_attested: bool,
 }
 
+impl Stage {
+    /// Returns whether the copy is missing although this validator attested to it, before it lost its disk.
+    pub fn lacks_attested_copy(&self) -> bool {
+        !self.is_complete && !self.is_required && !self.needs_attestation
+    }
+}
+
 impl SyncService {
     /// Brings the stages and their downloads in line with the tasks.
     pub(crate) fn update_stages(&mut self, now: Micros) {
@@ -46,9 +53,13 @@ impl SyncService {
                 now,
             );
             self.downloader.add_sources(subject, self.list_other_members(source), is_required);
-            if is_required {
-                // The source may have deleted the bucket, and f+1 honest members of this committee have a copy.
-                self.downloader.add_sources(subject, self.list_other_members(self.config.id.shard), true);
+            if is_required || !needs_attestation {
+                // The source may have lost or deleted the bucket. Once it is required, f+1 honest members have a copy.
+                self.downloader.add_sources(
+                    subject,
+                    self.list_other_members(self.config.id.shard),
+                    is_required,
+                );
             }
         }
         self.downloader

@@ -173,6 +173,7 @@ impl SyncService {
         self.may_have_replacement = false;
         self.tasks.clear();
         self.stages.clear();
+        self.server.forget_attestations();
         self.needs_task_update = true;
         self.outbox.push(Output::StateReplaced);
     }

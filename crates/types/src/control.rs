@@ -200,8 +200,15 @@ pub struct ManifestId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MoveTask {
     /// Serve `partition` from the snapshot at `height`. `needs_attestation` holds while this validator's
-    /// `Attestation::Exported` is still useful.
-    Export { id: MoveId, destination: ShardId, partition: Partition, height: Height, needs_attestation: bool },
+    /// `Attestation::Exported` is still useful, and `needs_loss_report` while its `Attestation::ExportLost` is.
+    Export {
+        id: MoveId,
+        destination: ShardId,
+        partition: Partition,
+        height: Height,
+        needs_attestation: bool,
+        needs_loss_report: bool,
+    },
     /// Download the bucket into `Partition::for_move(id)`. `needs_attestation` holds while this validator's
     /// `Attestation::Staged` is still useful. Once `is_required`, no further block may be executed without the copy.
     Stage { id: MoveId, source: ShardId, manifest: ManifestId, needs_attestation: bool, is_required: bool },
@@ -210,6 +217,15 @@ pub enum MoveTask {
 /// A validator's statement about its own disk. The vertex that carries it authenticates it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Attestation {
-    Exported { id: MoveId, manifest: ManifestId },
-    Staged { id: MoveId },
+    Exported {
+        id: MoveId,
+        manifest: ManifestId,
+    },
+    Staged {
+        id: MoveId,
+    },
+    /// The validator lacks the snapshot from which the bucket is exported, and will never have it.
+    ExportLost {
+        id: MoveId,
+    },
 }

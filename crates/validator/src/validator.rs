@@ -250,7 +250,10 @@ impl Validator {
         self.is_behind =
             status.pending_commit_count + self.certification.count_pending() > MAX_CERTIFICATION_LAG;
         self.consensus.set_execution_lag(self.is_behind);
-        self.is_ready = self.can_report_height && status.is_ready && !self.sync.is_execution_blocked();
+        self.is_ready = self.can_report_height
+            && status.is_ready
+            && !self.sync.is_execution_blocked()
+            && !self.sync.lacks_attested_copy();
     }
 
     /// Seeks a snapshot when execution has work but makes no progress, whatever the cause. Peers that have synced

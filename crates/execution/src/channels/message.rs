@@ -56,6 +56,10 @@ pub enum Message {
     },
     /// To the control shard.
     Load(LoadReport),
+    /// From the source to the control shard, which aborts the move.
+    ExportLost {
+        id: MoveId,
+    },
 }
 
 /// Appends `message` to `segment`, which it starts if that is empty. Returns the offset of the message.

@@ -113,6 +113,7 @@ impl Executor {
                 self.finish_outgoing_move(id);
                 self.update_control(|control, time_ms| control.apply_activated(id, time_ms));
             }
+            Message::ExportLost { id } => self.abort_lost_export(id),
             Message::Load(report) => {
                 self.update_control(|control, time_ms| control.apply_load_report(source, report, time_ms));
             }

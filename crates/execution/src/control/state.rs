@@ -131,15 +131,20 @@ impl ControlState {
                     effects.push(ControlEffect::Event(ShardEvent::MoveStarted { id, route }));
                 }
             }
-            PlanAction::Abort(id) => {
-                if let Some(route) = self.end_move(id, ledger_time_ms) {
-                    effects.push(ControlEffect::Abort { id, route });
-                    effects.push(ControlEffect::Event(ShardEvent::MoveAborted { id }));
-                }
-            }
+            PlanAction::Abort(id) => self.abort_move(id, ledger_time_ms, effects),
             PlanAction::Pin { bucket, is_pinned: true } => _ = self.pinned.insert(bucket),
             PlanAction::Pin { bucket, is_pinned: false } => _ = self.pinned.remove(&bucket),
             PlanAction::PausePlanner { is_paused } => self.is_planner_paused = is_paused,
+        }
+    }
+
+    /// Aborts the move unless it is unknown, finished or switched.
+    pub fn abort_move(&mut self, id: MoveId, ledger_time_ms: u64, effects: &mut Vec<ControlEffect>) {
+        if self.moves.iter().any(|status| status.id == id && status.phase != MovePhase::Switched)
+            && let Some(route) = self.end_move(id, ledger_time_ms)
+        {
+            effects.push(ControlEffect::Abort { id, route });
+            effects.push(ControlEffect::Event(ShardEvent::MoveAborted { id }));
         }
     }
 

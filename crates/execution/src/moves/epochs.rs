@@ -50,6 +50,12 @@ impl Executor {
         self.apply_control_effects(effects);
     }
 
+    pub(crate) fn abort_lost_export(&mut self, id: MoveId) {
+        let mut effects = Vec::new();
+        self.update_control(|control, time_ms| control.abort_move(id, time_ms, &mut effects));
+        self.apply_control_effects(effects);
+    }
+
     /// Lets the control state start an epoch at the end of a commit that changed it.
     pub(crate) fn switch_epoch(&mut self) {
         if self.has_control_changed {

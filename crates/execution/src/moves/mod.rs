@@ -17,6 +17,7 @@ impl Executor {
         match attestation {
             Attestation::Exported { id, manifest } => self.count_export(author, id, manifest),
             Attestation::Staged { id } => self.count_staged_copy(author, id),
+            Attestation::ExportLost { id } => self.count_lost_export(author, id),
         }
     }
 

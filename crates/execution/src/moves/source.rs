@@ -51,6 +51,8 @@ pub struct OutgoingMove {
     attesters: ValidatorSet,
     /// The number of attestations per manifest. It is `None` once a manifest has been sent.
     manifest_counts: Option<BTreeMap<ManifestId, u8>>,
+    /// The validators that have lost the snapshot.
+    loss_reporters: ValidatorSet,
     /// The size of the rows added to the backlog in this commit.
     #[borsh(skip)]
     new_backlog_bytes: usize,
@@ -64,6 +66,7 @@ impl OutgoingMove {
             partition: self.partition,
             height: self.snapshot_height,
             needs_attestation: self.manifest_counts.is_some() && !self.attesters.contains(validator),
+            needs_loss_report: self.phase == Phase::Copying && !self.loss_reporters.contains(validator),
         })
     }
 
@@ -96,6 +99,7 @@ impl Executor {
             snapshot_height: 0,
             attesters: ValidatorSet::default(),
             manifest_counts: Some(BTreeMap::new()),
+            loss_reporters: ValidatorSet::default(),
             new_backlog_bytes: 0,
         };
         self.shard_state.outgoing_moves.insert(id, state);
@@ -126,6 +130,17 @@ impl Executor {
             state.manifest_counts = None;
             let route = state.route;
             self.send_message(route.destination, Message::Manifest { id, route, manifest });
+        }
+    }
+
+    /// Asks for an abort once f+1 validators have lost the snapshot. With fewer, f+1 correct ones still have it.
+    pub(super) fn count_lost_export(&mut self, author: ValidatorIndex, id: MoveId) {
+        if let Some(state) = self.shard_state.outgoing_moves.get_mut(&id)
+            && state.phase == Phase::Copying
+            && state.loss_reporters.insert(author)
+            && state.loss_reporters.len() == self.network.committee_size.weak_quorum()
+        {
+            self.send_message(CONTROL_SHARD, Message::ExportLost { id });
         }
     }
 

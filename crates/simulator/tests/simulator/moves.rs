@@ -1,8 +1,9 @@
 //! Requests, reads and faults around the cut of a move. Bucket 1 holds accounts 1 and 6, and goes from shard 1 to 2.
 
 use mojave_byzantine::Behavior;
-use mojave_consensus::Message;
-use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, Role, get_account_id};
+use mojave_consensus::{GC_DEPTH, Message};
+use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, Role, Scenario, get_account_id};
+use mojave_sync::Subject;
 use mojave_types::{Answer, ClientMessage, Query, Refusal, ServerMessage, ShardId, Step};
 use mojave_validator::PeerMessage;
 
@@ -99,5 +100,68 @@ fn laggard_gets_the_bucket_after_the_source_deleted_it_and_a_false_attester_stop
     script.set_filter(|from, to, message| from.shard == to.shard || !matches!(message, PeerMessage::Sync(_)));
     script.transfer(6, 1, 2)?;
     assert_eq!(script.read_balance(6)?, INITIAL_BALANCE + 5);
+    script.finish()
+}
+
+/// Returns whether `message` is a request for, or a part of, a moving bucket.
+fn is_bucket_download(message: &PeerMessage) -> bool {
+    use mojave_sync::Message::{Data, Request};
+    matches!(
+        message,
+        PeerMessage::Sync(Request { subject: Subject::Move(_), .. } | Data { subject: Subject::Move(_), .. })
+    )
+}
+
+/// Starts the move, and runs the source until its logs no longer reach back to the export's snapshot.
+fn start_move_and_release_source_logs(script: &mut Script) -> TestResult {
+    script.transfer(1, 6, 7)?;
+    script.start_move(1, 1, 2);
+    let last_round = script.get_round(ShardId(1)) + 3 * GC_DEPTH;
+    while script.get_round(ShardId(1)) < last_round {
+        script.transfer(4, 9, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn move_is_aborted_without_a_planner_once_the_source_has_lost_its_export() -> TestResult {
+    let mut script = Script::start(create_forgetful_scenario(3))?;
+    script.set_filter(|_, _, message| !is_bucket_download(message));
+    start_move_and_release_source_logs(&mut script)?;
+    script.replace_disk(4)?;
+    script.run_for(10 * SECOND)?;
+    assert_eq!(script.get_count(Counter::AbortedMoves), 0, "f validators must not abort a move");
+    (5..8).try_for_each(|node| script.replace_disk(node))?;
+    assert!(script.get_count(Counter::StateSyncs) >= 4);
+
+    script.set_filter(|_, _, _| true);
+    script.finish_moves()?;
+    assert_eq!((script.get_count(Counter::AbortedMoves), script.get_count(Counter::Moves)), (1, 0));
+    script.move_bucket(1, 1, 2)?;
+    assert_eq!(script.read_balance(6)?, INITIAL_BALANCE + 7);
+    script.finish()
+}
+
+#[test]
+fn validator_that_attested_to_a_copy_and_lost_its_disk_is_ready_only_with_the_copy() -> TestResult {
+    let mut scenario = Scenario::create_quiet(3, 4);
+    scenario.parameters.staging_grace_ms = 60_000;
+    let mut script = Script::start(scenario)?;
+    let (attester, laggard) = (get_validator_id(2, 0), get_validator_id(2, 3));
+    script.set_filter(move |_, to, message| to != laggard || !is_bucket_download(message));
+    script.start_move(1, 1, 2);
+    script.run_for(5 * SECOND)?;
+
+    script.set_filter(|_, _, message| !is_bucket_download(message));
+    script.inject_fault(Fault::Wipe(8))?;
+    script.inject_fault(Fault::Start(8))?;
+    script.run_for(10 * SECOND)?;
+    assert!(!script.is_ready(8));
+    // Only its own committee serves the copy.
+    script.set_filter(move |from, to, message| {
+        !is_bucket_download(message) || from.shard == to.shard && [from, to].contains(&attester)
+    });
+    script.run_until("readiness", |world| world.is_ready(8))?;
+    assert_eq!(script.get_count(Counter::Moves), 0);
     script.finish()
 }

@@ -1,9 +1,9 @@
 //! Restarts, lost disks and state sync of whole validators.
 
 use mojave_consensus::{GC_DEPTH, Message};
-use mojave_simulator::{Counter, Fault, INITIAL_BALANCE};
+use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, Scenario};
 use mojave_sync::Subject;
-use mojave_types::{Round, ShardId};
+use mojave_types::{ClientMessage, Round, ShardId};
 use mojave_validator::PeerMessage;
 
 use crate::support::{SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id, share};
@@ -142,12 +142,63 @@ fn every_disk_of_an_idle_committee_is_replaced_after_its_logs_were_released() ->
     script.advance_rounds(2 * GC_DEPTH)?;
     for node in 0..4 {
         script.run_for(60 * SECOND)?;
-        script.inject_fault(Fault::Wipe(node))?;
-        script.inject_fault(Fault::Start(node))?;
-        script.run_until("readiness", |world| world.is_ready(node))?;
+        script.replace_disk(node)?;
     }
     assert!(script.get_count(Counter::StateSyncs) >= 4);
     script.settle(&request)?;
     assert_eq!(script.read_balance(2)?, INITIAL_BALANCE + 7);
+    script.finish()
+}
+
+fn has_batch(message: &Message) -> bool {
+    matches!(message, Message::Batch(_) | Message::FetchedBatch { .. } | Message::ProposalCopy { .. })
+}
+
+#[test]
+fn validator_that_gets_no_batch_and_no_report_of_its_deletion_syncs_its_state() -> TestResult {
+    let mut scenario = Scenario::create_quiet(1, 4);
+    scenario.parameters.snapshot_interval_entries = 1;
+    let mut script = Script::start(scenario)?;
+    let laggard = get_validator_id(0, 3);
+    script.set_filter(move |_, to, message| {
+        to != laggard || !matches!(message, PeerMessage::Consensus(message) if has_batch(message))
+    });
+    let request = script.sign_transfer(0, 1, 1);
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
+    script.run_until("a state sync", |world| world.get_count(Counter::StateSyncs) > 0)?;
+    assert!(script.get_round(ShardId(0)) < GC_DEPTH, "the peers may have deleted the batch");
+    script.wait_until_caught_up(3, 0)?;
+    script.finish()
+}
+
+#[test]
+fn vertex_whose_certificate_stays_hidden_while_its_voters_lose_their_disks_halts_nothing() -> TestResult {
+    let mut script = Script::start(Scenario::create_quiet(1, 7))?;
+    let author = get_validator_id(0, 6);
+    // Only the author hears the votes for its vertex, and it sends nothing else.
+    let mut hidden_id = None;
+    script.set_filter(move |from, to, message| match message {
+        PeerMessage::Consensus(Message::Proposal(proposal)) if from == author => {
+            *hidden_id.get_or_insert(proposal.vertex.id) == proposal.vertex.id
+        }
+        PeerMessage::Consensus(Message::Batch(_)) if from == author => true,
+        PeerMessage::Consensus(Message::Votes(votes)) if from != author => {
+            to == author || votes.references.iter().all(|vote| vote.id.author != author.index)
+        }
+        _ => from != author && to != author,
+    });
+    let request = script.sign_transfer(0, 1, 1);
+    script.send_raw(0, author, &ClientMessage::Submit(request));
+    script.run_for(SECOND)?;
+    script.set_filter(move |from, to, _| from != author && to != author);
+    (0..6).try_for_each(|node| script.replace_disk(node))?;
+    assert_eq!(script.get_height(ShardId(0)), 0);
+
+    // The author links its vertex, and withholds the batch.
+    script.set_filter(move |from, _, message| {
+        from != author || !matches!(message, PeerMessage::Consensus(message) if has_batch(message))
+    });
+    script.run_for(10 * SECOND)?;
+    (0..3).try_for_each(|_| script.transfer(1, 2, 1).map(drop))?;
     script.finish()
 }

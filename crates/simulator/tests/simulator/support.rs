@@ -126,6 +126,13 @@ impl Script {
         nodes.into_iter().try_for_each(|node| self.inject_fault(Fault::Start(node)))
     }
 
+    /// Restarts `node` with an empty disk, and waits until it reports ready.
+    pub fn replace_disk(&mut self, node: NodeIndex) -> TestResult {
+        self.inject_fault(Fault::Wipe(node))?;
+        self.inject_fault(Fault::Start(node))?;
+        self.run_until("readiness", |world| world.is_ready(node))
+    }
+
     pub fn wait_until_caught_up(&mut self, node: NodeIndex, shard: u16) -> TestResult {
         self.run_until("a validator to catch up", |world| {
             let height = world.get_height(ShardId(shard));

@@ -32,6 +32,8 @@ struct Export {
     is_listed: bool,
     needs_attestation: bool,
     has_attested: bool,
+    needs_loss_report: bool,
+    has_reported_loss: bool,
 }
 
 #[derive(Default)]
@@ -70,11 +72,21 @@ impl Server {
 
     pub fn set_exports(&mut self, tasks: &[MoveTask]) {
         for export in self.exports.values_mut() {
-            (export.is_listed, export.needs_attestation) = (false, false);
+            (export.is_listed, export.needs_attestation, export.needs_loss_report) = (false, false, false);
         }
         for task in tasks {
-            if let MoveTask::Export { id, destination, partition, height, needs_attestation } = *task {
-                let has_attested = self.exports.get(&id).is_some_and(|export| export.has_attested);
+            if let MoveTask::Export {
+                id,
+                destination,
+                partition,
+                height,
+                needs_attestation,
+                needs_loss_report,
+            } = *task
+            {
+                let previous = self.exports.get(&id);
+                let has_attested = previous.is_some_and(|export| export.has_attested);
+                let has_reported_loss = previous.is_some_and(|export| export.has_reported_loss);
                 self.exports.insert(
                     id,
                     Export {
@@ -84,9 +96,18 @@ impl Server {
                         is_listed: true,
                         needs_attestation,
                         has_attested,
+                        needs_loss_report,
+                        has_reported_loss,
                     },
                 );
             }
+        }
+    }
+
+    /// Makes the exports attest again. A state sync may drop proposals that were not committed.
+    pub fn forget_attestations(&mut self) {
+        for export in self.exports.values_mut() {
+            (export.has_attested, export.has_reported_loss) = (false, false);
         }
     }
 
@@ -220,6 +241,7 @@ impl Server {
 
     pub fn poll(&mut self, catalog: &Catalog, now: Micros, outbox: &mut Outbox) {
         self.attest_exports(catalog, outbox);
+        self.report_lost_exports(catalog, outbox);
         self.start_scans(catalog, outbox);
         self.serve_requests(now, outbox);
     }
@@ -234,6 +256,20 @@ impl Server {
                 self.exports.entry(id).and_modify(|export| export.has_attested = true);
                 tracing::info!(%id, size_bytes = manifest.size_bytes, "exported a bucket");
                 outbox.push(Output::Attest(Attestation::Exported { id, manifest }));
+            }
+        }
+    }
+
+    /// Reports the exports whose snapshot is damaged, or was skipped by a state sync.
+    fn report_lost_exports(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
+        let flushed_height = catalog.get_flushed().map_or(0, |record| record.scope.height);
+        for (&id, export) in &mut self.exports {
+            let is_lost = export.height < flushed_height && !catalog.snapshots.contains_key(&export.height)
+                || self.sources.get(&Subject::Move(id)).is_some_and(Source::has_failed);
+            if is_lost && export.needs_loss_report && !export.has_reported_loss {
+                export.has_reported_loss = true;
+                tracing::warn!(%id, height = export.height, "the snapshot of an exported bucket is lost");
+                outbox.push(Output::Attest(Attestation::ExportLost { id }));
             }
         }
     }

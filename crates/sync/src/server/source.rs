@@ -52,6 +52,10 @@ impl Source {
         matches!(self.progress, Progress::Paused(_) | Progress::Scanning)
     }
 
+    pub fn has_failed(&self) -> bool {
+        matches!(self.progress, Progress::Failed)
+    }
+
     /// Starts the job that adds the next chunk to the manifest, and returns whether there was one to start.
     pub fn continue_scan(&mut self, subject: Subject, chunk_bytes: usize, outbox: &mut Outbox) -> bool {
         let Progress::Paused(first_key) = &mut self.progress else { return false };

@@ -38,7 +38,7 @@ impl Exports {
         assert!(sources.iter().all(|id| sort_attestations(id) == attestations));
         let manifests = attestations.into_iter().map(|attestation| match attestation {
             Attestation::Exported { manifest, .. } => manifest,
-            Attestation::Staged { .. } => panic!("a source attested to staging"),
+            other => panic!("expected Attestation::Exported, got {other:?}"),
         });
         Self(manifests.zip(rows).collect())
     }
@@ -50,6 +50,7 @@ impl Exports {
             partition: Partition(index),
             height: 1,
             needs_attestation,
+            needs_loss_report: true,
         };
         (0..count as u32).map(create_task).collect()
     }
@@ -240,4 +241,20 @@ fn a_laggard_syncs_past_a_bucket_that_nobody_serves() {
     assert!(!cluster.get_node(*laggard).service.is_execution_blocked());
     let read_bucket = |id: ValidatorId| read_partition(&*cluster.get_node(id).store, partition);
     assert_eq!(read_bucket(*laggard), read_bucket(others[0]));
+}
+
+#[test]
+fn a_bucket_that_nobody_serves_does_not_keep_the_download_budget_from_a_required_one() {
+    // One request for a manifest fills the budget, and a source is asked again before the next one has replied.
+    let mut cluster = Cluster::new(4, Tuning { retry_delay: 0, ..create_tuning() }, 1);
+    let exports = Exports::new(&mut cluster, &[1, 200]);
+    let mut tasks = exports.list_stage_tasks(true);
+    if let MoveTask::Stage { source, is_required, .. } = &mut tasks[0] {
+        (*source, *is_required) = (DESTINATION, false);
+    }
+    let id = get_id(DESTINATION, 0);
+    cluster.set_tasks(&[id], 5, &tasks);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_node(id).attestations, [Attestation::Staged { id: MoveId(1) }]);
+    assert!(!cluster.get_node(id).service.is_execution_blocked());
 }
