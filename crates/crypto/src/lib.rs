@@ -12,7 +12,7 @@ mod signature;
 pub use hash::{Digest, hash_bulk, hash_parts};
 pub use merkle::{MerklePath, MerkleTree, hash_leaf, hash_leaves};
 pub use multi_proof::{MultiProof, PartialTree};
-pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature};
+pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature, VerificationBackend};
 
 #[doc(hidden)]
 pub use {hex, serde};

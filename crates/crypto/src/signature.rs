@@ -47,11 +47,8 @@ fn decode_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 
 impl PublicKey {
     pub fn verify(&self, domain: &Domain, digest: &Digest, signature: &Signature) -> bool {
-        decode_array::<signing::VerifyingKey>(&self.0).verify(
-            &domain.0,
-            &digest.0,
-            &decode_array(&signature.0),
-        )
+        Claim { domain, digest: *digest, key: *self, signature: *signature }
+            .verify(VerificationBackend::default())
     }
 
     /// Returns false for bytes that are no curve point, and for small-order points, for which anyone can sign.
@@ -98,27 +95,65 @@ impl std::fmt::Debug for SecretKey {
     }
 }
 
+/// The library that verifies. Both accept exactly the same signatures; the default is the faster one on this CPU.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerificationBackend {
+    /// It has AVX-512 IFMA and NEON code, but none for AVX2.
+    Commonware,
+    Zebra,
+}
+
+impl Default for VerificationBackend {
+    fn default() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if !is_x86_feature_detected!("avx512ifma") {
+            return Self::Zebra;
+        }
+        Self::Commonware
+    }
+}
+
 struct Claim<'a> {
     domain: &'a Domain,
     digest: Digest,
-    key: signing::VerifyingKey,
-    signature: signing::Signature,
+    key: PublicKey,
+    signature: Signature,
+}
+
+impl Claim<'_> {
+    fn decode_for_commonware(&self) -> (signing::VerifyingKey, signing::Signature) {
+        (decode_array(&self.key.0), decode_array(&self.signature.0))
+    }
+
+    fn build_zebra_item(&self) -> ed25519_zebra::batch::Item {
+        (self.key.0.into(), self.signature.0.into(), &self.domain.encode_message(&self.digest)).into()
+    }
+
+    fn verify(&self, backend: VerificationBackend) -> bool {
+        match backend {
+            VerificationBackend::Commonware => {
+                let (key, signature) = self.decode_for_commonware();
+                key.verify(&self.domain.0, &self.digest.0, &signature)
+            }
+            VerificationBackend::Zebra => self.build_zebra_item().verify_single().is_ok(),
+        }
+    }
 }
 
 /// Collects signatures and verifies them together. The `rng` must be unpredictable to the signers.
 #[derive(Default)]
 pub struct BatchVerifier<'a> {
+    backend: VerificationBackend,
     claims: Vec<Claim<'a>>,
 }
 
 impl<'a> BatchVerifier<'a> {
+    pub fn with_backend(backend: VerificationBackend) -> Self {
+        Self { backend, claims: Vec::new() }
+    }
+
     pub fn push(&mut self, key: &PublicKey, domain: &'a Domain, digest: Digest, signature: &Signature) {
-        self.claims.push(Claim {
-            domain,
-            digest,
-            key: decode_array(&key.0),
-            signature: decode_array(&signature.0),
-        });
+        self.claims.push(Claim { domain, digest, key: *key, signature: *signature });
     }
 
     pub fn len(&self) -> usize {
@@ -131,47 +166,59 @@ impl<'a> BatchVerifier<'a> {
 
     /// Returns whether every signature is valid.
     pub fn verify_all(&self, rng: &mut impl CryptoRng) -> bool {
-        verify_claims(&self.claims, rng)
+        self.backend.verify_claims(&self.claims, rng)
     }
 
     /// Returns the indexes of the invalid signatures in ascending order.
     pub fn find_invalid(&self, rng: &mut impl CryptoRng) -> Vec<usize> {
         let mut invalid = Vec::new();
-        collect_invalid(&self.claims, 0, rng, &mut invalid);
+        self.backend.collect_invalid(&self.claims, 0, rng, &mut invalid);
         invalid
     }
 }
 
-fn verify_claims(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
-    if claims.len() < MIN_BATCH_SIZE {
-        return claims
-            .iter()
-            .all(|claim| claim.key.verify(&claim.domain.0, &claim.digest.0, &claim.signature));
+impl VerificationBackend {
+    fn verify_claims(self, claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
+        if claims.len() < MIN_BATCH_SIZE {
+            return claims.iter().all(|claim| claim.verify(self));
+        }
+        if self == Self::Zebra {
+            let mut verifier = ed25519_zebra::batch::Verifier::new();
+            claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
+            return verifier.verify(rng).is_ok();
+        }
+        let decoded: Vec<_> = claims.iter().map(|claim| (claim, claim.decode_for_commonware())).collect();
+        signing::VerifyingKey::verify_batch(
+            rng,
+            &decoded,
+            |_, (claim, (public_key, signature))| BatchEntry {
+                namespace: &claim.domain.0,
+                message: &claim.digest.0,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
     }
-    signing::VerifyingKey::verify_batch(
-        rng,
-        claims,
-        |_, claim| BatchEntry {
-            namespace: &claim.domain.0,
-            message: &claim.digest.0,
-            public_key: &claim.key,
-            signature: &claim.signature,
-        },
-        &Sequential,
-    )
-}
 
-/// Splits a failed batch eight ways, which bounds the cost of an all-invalid batch better than bisection.
-fn collect_invalid(claims: &[Claim<'_>], offset: usize, rng: &mut impl CryptoRng, invalid: &mut Vec<usize>) {
-    if verify_claims(claims, rng) {
-        return;
-    }
-    if claims.len() == 1 {
-        invalid.push(offset);
-        return;
-    }
-    let part_size = if claims.len() <= 16 { 1 } else { claims.len().div_ceil(8).max(8) };
-    for (part_index, part) in claims.chunks(part_size).enumerate() {
-        collect_invalid(part, offset + part_index * part_size, rng, invalid);
+    /// Splits a failed batch eight ways, which bounds the cost of an all-invalid batch better than bisection.
+    fn collect_invalid(
+        self,
+        claims: &[Claim<'_>],
+        offset: usize,
+        rng: &mut impl CryptoRng,
+        invalid: &mut Vec<usize>,
+    ) {
+        if self.verify_claims(claims, rng) {
+            return;
+        }
+        if claims.len() == 1 {
+            invalid.push(offset);
+            return;
+        }
+        let part_size = if claims.len() <= 16 { 1 } else { claims.len().div_ceil(8).max(8) };
+        for (part_index, part) in claims.chunks(part_size).enumerate() {
+            self.collect_invalid(part, offset + part_index * part_size, rng, invalid);
+        }
     }
 }

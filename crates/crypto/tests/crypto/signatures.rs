@@ -3,7 +3,7 @@
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use mojave_crypto::{BatchVerifier, Digest, Domain, PublicKey, SecretKey, Signature};
+use mojave_crypto::{BatchVerifier, Digest, Domain, PublicKey, SecretKey, Signature, VerificationBackend};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sha2::{Digest as _, Sha512};
@@ -33,14 +33,23 @@ fn create_valid_case(rng: &mut ChaCha8Rng) -> Case {
 
 /// Verifies each case alone, in a batch of valid signatures, and with all others. Returns how many are valid.
 fn count_valid_cases(cases: &[Case]) -> usize {
+    let count = count_valid_cases_with(VerificationBackend::Commonware, cases);
+    assert_eq!(count_valid_cases_with(VerificationBackend::Zebra, cases), count);
+    count
+}
+
+fn count_valid_cases_with(backend: VerificationBackend, cases: &[Case]) -> usize {
     let (domain, mut rng) = (Domain::new(TAG, &NETWORK_ID), ChaCha8Rng::seed_from_u64(0));
     let valid_cases: Vec<_> = (0..11).map(|_| create_valid_case(&mut rng)).collect();
-    let mut all = BatchVerifier::default();
+    let mut all = BatchVerifier::with_backend(backend);
     let mut expected_invalid = Vec::new();
     for (index, case @ (key, digest, signature)) in cases.iter().enumerate() {
         let expected = verify_with_zebra(case);
         assert_eq!(key.verify(&domain, digest, signature), expected, "alone: {case:?}");
-        let mut batch = BatchVerifier::default();
+        let mut single = BatchVerifier::with_backend(backend);
+        single.push(key, &domain, *digest, signature);
+        assert_eq!(single.verify_all(&mut rng), expected, "alone with {backend:?}: {case:?}");
+        let mut batch = BatchVerifier::with_backend(backend);
         for (key, digest, signature) in valid_cases[..2 + index % 10].iter().chain([case]) {
             batch.push(key, &domain, *digest, signature);
         }
