@@ -27,7 +27,7 @@ pub struct Timing {
     /// How long a missing vertex, certificate or batch may be in transit before it is requested.
     pub fetch_delay: Micros,
     /// The first timeout of a request or retransmission, unless three round trips take longer.
-    /// It doubles with each attempt, up to `max_retry_timeout`.
+    /// It doubles with each attempt, up to `max_retry_timeout`. Slow replies extend it further.
     pub retry_timeout: Micros,
     pub max_retry_timeout: Micros,
     /// After this much idle time, an empty round refreshes ledger time before payload is proposed.
@@ -103,6 +103,8 @@ pub enum Output {
 pub struct Status {
     /// The highest round in which this validator has proposed or knows a quorum of certificates.
     pub round: Round,
+    /// Whether this validator needs further rounds.
+    pub is_active: bool,
     pub eligible: ValidatorSet,
     /// Peers that sent an invalid or conflicting message.
     pub misbehaving: ValidatorSet,

@@ -20,6 +20,7 @@ mod message;
 pub mod planted;
 mod position;
 mod record;
+mod reply_times;
 mod reputation;
 mod retry;
 mod vertex;

@@ -123,6 +123,7 @@ pub(crate) struct Request {
     pub timer: Backoff,
     asked: ValidatorSet,
     last_asked: Option<ValidatorIndex>,
+    last_asked_at: Micros,
 }
 
 impl Request {
@@ -132,6 +133,12 @@ impl Request {
 
     pub fn has_asked_all(&self, chooser: &PeerChooser) -> bool {
         chooser.peers.is_subset(self.asked)
+    }
+
+    /// Keeps the timer from firing within `timeout` of the last attempt.
+    pub fn extend_timeout(&mut self, timeout: Micros) {
+        let deadline = self.last_asked.map(|_| self.last_asked_at.saturating_add(timeout));
+        self.timer.deadline = self.timer.deadline.max(deadline);
     }
 
     /// Returns the peer to ask if the timer has fired. The timeout doubles only from the third peer on,
@@ -147,6 +154,7 @@ impl Request {
         let is_first = self.last_asked.is_none();
         let peer =
             self.timer.poll_expiry(timeouts, now).then(|| chooser.choose_peer(self, preferred, rng))?;
+        self.last_asked_at = now;
         if is_first {
             self.timer.attempt_count = 0;
         }

@@ -29,6 +29,7 @@ mod world;
 
 pub use agenda::NodeIndex;
 pub use faults::Fault;
+pub use links::Direction;
 #[cfg(feature = "planted-bugs")]
 pub use planted_bugs::{PlantedBug, simulate_with_bug};
 pub use scenario::{Focus, Role, Scenario, Timers};

@@ -1,6 +1,6 @@
-//! The simulated network: delay, reordering, duplication, loss and one-way partitions.
+//! The simulated network: delay, reordering, duplication, loss, limited bandwidth and one-way partitions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::Micros;
 use rand::RngExt;
@@ -8,6 +8,19 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::NodeIndex;
 use crate::scenario::Scenario;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Direction {
+    Sent,
+    Received,
+}
+
+/// One queue for everything that a node sends to other nodes, or receives from them.
+#[derive(Default)]
+pub struct Bottleneck {
+    pub bytes_per_second: u64,
+    idle_at: Micros,
+}
 
 pub struct Links {
     rng: ChaCha20Rng,
@@ -18,13 +31,15 @@ pub struct Links {
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Nodes that exchange no messages with other nodes.
     pub isolated: BTreeSet<NodeIndex>,
+    /// Other nodes have unlimited bandwidth.
+    pub bottlenecks: BTreeMap<(NodeIndex, Direction), Bottleneck>,
 }
 
 impl Links {
     pub fn new(scenario: &Scenario, rng: ChaCha20Rng) -> Self {
         let Scenario { base_delay, is_chaotic, loss_probability, .. } = *scenario;
-        let (blocked, isolated) = Default::default();
-        Self { rng, base_delay, is_chaotic, loss_probability, blocked, isolated }
+        let (blocked, isolated, bottlenecks) = Default::default();
+        Self { rng, base_delay, is_chaotic, loss_probability, blocked, isolated, bottlenecks }
     }
 
     /// Ends loss and partitions. Delays stay as irregular as they were.
@@ -38,6 +53,24 @@ impl Links {
         !self.blocked.contains(&(sender, recipient))
             && !self.isolated.contains(&sender)
             && !self.isolated.contains(&recipient)
+    }
+
+    /// Returns how long a frame of `byte_count` bytes waits for bandwidth.
+    pub fn queue_frame(
+        &mut self,
+        sender: NodeIndex,
+        recipient: NodeIndex,
+        byte_count: usize,
+        now: Micros,
+    ) -> Micros {
+        let mut time = now;
+        for key in [(sender, Direction::Sent), (recipient, Direction::Received)] {
+            if let Some(queue) = self.bottlenecks.get_mut(&key) {
+                time = queue.idle_at.max(time) + byte_count as u64 * 1_000_000 / queue.bytes_per_second;
+                queue.idle_at = time;
+            }
+        }
+        time - now
     }
 
     fn draw_delay(&mut self) -> Micros {

@@ -63,9 +63,11 @@ impl World {
         let from = self.nodes[sender].id();
         for index in to.iter() {
             for recipient in self.list_recipients(ValidatorId { shard, index }, sender) {
-                for delay in self.links.draw_deliveries().filter(|_| self.links.is_open(sender, recipient)) {
+                let is_open = self.links.is_open(sender, recipient);
+                for delay in self.links.draw_deliveries().filter(|_| is_open) {
+                    let queue_delay = self.links.queue_frame(sender, recipient, frame.len(), self.agenda.now);
                     let input = Input::Peer(from, frame.clone());
-                    self.agenda.schedule_after(delay, Event::DeliverToNode(recipient, input));
+                    self.agenda.schedule_after(queue_delay + delay, Event::DeliverToNode(recipient, input));
                 }
             }
         }

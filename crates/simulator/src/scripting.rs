@@ -11,6 +11,7 @@ use mojave_types::{
 use mojave_validator::PeerMessage;
 
 use crate::agenda::{Event, NodeIndex};
+use crate::links::Direction;
 use crate::summary::Counter;
 use crate::world::{CLIENT_COUNT, World};
 
@@ -70,6 +71,11 @@ impl World {
         is_delivered: impl FnMut(ValidatorId, ValidatorId, &PeerMessage) -> bool + 'static,
     ) {
         self.filter = Some(Box::new(is_delivered));
+    }
+
+    /// Limits the rate at which `node` sends to other nodes or receives from them. Queued frames keep their times.
+    pub fn limit_bandwidth(&mut self, node: NodeIndex, direction: Direction, bytes_per_second: u64) {
+        self.links.bottlenecks.entry((node, direction)).or_default().bytes_per_second = bytes_per_second;
     }
 
     /// Sends random requests and reads until the end of the run.

@@ -2,6 +2,9 @@
 //!
 //! The primary recipient of a bundle proposes it at once. The backup recipient steps in when it does not see the
 //! segments in any batch, and again when they are not executed.
+//!
+//! A second proposal of a segment waits for a time and also for a number of own vertices. When full links make rounds
+//! slow, timeouts alone would fill each vertex with copies, and keep the links full. See `journal/congestion.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -11,10 +14,10 @@ use mojave_execution::{ChannelProgress, Executor, VerifiedItem};
 use mojave_types::{Bundle, Item, Micros, ShardId, ValidatorId};
 use rand_chacha::ChaCha20Rng;
 
-use crate::Config;
 use crate::credit::Credits;
 use crate::item_check::{attach_digest, check_items, retain_valid};
 use crate::statistics::CommitTime;
+use crate::{BundlePurpose, Config};
 
 const MAX_HELD_BUNDLES_PER_SENDER: usize = 64;
 const MAX_HELD_BYTES_PER_SENDER: usize = 2 << 20;
@@ -24,12 +27,31 @@ const MAX_PROPOSED_BYTES: usize = 1 << 20;
 /// How long a sender is ignored after an invalid bundle.
 const INVALID_BUNDLE_PENALTY: Micros = 10_000_000;
 
+/// The primary's next vertex arrives before the second next of the backup.
+const BACKUP_DELAY_VERTICES: u64 = 2;
+/// A proposed segment is normally executed within this many rounds.
+const EXECUTION_TIMEOUT_VERTICES: u64 = 6;
+
+/// A time and a number of own vertices, which must both be reached.
+#[derive(Clone, Copy, Default)]
+struct Deadline {
+    time: Micros,
+    vertex_count: u64,
+}
+
+impl Deadline {
+    fn has_passed(self, now: Micros, vertex_count: u64) -> bool {
+        self.time <= now && self.vertex_count <= vertex_count
+    }
+}
+
 struct HeldBundle {
     bundle: Box<Bundle>,
     size_bytes: usize,
-    due_at: Micros,
-    /// What `due_at` becomes once a peer has proposed the segments.
-    execution_deadline: Micros,
+    purpose: BundlePurpose,
+    deadline: Deadline,
+    /// What `deadline` becomes once a peer has proposed the segments.
+    execution_deadline: Deadline,
 }
 
 fn get_sequences(bundle: &Bundle) -> Range<u64> {
@@ -55,10 +77,24 @@ fn is_useful(bundle: &Bundle, progress: &ChannelProgress) -> bool {
 struct Proposals {
     /// Unverified, so it only postpones a backup.
     by_anyone: BTreeSet<u64>,
-    /// The time until which this validator does not propose each segment again.
-    own: BTreeMap<u64, Micros>,
+    /// Until when this validator does not propose each segment again.
+    own: BTreeMap<u64, Deadline>,
     /// The same for its highest acknowledgement.
-    own_acknowledgement: (u64, Micros),
+    own_acknowledgement: (u64, Deadline),
+}
+
+impl Proposals {
+    /// Returns whether `bundle` should wait for the execution of what is proposed. A primary never does.
+    fn contains(&self, bundle: &Bundle, purpose: BundlePurpose, progress: &ChannelProgress) -> bool {
+        let is_proposed = |sequence| self.by_anyone.contains(&sequence);
+        match purpose {
+            BundlePurpose::Primary => false,
+            BundlePurpose::Backup => {
+                !bundle.run.segments.is_empty() && get_sequences(bundle).all(is_proposed)
+            }
+            BundlePurpose::Repair => get_needed_sequences(bundle, progress).next().is_some_and(is_proposed),
+        }
+    }
 }
 
 pub(crate) struct InboundRelay {
@@ -69,6 +105,8 @@ pub(crate) struct InboundRelay {
     invalid_bundles: Credits<ValidatorId>,
     /// Indexed by source shard.
     proposals: Vec<Proposals>,
+    /// The own vertices that could carry bundles.
+    vertex_count: u64,
 }
 
 impl InboundRelay {
@@ -81,6 +119,7 @@ impl InboundRelay {
             held: BTreeMap::new(),
             invalid_bundles: Credits::new(),
             proposals,
+            vertex_count: 0,
         }
     }
 
@@ -88,11 +127,30 @@ impl InboundRelay {
         self.commit_time = commit_time;
     }
 
+    fn create_deadline(&self, now: Micros, delay: Micros, vertex_count: u64) -> Deadline {
+        Deadline { time: now.saturating_add(delay), vertex_count: self.vertex_count + vertex_count }
+    }
+
+    fn create_execution_deadline(&self, now: Micros) -> Deadline {
+        self.create_deadline(now, self.commit_time.get_execution_timeout(), EXECUTION_TIMEOUT_VERTICES)
+    }
+
+    fn is_proposed(&self, bundle: &Bundle, purpose: BundlePurpose, executor: &Executor) -> bool {
+        let proposals = self.proposals.get(bundle.source().index());
+        proposals.filter(|_| bundle.source() != self.config.id.shard).is_some_and(|proposals| {
+            proposals.contains(bundle, purpose, &executor.get_channel_progress(bundle.source()))
+        })
+    }
+
+    pub fn is_proposed_at_once(&self, bundle: &Bundle, purpose: BundlePurpose, executor: &Executor) -> bool {
+        purpose != BundlePurpose::Backup && !self.is_proposed(bundle, purpose, executor)
+    }
+
     pub fn handle_bundle(
         &mut self,
         from: ValidatorId,
         bundle: Box<Bundle>,
-        is_backup: bool,
+        purpose: BundlePurpose,
         executor: &Executor,
         now: Micros,
     ) {
@@ -104,16 +162,16 @@ impl InboundRelay {
         {
             return;
         }
-        let execution_deadline = now.saturating_add(self.commit_time.get_execution_timeout());
-        let due_at = if !is_backup {
-            now
-        } else if is_proposed(&self.proposals[from.shard.index()], &bundle) {
+        let execution_deadline = self.create_execution_deadline(now);
+        let deadline = if self.is_proposed(&bundle, purpose, executor) {
             execution_deadline
+        } else if purpose == BundlePurpose::Backup {
+            self.create_deadline(now, self.commit_time.get_backup_delay(), BACKUP_DELAY_VERTICES)
         } else {
-            now.saturating_add(self.commit_time.get_backup_delay())
+            self.create_deadline(now, 0, 0)
         };
         let held = self.held.entry(from).or_default();
-        held.push_back(HeldBundle { bundle, size_bytes, due_at, execution_deadline });
+        held.push_back(HeldBundle { bundle, size_bytes, purpose, deadline, execution_deadline });
         while held.len() > MAX_HELD_BUNDLES_PER_SENDER
             || held.iter().map(|held| held.size_bytes).sum::<usize>() > MAX_HELD_BYTES_PER_SENDER
         {
@@ -129,11 +187,13 @@ impl InboundRelay {
         else {
             return;
         };
-        let needed = get_needed_sequences(bundle, &executor.get_channel_progress(source));
-        proposals.by_anyone.extend(needed);
+        let progress = executor.get_channel_progress(source);
+        proposals.by_anyone.extend(get_needed_sequences(bundle, &progress));
         let senders = self.held.iter_mut().filter(|(sender, _)| sender.shard == source);
-        for held in senders.flat_map(|(_, held)| held).filter(|held| is_proposed(proposals, &held.bundle)) {
-            held.due_at = held.execution_deadline;
+        for held in senders.flat_map(|(_, held)| held) {
+            if proposals.contains(&held.bundle, held.purpose, &progress) {
+                held.deadline = held.execution_deadline;
+            }
         }
     }
 
@@ -148,9 +208,10 @@ impl InboundRelay {
         });
     }
 
-    /// Returns the time at which a held bundle becomes due, which may have passed.
+    /// Returns the time at which a held bundle becomes due, which may have passed. From then on, the
+    /// validator proposes vertices until it is no longer held.
     pub fn find_due_time(&self) -> Option<Micros> {
-        self.held.values().flatten().map(|held| held.due_at).min()
+        self.held.values().flatten().map(|held| held.deadline.time).min()
     }
 
     pub fn has_due_bundle(&self, now: Micros) -> bool {
@@ -160,12 +221,13 @@ impl InboundRelay {
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
     /// none can displace another's.
     pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
+        self.vertex_count += 1;
         let mut items = Vec::new();
         let mut senders = Vec::new();
         let mut size_bytes = 0;
         while size_bytes < MAX_PROPOSED_BYTES {
             let due = self.held.iter_mut().filter_map(|(sender, held)| {
-                let index = held.iter().position(|held| held.due_at <= now)?;
+                let index = held.iter().position(|held| held.deadline.has_passed(now, self.vertex_count))?;
                 senders.push(*sender);
                 held.remove(index)
             });
@@ -192,27 +254,22 @@ impl InboundRelay {
     /// Returns whether this validator has not recently proposed all of the valid `bundle`, and notes that it now has.
     fn claim_proposal(&mut self, bundle: &Bundle, executor: &Executor, now: Micros) -> bool {
         let progress = executor.get_channel_progress(bundle.source());
+        let repeat_at = self.create_execution_deadline(now);
         let proposals = &mut self.proposals[bundle.source().index()];
-        let repeat_at = now.saturating_add(self.commit_time.get_execution_timeout());
         let mut is_new = false;
         for sequence in get_needed_sequences(bundle, &progress) {
-            if proposals.own.get(&sequence).is_none_or(|until| *until <= now) {
+            if proposals.own.get(&sequence).is_none_or(|until| until.has_passed(now, self.vertex_count)) {
                 proposals.own.insert(sequence, repeat_at);
                 is_new = true;
             }
         }
         let (count, until) = proposals.own_acknowledgement;
         let acknowledged = bundle.state.received_count;
-        let is_new_acknowledgement =
-            acknowledged > progress.acknowledged_count && (acknowledged > count || until <= now);
+        let is_new_acknowledgement = acknowledged > progress.acknowledged_count
+            && (acknowledged > count || until.has_passed(now, self.vertex_count));
         if is_new_acknowledgement {
             proposals.own_acknowledgement = (acknowledged, repeat_at);
         }
         is_new || is_new_acknowledgement
     }
-}
-
-fn is_proposed(proposals: &Proposals, bundle: &Bundle) -> bool {
-    !bundle.run.segments.is_empty()
-        && get_sequences(bundle).all(|sequence| proposals.by_anyone.contains(&sequence))
 }

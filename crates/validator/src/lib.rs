@@ -28,5 +28,5 @@ mod watches;
 
 pub use config::{Config, Storage, Tuning};
 pub use effect::{Completion, Effect, JobQueue};
-pub use message::{BlockSignature, ChannelPull, PeerMessage};
+pub use message::{BlockSignature, BundlePurpose, ChannelPull, PeerMessage};
 pub use validator::Validator;

@@ -22,6 +22,17 @@ pub struct ChannelPull {
     pub is_reply: bool,
 }
 
+/// Why a bundle was sent, which decides when its recipient proposes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BundlePurpose {
+    /// At once.
+    Primary,
+    /// Only if no other validator does.
+    Backup,
+    /// The reply to a pull: at once, unless its first needed segment is already proposed.
+    Repair,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Consensus(mojave_consensus::Message),
@@ -34,10 +45,10 @@ pub enum PeerMessage {
         executed: Height,
     },
     Certificate(Box<Certificate>),
-    /// From another shard. The recipient proposes a backup only if no other validator does.
+    /// From another shard.
     Bundle {
         bundle: Box<Bundle>,
-        is_backup: bool,
+        purpose: BundlePurpose,
     },
     /// From another shard.
     ChannelPull(ChannelPull),

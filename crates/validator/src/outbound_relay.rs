@@ -3,21 +3,28 @@
 //! Two validators push each new segment, each to the validator with its own index on the destination. Pushes only
 //! make the common case fast. Liveness comes from pulls: while a channel has a gap or unacknowledged segments,
 //! every validator in turn exchanges its progress with every validator of the other shard in turn.
+//!
+//! A busy shard asks for segments only after some rounds without a new one. If its rounds are slow, the segments are
+//! probably waiting on a full link or in a vertex, and copies would slow it further. See `journal/congestion.md`.
 
 use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor};
 use mojave_types::{
-    Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, Round, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
 use crate::chain::CertifiedTip;
 use crate::outbox::Outbox;
 use crate::statistics::CommitTime;
-use crate::{ChannelPull, Config, PeerMessage};
+use crate::{BundlePurpose, ChannelPull, Config, PeerMessage};
 
 /// The most bundles that one block pushes to one shard. The destination pulls the rest.
 const MAX_PUSHED_BUNDLES: usize = 6;
+/// The rounds without a new segment after which the first validator in turn may ask for segments.
+const MIN_STALLED_ROUNDS: Round = 4;
+/// As `ChannelPull::first_sequence`, it asks for an acknowledgement alone.
+const NO_SEGMENTS: u64 = u64::MAX;
 
 /// A counter that should advance, and the pull that is due if it does not.
 #[derive(Clone, Copy)]
@@ -36,11 +43,27 @@ struct Channel {
     attempt_count: usize,
     /// A validator that has more segments, and the first of them, to pull once the window has room.
     continuation: Option<(ValidatorIndex, u64)>,
+    /// The first missing segment, and the round from which this validator may ask for it.
+    next_request: (u64, Round),
+}
+
+impl Channel {
+    /// Returns whether a pull may ask for segments now, and then leaves the next rounds to the other validators.
+    fn claim_request(&mut self, active_round: Option<Round>, committee_size: usize) -> bool {
+        let Some(round) = active_round else { return true };
+        let is_allowed = round >= self.next_request.1;
+        if is_allowed {
+            self.next_request.1 = round + committee_size as Round;
+        }
+        is_allowed
+    }
 }
 
 pub(crate) struct OutboundRelay {
     config: Arc<Config>,
     commit_time: CommitTime,
+    /// The current round, or `None` while consensus is idle.
+    active_round: Option<Round>,
     /// Indexed by shard.
     channels: Vec<Channel>,
 }
@@ -66,14 +89,24 @@ fn build_pull(progress: &ChannelProgress, first_sequence: u64, is_reply: bool) -
 impl OutboundRelay {
     pub fn new(config: Arc<Config>) -> Self {
         let eligible = config.network.committee_size.members();
-        let channel =
-            Channel { eligible, unacknowledged: None, gap: None, attempt_count: 0, continuation: None };
+        let channel = Channel {
+            eligible,
+            unacknowledged: None,
+            gap: None,
+            attempt_count: 0,
+            continuation: None,
+            next_request: (0, 0),
+        };
         let channels = vec![channel; config.network.shard_count()];
-        Self { commit_time: CommitTime::new(&config.tuning), config, channels }
+        Self { commit_time: CommitTime::new(&config.tuning), config, active_round: None, channels }
     }
 
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
         self.commit_time = commit_time;
+    }
+
+    pub fn set_active_round(&mut self, active_round: Option<Round>) {
+        self.active_round = active_round;
     }
 
     /// Notes the eligible set in a valid bundle.
@@ -119,7 +152,8 @@ impl OutboundRelay {
             first_sequence = bundle.run.end_sequence();
             let is_last = bundle.run.later_digests.is_empty();
             let to = ValidatorId { shard: peer, index: self.config.id.index };
-            outbox.send(to, PeerMessage::Bundle { bundle, is_backup: rank == 1 });
+            let purpose = if rank == 0 { BundlePurpose::Primary } else { BundlePurpose::Backup };
+            outbox.send(to, PeerMessage::Bundle { bundle, purpose });
             if is_last {
                 return;
             }
@@ -127,7 +161,7 @@ impl OutboundRelay {
     }
 
     pub fn handle_pull(
-        &self,
+        &mut self,
         from: ValidatorId,
         pull: ChannelPull,
         tip: Option<&CertifiedTip>,
@@ -137,10 +171,14 @@ impl OutboundRelay {
         if let Some(bundle) = tip.and_then(|tip| build_bundle(tip, from.shard, pull.first_sequence, executor))
             && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
         {
-            outbox.send(from, PeerMessage::Bundle { bundle, is_backup: false });
+            outbox.send(from, PeerMessage::Bundle { bundle, purpose: BundlePurpose::Repair });
         }
         let progress = executor.get_channel_progress(from.shard);
-        if !pull.is_reply && pull.sent_count > progress.next_missing {
+        if !pull.is_reply
+            && pull.sent_count > progress.next_missing
+            && self.channels[from.shard.index()]
+                .claim_request(self.active_round, self.config.network.committee_size.0)
+        {
             outbox.send(from, build_pull(&progress, progress.next_missing, true));
         }
     }
@@ -182,12 +220,13 @@ impl OutboundRelay {
         now: Micros,
     ) {
         self.send_continuation(peer, progress, outbox);
-        let turn_delay = self.commit_time.get_turn_delay().saturating_mul(self.get_rank(
-            peer,
-            eligible,
-            progress.received_count,
-        ) as u64);
+        let rank = self.get_rank(peer, eligible, progress.received_count) as u64;
+        let turn_delay = self.commit_time.get_turn_delay().saturating_mul(rank);
         let channel = &mut self.channels[peer.index()];
+        if channel.next_request.0 != progress.next_missing {
+            let round = self.active_round.map_or(0, |round| round + MIN_STALLED_ROUNDS + rank);
+            channel.next_request = (progress.next_missing, round);
+        }
         let timers = [
             (
                 &mut channel.unacknowledged,
@@ -228,10 +267,9 @@ impl OutboundRelay {
                     ValidatorIndex(((self.config.id.index.index() + channel.attempt_count) % size) as u8);
                 channel.attempt_count += 1;
                 let progress = executor.get_channel_progress(peer);
-                outbox.send(
-                    ValidatorId { shard: peer, index },
-                    build_pull(&progress, progress.next_missing, false),
-                );
+                let may_request = channel.claim_request(self.active_round, size);
+                let first_sequence = if may_request { progress.next_missing } else { NO_SEGMENTS };
+                outbox.send(ValidatorId { shard: peer, index }, build_pull(&progress, first_sequence, false));
             }
         }
     }

@@ -178,11 +178,11 @@ impl Validator {
             (true, PeerMessage::Certificate(certificate)) => {
                 self.certification.handle_certificate(from.index, *certificate, outbox, now);
             }
-            (false, PeerMessage::Bundle { bundle, is_backup }) if self.is_ready => {
-                if !is_backup {
+            (false, PeerMessage::Bundle { bundle, purpose }) if self.is_ready => {
+                if self.inbound.is_proposed_at_once(&bundle, purpose, executor) {
                     self.outbound.continue_pull(from, &bundle, executor, outbox);
                 }
-                self.inbound.handle_bundle(from, bundle, is_backup, executor, now);
+                self.inbound.handle_bundle(from, bundle, purpose, executor, now);
             }
             (false, PeerMessage::ChannelPull(pull)) if !self.sync.is_replacing_store() => {
                 self.outbound.handle_pull(from, pull, self.chain.tip.as_ref(), executor, outbox);
@@ -250,6 +250,7 @@ impl Validator {
         self.is_behind =
             status.pending_commit_count + self.certification.count_pending() > MAX_CERTIFICATION_LAG;
         self.consensus.set_execution_lag(self.is_behind);
+        self.outbound.set_active_round(status.is_active.then_some(status.round));
         self.is_ready = self.can_report_height
             && status.is_ready
             && !self.sync.is_execution_blocked()

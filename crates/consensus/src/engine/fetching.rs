@@ -8,9 +8,10 @@ use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
 use super::{Consensus, IMMEDIATELY};
 use crate::message::{MAX_BATCHES_PER_FETCH, MAX_VERTICES_PER_FETCH};
+use crate::reply_times::{ReplyTimes, Subject};
 use crate::retry::{PeerChooser, Request, find_deadline};
 use crate::vertex::Node;
-use crate::{Batch, Message, Output, VertexId};
+use crate::{Batch, Message, Output, Timing, VertexId};
 
 /// The most open requests for batches of decided blocks.
 const MAX_BATCH_REQUESTS: usize = 192;
@@ -36,18 +37,20 @@ pub(super) struct Fetcher {
     /// Missing batches that a vertex in the DAG names, with the newest such vertex.
     awaited_batches: BTreeMap<Digest, VertexId>,
     expected_reply_counts: Vec<u8>,
+    pub reply_times: ReplyTimes,
     /// Whether the loaded decisions may have missing batches without a request.
     pub needs_commit_scan: bool,
 }
 
 impl Fetcher {
-    pub fn new(size: CommitteeSize, peers: ValidatorSet) -> Self {
+    pub fn new(size: CommitteeSize, peers: ValidatorSet, timing: &Timing) -> Self {
         Self {
             chooser: PeerChooser::new(peers),
             vertices: BTreeMap::new(),
             batches: BTreeMap::new(),
             awaited_batches: BTreeMap::new(),
             expected_reply_counts: vec![0; size.0],
+            reply_times: ReplyTimes::new(size, timing),
             needs_commit_scan: true,
         }
     }
@@ -139,6 +142,7 @@ impl Consensus {
 
     pub(super) fn receive_fetched_batch(&mut self, from: ValidatorIndex, batch: Batch, log: &mut dyn Log) {
         self.fetcher.chooser.record_reply(from);
+        self.fetcher.reply_times.record_reply(from, Subject::Batch(batch.digest()), self.now);
         self.receive_batch(None, batch, log);
     }
 
@@ -243,7 +247,12 @@ impl Consensus {
     fn send_batch_requests(&mut self) {
         let mut requests = std::mem::take(&mut self.fetcher.batches);
         let mut digests_by_peer: BTreeMap<(ValidatorIndex, bool), Vec<Digest>> = BTreeMap::new();
+        let mut reply_timeout = None;
         requests.retain(|digest, (request, need)| {
+            if request.timer.deadline.is_some_and(|deadline| deadline <= self.now) {
+                let compute_timeout = || self.fetcher.reply_times.compute_timeout(self.now);
+                request.extend_timeout(*reply_timeout.get_or_insert_with(compute_timeout));
+            }
             if request.timer.deadline.is_some_and(|deadline| deadline > self.now) {
                 return true;
             }
@@ -265,6 +274,11 @@ impl Consensus {
         });
         self.fetcher.batches = requests;
         for ((peer, is_bulk), digests) in digests_by_peer {
+            self.fetcher.reply_times.record_request(
+                peer,
+                digests.iter().copied().map(Subject::Batch),
+                self.now,
+            );
             for chunk in digests.chunks(MAX_BATCHES_PER_FETCH) {
                 self.send_to(peer, Message::FetchBatches { digests: chunk.to_vec(), is_bulk }, IMMEDIATELY);
             }

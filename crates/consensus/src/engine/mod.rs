@@ -157,6 +157,7 @@ impl Consensus {
     pub fn get_status(&self) -> Status {
         Status {
             round: self.proposer.proposed_round.max(self.dag.quorum_round()),
+            is_active: self.proposer.is_active,
             eligible: self.committer.eligible(),
             misbehaving: self.reputation.list_offenders(),
             dag_bytes: (self.dag.estimate_bytes() + self.batches.get_memory_bytes()) as u64,

@@ -4,6 +4,7 @@ use mojave_types::storage::Log;
 use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex, ValidatorSet};
 
 use super::{Consensus, IMMEDIATELY};
+use crate::reply_times::Subject;
 use crate::retry::{Backoff, Request};
 use crate::{Evidence, Message, Output, Progress};
 
@@ -123,6 +124,7 @@ impl Consensus {
         log: &mut dyn Log,
     ) {
         self.tracker.observe_progress(from, progress);
+        self.fetcher.reply_times.record_reply(from, Subject::Rounds, self.now);
         let complete_round = self.dag.complete_round();
         self.receive_evidence(from, evidence, log);
         if self.dag.complete_round() > complete_round {
@@ -184,12 +186,14 @@ impl Consensus {
         } else {
             tracker.peers_ahead
         };
+        tracker.rounds_request.extend_timeout(self.fetcher.reply_times.compute_timeout(self.now));
         let chooser = &mut self.fetcher.chooser;
         if let Some(peer) =
             tracker.rounds_request.poll_peer(preferred, chooser, &self.timeouts, &mut self.rng, self.now)
         {
             tracker.peers_ahead = ValidatorSet::default();
             self.fetcher.expect_reply(peer);
+            self.fetcher.reply_times.record_request(peer, [Subject::Rounds].into_iter(), self.now);
             self.send_to(peer, Message::FetchRounds { first_round }, IMMEDIATELY);
         }
     }

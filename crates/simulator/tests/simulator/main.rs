@@ -1,6 +1,7 @@
 //! Seeded runs, planted bugs and directed scenarios on whole networks.
 
 mod certification;
+mod congestion;
 mod decoders;
 mod limits;
 mod moves;

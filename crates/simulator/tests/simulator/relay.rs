@@ -3,7 +3,7 @@
 use mojave_consensus::Message;
 use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, Scenario};
 use mojave_types::ShardId;
-use mojave_validator::PeerMessage;
+use mojave_validator::{BundlePurpose, PeerMessage};
 
 use crate::support::{SECOND, Script, TestResult, share};
 
@@ -32,7 +32,7 @@ fn receipt_in_a_vertex_that_is_never_certified_is_proposed_by_another_validator(
     script.set_filter(move |from, to, message| {
         let mut relayer = filter_relayer.borrow_mut();
         match message {
-            PeerMessage::Bundle { is_backup: false, .. } if to.shard == ShardId(1) => {
+            PeerMessage::Bundle { purpose: BundlePurpose::Primary, .. } if to.shard == ShardId(1) => {
                 _ = relayer.get_or_insert(to)
             }
             PeerMessage::Consensus(Message::Batch(_)) if Some(from) == *relayer => {
