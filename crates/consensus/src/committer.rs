@@ -26,10 +26,13 @@ pub(crate) struct Committer {
     /// It includes the vertices of `open_block`.
     position: Position,
     eligible: ValidatorSet,
-    /// The undecided slots of `position.round`, last first. Empty until the coin is known.
+    /// The undecided slots of `position.round`, last first.
     slots: Vec<ValidatorIndex>,
-    /// All authors, in the order that their vertices of one round have in the open block.
+    /// All authors, in the order that their vertices of one round have in the open block. Empty until the coin
+    /// is known.
     author_order: Vec<ValidatorIndex>,
+    /// The newest committed slot of the open block.
+    last_leader: Option<VertexId>,
     open_block: Vec<VertexId>,
 }
 
@@ -63,6 +66,7 @@ impl Committer {
             eligible,
             slots: Vec::new(),
             author_order: Vec::new(),
+            last_leader: None,
             open_block: Vec::new(),
         }
     }
@@ -79,25 +83,32 @@ impl Committer {
     /// Decides slots until one is undecided or the block closes. `dag` must have the floor of the position.
     pub fn decide_block(&mut self, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<Block> {
         let round = self.position.round;
-        if self.slots.is_empty() {
+        if self.author_order.is_empty() {
             let coin = get_coin(round + 1)?;
             self.slots = shuffle_authors(coin, "slots", self.eligible);
             self.slots.reverse();
             self.author_order = shuffle_authors(coin, "order", self.size.members());
         }
-        loop {
-            let author = *self.slots.last()?;
-            let leader = self.decide_slot(VertexId { round, author }, dag, get_coin)?;
-            self.commit_history(leader, dag);
-            self.slots.pop();
-            if leader.round > round {
+        while let Some(&author) = self.slots.last() {
+            let slot = VertexId { round, author };
+            if self.decide_slot(slot, dag, get_coin)? {
+                self.commit_history(slot, dag);
+                self.last_leader = Some(slot);
+            } else {
                 self.position.score_skipped_slot(author);
-                self.slots.clear();
             }
-            if self.slots.is_empty() {
-                return Some(self.close_block(leader, dag));
-            }
+            self.slots.pop();
         }
+        // A scheduler can starve every eligible author, but not the fallback leaders.
+        let last_leader = match self.last_leader.take() {
+            Some(leader) => leader,
+            None => {
+                let leader = self.decide_fallback(round, dag, get_coin)?;
+                self.commit_history(leader, dag);
+                leader
+            }
+        };
+        Some(self.close_block(last_leader, dag))
     }
 
     fn is_supported(&self, id: VertexId, dag: &Dag) -> bool {
@@ -109,20 +120,39 @@ impl Committer {
         })
     }
 
-    /// Returns the earliest committed anchor among `slot` and its fallback leaders.
-    fn decide_slot(&self, slot: VertexId, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<VertexId> {
+    /// Returns whether `slot` is committed or skipped.
+    fn decide_slot(&self, slot: VertexId, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<bool> {
+        if self.is_supported(slot, dag) {
+            return Some(true);
+        }
+        if dag.get_entry(slot).is_some_and(|entry| entry.abstainers.len() >= self.size.quorum()) {
+            return Some(false);
+        }
+        Some(has_strong_path(dag, self.decide_fallback(slot.round, dag, get_coin)?, slot))
+    }
+
+    /// Returns the fallback leader of `slot_round` at which the walk back from a supported one ends.
+    fn decide_fallback(
+        &self,
+        slot_round: Round,
+        dag: &Dag,
+        get_coin: &mut CoinSource<'_>,
+    ) -> Option<VertexId> {
         let coin_offset = 2 - Round::from(PlantedBug::EarlyFallbackCoin.is_selected());
         let mut unsupported = Vec::new();
-        let mut anchor = slot;
-        while !self.is_supported(anchor, dag) {
-            let round = anchor.round + 2;
+        let mut round = slot_round;
+        loop {
+            round += 2;
             let candidates = if unsupported.is_empty() { self.eligible } else { self.size.members() };
             let author = *shuffle_authors(get_coin(round + coin_offset)?, "fallback", candidates).first()?;
-            unsupported.push(anchor);
-            anchor = VertexId { round, author };
+            let leader = VertexId { round, author };
+            if self.is_supported(leader, dag) {
+                let walk_back =
+                    |later, earlier| if has_strong_path(dag, later, earlier) { earlier } else { later };
+                return Some(unsupported.into_iter().rfold(leader, walk_back));
+            }
+            unsupported.push(leader);
         }
-        let walk_back = |later, earlier| if has_strong_path(dag, later, earlier) { earlier } else { later };
-        Some(unsupported.into_iter().rfold(anchor, walk_back))
     }
 
     fn commit_history(&mut self, leader: VertexId, dag: &Dag) {
@@ -149,6 +179,7 @@ impl Committer {
 
         self.position.advance_round(self.size, last_leader.round.max(self.position.round + 1), self.gc_depth);
         self.eligible = self.position.compute_eligible(self.size);
+        self.author_order.clear();
         Block { last_leader, timestamp_ms, vertices: std::mem::take(&mut self.open_block) }
     }
 }

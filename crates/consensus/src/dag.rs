@@ -36,6 +36,8 @@ pub(crate) struct Entry {
     pub is_complete: bool,
     /// The authors of the complete vertices that strongly link this one.
     pub complete_children: ValidatorSet,
+    /// The authors of the signed proposals that abstain from this vertex. With 2f+1 it is never certified.
+    pub abstainers: ValidatorSet,
     /// Per digest, the authors of the signed proposals that strongly link it.
     linkers: Vec<(Digest, ValidatorSet)>,
 }
@@ -185,6 +187,11 @@ impl Dag {
         let mut proven = Vec::new();
         if entry.certified_digest.is_some() {
             self.adopt_certified_vertex(node, &mut proven);
+        }
+        for author in node.vertex().abstentions.iter() {
+            if let Some(entry) = self.get_entry_mut(VertexId { round: id.round - 1, author }) {
+                entry.abstainers.insert(id.author);
+            }
         }
         let weak_quorum = self.size.weak_quorum();
         for link in node.vertex().iter_strong_links() {

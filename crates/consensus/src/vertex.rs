@@ -35,6 +35,8 @@ pub struct Vertex {
     pub parents: Vec<(ValidatorIndex, Digest)>,
     /// Certified vertices of older rounds.
     pub weak_links: Vec<VertexRef>,
+    /// The author has not voted for the vertices of these authors in the previous round, and never will.
+    pub abstentions: ValidatorSet,
     pub batches: Vec<Digest>,
     pub timestamp_ms: u64,
     /// The author has payload that this vertex does not carry, so the committee should run another round.
@@ -101,6 +103,7 @@ impl Vertex {
             && has_valid_parents
             && self.parents.is_sorted_by(|left, right| left.0 < right.0)
             && self.parents.iter().all(|parent| parent.0.index() < size.0)
+            && self.abstentions.is_subset(size.members())
             && self.weak_links.len() <= MAX_WEAK_LINKS
             && self.weak_links.iter().all(is_weak_link_valid)
             && self.batches.len() <= MAX_BATCHES_PER_VERTEX

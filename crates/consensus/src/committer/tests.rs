@@ -31,6 +31,7 @@ fn create_node(
         id,
         parents,
         weak_links,
+        abstentions: ValidatorSet::default(),
         batches: Vec::new(),
         timestamp_ms,
         has_pending_payload: false,

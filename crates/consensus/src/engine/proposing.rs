@@ -46,7 +46,7 @@ pub(super) struct Proposer {
     quorum_time: (Round, Micros),
     /// Batches that were sent ahead of the next vertex.
     staged: Vec<Batch>,
-    /// Own batches that fell below the floor uncommitted.
+    /// Own batches whose vertex fell below the floor uncommitted, or is unlikely to be certified.
     requeued: VecDeque<Digest>,
     /// The batches of the own vertices that are outside a closed block.
     uncommitted_batches: BTreeMap<Round, Vec<Digest>>,
@@ -245,8 +245,24 @@ impl Consensus {
         (batches, sent_count)
     }
 
+    /// Gives up the own uncertified vertices from which a peer has abstained.
+    fn requeue_abandoned_batches(&mut self) {
+        let Proposer { uncertified, uncommitted_batches, requeued, .. } = &mut self.proposer;
+        uncertified.retain(|&round, _| {
+            let entry = self.dag.get_entry(VertexId { round, author: self.own_index });
+            let is_abandoned = requeued.len() < MAX_REQUEUED_BATCHES
+                && entry
+                    .is_some_and(|entry| entry.certified_digest.is_none() && !entry.abstainers.is_empty());
+            if is_abandoned {
+                requeued.extend(uncommitted_batches.remove(&round).unwrap_or_default());
+            }
+            !is_abandoned
+        });
+    }
+
     fn propose_vertex(&mut self, round: Round, source: &mut dyn PayloadSource, log: &mut dyn Log) {
         let id = VertexId { round, author: self.own_index };
+        self.requeue_abandoned_batches();
         let (batches, sent_count) = if self.can_carry_payload(round) {
             self.collect_batches(source, log)
         } else {
@@ -264,6 +280,7 @@ impl Consensus {
             id,
             parents: parents.collect(),
             weak_links: unlinked.take(MAX_WEAK_LINKS).collect(),
+            abstentions: self.list_abstentions(round - 1),
             batches: batches.iter().map(Batch::digest).collect(),
             timestamp_ms: self.now / 1000,
             has_pending_payload: self.proposer.has_own_backlog() || source.has_payload(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mojave_types::storage::Log;
-use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
 
 use super::Consensus;
 use super::voting::Candidate;
@@ -12,11 +12,16 @@ use crate::record::Record;
 use crate::vertex::Node;
 use crate::{Evidence, Message, Proposal, VertexId, VertexRef, Votes};
 
+/// Proposals wait for a quorum of their round for at most this fraction of the round trip.
+const QUORUM_WAIT_DIVISOR: u64 = 3;
+
 #[derive(Default)]
 pub(super) struct Inbox {
     /// Unverified proposals, at most one per entry of the DAG's window.
     pub proposals: BTreeMap<VertexId, Arc<Node>>,
     first_arrival: Micros,
+    /// Since when the proposals have waited only for the last authors of their round.
+    straggler_wait_start: Option<Micros>,
     /// Uncertified vertices with 2f+1 votes, of which some are unverified.
     certifiable: BTreeSet<VertexRef>,
 }
@@ -104,19 +109,33 @@ impl Consensus {
         }
     }
 
-    /// Verifies the waiting proposals once their round is complete or the first has waited long enough.
-    pub(super) fn poll_inbox(&mut self, log: &mut dyn Log) {
-        let Some(round) = self.inbox.proposals.keys().next_back().map(|id| id.round) else { return };
+    /// Returns whether the waiting proposals, of which the newest are of `round`, should wait no longer. Votes are
+    /// useless until a quorum of a round has them, and each bundle costs a log sync and a message to every peer.
+    fn poll_inbox_timers(&mut self, round: Round) -> bool {
         let waiting: ValidatorSet =
             self.inbox.proposals.range(VertexId::first_of(round)..).map(|(id, _)| id.author).collect();
         let arrived = ValidatorSet(waiting.0 | self.dag.get_proposed_authors(round).0);
         let active = self.committer.eligible().0 | self.dag.get_certified_authors(round - 1).0;
         let expected = ValidatorSet(active & self.peers.0 & !self.list_suspects().0);
-        if !expected.is_subset(arrived)
-            && !self.poll_elapsed(self.inbox.first_arrival, self.timeouts.get_vote_delay())
-        {
+        if expected.is_subset(arrived) {
+            return true;
+        }
+        // A validator that is idle or behind needs the proposals in order to join their round.
+        if arrived.len() < self.size.quorum() && self.proposer.proposed_round >= round {
+            return self
+                .poll_elapsed(self.inbox.first_arrival, self.timeouts.round_trip() / QUORUM_WAIT_DIVISOR);
+        }
+        let start = *self.inbox.straggler_wait_start.get_or_insert(self.now);
+        self.poll_elapsed(start, self.timeouts.get_vote_delay())
+    }
+
+    /// Verifies the waiting proposals together.
+    pub(super) fn poll_inbox(&mut self, log: &mut dyn Log) {
+        let Some(round) = self.inbox.proposals.keys().next_back().map(|id| id.round) else { return };
+        if !self.poll_inbox_timers(round) {
             return;
         }
+        self.inbox.straggler_wait_start = None;
         let nodes = std::mem::take(&mut self.inbox.proposals);
         let validity = self.verify_bundles(nodes.values().map(|node| &node.author_vote));
         for (node, is_valid) in nodes.into_values().zip(validity) {

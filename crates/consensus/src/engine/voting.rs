@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_types::storage::Log;
-use mojave_types::{Micros, Round};
+use mojave_types::{Micros, Round, ValidatorSet};
 
 use super::Consensus;
 use crate::record::Record;
@@ -46,7 +46,7 @@ impl Consensus {
                 references.push(node.reference);
                 // A suspect's vertex waits for the next bundle, instead of costing a signature and a log sync.
                 is_urgent |= !self.list_suspects().contains(node.id().author)
-                    || self.poll_elapsed(arrival, self.timeouts.round_trip());
+                    || self.poll_elapsed(arrival, self.timeouts.round_trip().saturating_mul(2));
             }
         }
         let Some(highest_round) = references.last().map(|reference| reference.id.round).filter(|_| is_urgent)
@@ -71,11 +71,27 @@ impl Consensus {
         self.insert_votes(votes, true);
     }
 
+    /// Returns the eligible authors of `round` that have neither a certificate nor this validator's vote. A proposal
+    /// that abstains from them lets the committee skip their slots at once.
+    pub(super) fn list_abstentions(&self, round: Round) -> ValidatorSet {
+        // A vote for a fenced round may be in a lost log.
+        if round < self.dag.floor() || !self.fence.can_sign(round) {
+            return ValidatorSet::default();
+        }
+        let awaited = ValidatorSet(self.committer.eligible().0 & self.peers.0);
+        let entries = self.dag.iter_entries(round).filter(|(author, entry)| {
+            awaited.contains(*author) && entry.certified_digest.is_none() && entry.own_vote.is_none()
+        });
+        entries.map(|(author, _)| author).collect()
+    }
+
+    /// Removes the candidates that need no vote or must not get one.
     fn prune_candidates(&mut self) {
-        let (dag, min_round) = (&self.dag, self.fence.state.min_round);
+        let (dag, min_round, own_index) = (&self.dag, self.fence.state.min_round, self.own_index);
         self.candidates.retain(|id, candidate| {
             let is_needed = dag.get_entry(*id).is_some_and(|entry| {
                 entry.own_vote.is_none()
+                    && !entry.abstainers.contains(own_index)
                     && entry.certified_digest.is_none_or(|digest| {
                         digest == candidate.node.reference.digest
                             && id.round + REDUNDANT_VOTE_ROUNDS >= dag.quorum_round()

@@ -192,6 +192,7 @@ fn repeated_proposals_with_invented_batches_do_not_starve_a_catch_up() {
             id: VertexId { round, author: ValidatorIndex(0) },
             parents: (0..3).map(|author| (ValidatorIndex(author), Digest::default())).collect(),
             weak_links: Vec::new(),
+            abstentions: Default::default(),
             batches: (0..8_u8).map(|index| hash_value("invented", &(round, index))).collect(),
             timestamp_ms: 0,
             has_pending_payload: false,
