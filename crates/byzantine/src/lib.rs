@@ -118,11 +118,6 @@ impl Adversary {
                     context.reply(to, ServerMessage::Status { id, status });
                 }
                 Effect::SendClient { to, message } => self.strategy.send_to_client(to, message, context),
-                // A faulty validator sends no redundant copies, which would undo what it alters.
-                Effect::SendPeer {
-                    message: PeerMessage::Consensus(mojave_consensus::Message::ProposalCopy { .. }),
-                    ..
-                } => {}
                 Effect::SendPeer { shard, to, message } => {
                     self.strategy.send_to_peers(shard, to, message, context)
                 }

@@ -19,7 +19,7 @@ pub struct Timing {
     pub grace_percent: u64,
     pub min_grace: Micros,
     pub max_grace: Micros,
-    /// The longest time for which a proposal waits for the others of its round, so that one batch
+    /// The longest time for which a quorum of proposals waits for the others of its round, so that one batch
     /// verification, one signature and one log sync serve them all.
     pub max_vote_delay: Micros,
     /// How long a vote for a vertex with payload is postponed while execution is behind.
@@ -32,8 +32,6 @@ pub struct Timing {
     pub max_retry_timeout: Micros,
     /// After this much idle time, an empty round refreshes ledger time before payload is proposed.
     pub max_timestamp_age: Micros,
-    /// Under packet loss, a proposal with less payload than this is sent on two lanes. Zero disables that.
-    pub max_copied_bytes: usize,
 }
 
 impl Default for Timing {
@@ -49,7 +47,6 @@ impl Default for Timing {
             retry_timeout: 100_000,
             max_retry_timeout: 1_000_000,
             max_timestamp_age: 50_000,
-            max_copied_bytes: 64 << 10,
         }
     }
 }

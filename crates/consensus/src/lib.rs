@@ -15,7 +15,6 @@ mod dag;
 mod engine;
 mod fence;
 mod log_index;
-mod loss_monitor;
 mod message;
 pub mod planted;
 mod position;

@@ -7,7 +7,7 @@ use mojave_crypto::Digest;
 use mojave_types::{CommitteeSize, Lane, Round};
 
 use crate::vertex::MAX_ROUND;
-use crate::{Batch, MAX_BATCHES_PER_VERTEX, Proposal, VertexId, Votes};
+use crate::{Batch, Proposal, VertexId, Votes};
 
 pub(crate) const MAX_VERTICES_PER_FETCH: usize = 64;
 pub(crate) const MAX_BATCHES_PER_FETCH: usize = 16;
@@ -20,11 +20,6 @@ pub enum Message {
     Batch(Batch),
     /// The sender's own proposal. A repetition asks for the receiver's vote again.
     Proposal(Arc<Proposal>),
-    /// The same proposal with its batches on another lane, while packet loss threatens the quorum.
-    ProposalCopy {
-        batches: Vec<Batch>,
-        proposal: Arc<Proposal>,
-    },
     /// The sender's own votes.
     Votes(Arc<Votes>),
     /// Asks for these vertices and their certificates.
@@ -104,9 +99,7 @@ impl Progress {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::ProposalCopy { .. } | Self::Rounds { .. } | Self::FetchedBatch { is_bulk: true, .. } => {
-                Lane::Bulk
-            }
+            Self::Rounds { .. } | Self::FetchedBatch { is_bulk: true, .. } => Lane::Bulk,
             Self::Batch(_) | Self::Proposal(_) | Self::Vertices(_) | Self::FetchedBatch { .. } => Lane::Data,
             Self::Votes(_)
             | Self::FetchVertices(_)
@@ -123,9 +116,6 @@ impl Message {
         match self {
             Self::Batch(_) | Self::FetchedBatch { .. } | Self::FenceQuery { .. } => true,
             Self::Proposal(proposal) => proposal.vertex.is_well_formed(size),
-            Self::ProposalCopy { batches, proposal } => {
-                batches.len() <= MAX_BATCHES_PER_VERTEX && proposal.vertex.is_well_formed(size)
-            }
             Self::Votes(votes) => votes.is_well_formed(size),
             Self::FetchVertices(ids) => {
                 ids.len() <= MAX_VERTICES_PER_FETCH && ids.iter().all(|id| id.is_well_formed(size))

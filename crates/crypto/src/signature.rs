@@ -14,7 +14,7 @@ use rand::CryptoRng;
 use crate::Digest;
 
 /// Below this many signatures, verifying one by one is faster than a batch.
-const MIN_BATCH_SIZE: usize = 3;
+const MIN_BATCH_SIZE: usize = 6;
 
 /// What a signature is for, and on which network. A signature is valid in one domain only.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -267,7 +267,7 @@ impl World {
         };
         let mut candidates = Vec::new();
         match message {
-            Message::Vertices(_) | Message::Rounds { .. } | Message::ProposalCopy { .. } => return true,
+            Message::Vertices(_) | Message::Rounds { .. } => return true,
             Message::Proposal(proposal)
                 if proposal.vertex.id.round > scheduler.proposed_rounds[from.index.index()] =>
             {

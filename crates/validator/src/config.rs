@@ -34,8 +34,7 @@ pub struct Tuning {
     pub stall_timeout: Micros,
     /// How long after its arrival a large batch waits for attestations before it is verified locally.
     pub attestation_timeout: Micros,
-    /// How long a small batch waits for others to be verified with, and its attestation for another message to
-    /// share a write with.
+    /// How long an attestation waits for another message to share a write with.
     pub attestation_delay: Micros,
     /// The age of the oldest uncommitted request above which admission sheds load.
     pub congestion_delay: Micros,
@@ -57,7 +56,7 @@ impl Default for Tuning {
             certificate_timeout: 150_000,
             stall_timeout: 10_000_000,
             attestation_timeout: 150_000,
-            attestation_delay: 12_000,
+            attestation_delay: 30_000,
             congestion_delay: 600_000,
             min_offloaded_item_count: 192,
             archive_retention_ms: 24 * 3_600_000,

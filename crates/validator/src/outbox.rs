@@ -70,10 +70,10 @@ impl Outbox {
         self.effects.extend(released.map(|(_, to, message)| Effect::SendPeer { shard, to, message }));
     }
 
-    /// Returns whether a write to every peer's control lane is due anyway.
-    pub fn has_control_broadcast(&self) -> bool {
+    /// Returns whether a write to every peer is due anyway.
+    pub fn has_broadcast(&self) -> bool {
         self.effects.iter().any(|effect| {
-            matches!(effect, Effect::SendPeer { to, message, .. } if *to == self.peers && message.lane() == Lane::Control)
+            matches!(effect, Effect::SendPeer { to, message, .. } if *to == self.peers && message.lane() != Lane::Bulk)
         })
     }
 

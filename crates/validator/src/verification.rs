@@ -53,9 +53,6 @@ pub(crate) struct Verification {
     attesters: HashMap<Digest, ValidatorSet>,
     /// Each peer's attestations, oldest first.
     attestation_order: Vec<VecDeque<Digest>>,
-    /// Small batches that wait for others to be verified with.
-    deferred: Vec<Digest>,
-    deferred_deadline: Option<Micros>,
     unsent_attestations: Vec<Digest>,
     attestation_deadline: Option<Micros>,
     job_count: usize,
@@ -73,8 +70,6 @@ impl Verification {
             early_batches: vec![VecDeque::new(); size],
             attesters: HashMap::new(),
             attestation_order: vec![VecDeque::new(); size],
-            deferred: Vec::new(),
-            deferred_deadline: None,
             unsent_attestations: Vec::new(),
             attestation_deadline: None,
             job_count: 0,
@@ -141,8 +136,7 @@ impl Verification {
         }
         self.decode_batch(batch, now);
         if is_designated {
-            self.deferred.push(batch.digest());
-            self.deferred_deadline.get_or_insert(now.saturating_add(self.config.tuning.attestation_delay));
+            self.verify_inline(&[batch.digest()], now);
         }
     }
 
@@ -172,14 +166,12 @@ impl Verification {
         self.store_prepared(prepared, now);
     }
 
-    /// Verifies the deferred small batches on this thread, all together.
-    fn verify_deferred(&mut self, now: Micros) {
-        self.deferred_deadline = None;
+    /// Verifies small batches on this thread, all together.
+    fn verify_inline(&mut self, digests: &[Digest], now: Micros) {
         let is_unchecked = |prepared: &mut PreparedBatch| prepared.verdict == Verdict::Unchecked;
-        let mut batches: Vec<_> = self
-            .deferred
-            .drain(..)
-            .filter_map(|digest| self.slots.get_mut(&digest)?.prepared.take_if(is_unchecked))
+        let mut batches: Vec<_> = digests
+            .iter()
+            .filter_map(|digest| self.slots.get_mut(digest)?.prepared.take_if(is_unchecked))
             .collect();
         verify_batches(&mut batches, &self.config, &mut self.rng);
         batches.into_iter().for_each(|prepared| self.store_prepared(prepared, now));
@@ -222,7 +214,7 @@ impl Verification {
         now: Micros,
     ) -> Result<Vec<SharedItems>, Option<Micros>> {
         let mut retry_at = None;
-        let mut needs_verification = false;
+        let mut unverified = Vec::new();
         for (author, batch) in batches {
             let (digest, is_large) = (batch.digest(), self.is_large(batch));
             let is_attested = self.is_attested(*author, &digest);
@@ -239,17 +231,14 @@ impl Verification {
             // 2f verifiers.
             let until = slot.received_at.saturating_add(self.config.tuning.attestation_timeout);
             if !is_large {
-                self.deferred.push(digest);
-                needs_verification = true;
+                unverified.push(digest);
             } else if now < until {
                 retry_at = Some(until);
             } else {
                 self.start_job(batch, true, outbox, now);
             }
         }
-        if needs_verification {
-            self.verify_deferred(now);
-        }
+        self.verify_inline(&unverified, now);
         let get_items = |(author, batch): &(ValidatorIndex, Batch)| {
             let prepared = self.slots.get(&batch.digest())?.prepared.as_ref()?;
             let is_valid =
@@ -269,20 +258,15 @@ impl Verification {
         std::mem::take(&mut self.decoded)
     }
 
-    /// Verifies the deferred batches once there is one of each designated author, and sends the attestations.
+    /// Sends the attestations, if possible together with another message.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        let is_complete = self.deferred.len() >= self.config.network.committee_size.max_faulty();
-        if self.deferred_deadline.is_some_and(|deadline| is_complete || now >= deadline) {
-            self.verify_deferred(now);
-        }
-        if self.attestation_deadline.is_some_and(|deadline| now >= deadline || outbox.has_control_broadcast())
-        {
+        if self.attestation_deadline.is_some_and(|deadline| now >= deadline || outbox.has_broadcast()) {
             self.attestation_deadline = None;
             outbox.broadcast(PeerMessage::BatchesVerified(std::mem::take(&mut self.unsent_attestations)));
         }
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.attestation_deadline.into_iter().chain(self.deferred_deadline).min()
+        self.attestation_deadline
     }
 }

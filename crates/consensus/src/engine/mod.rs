@@ -24,7 +24,6 @@ use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
 use crate::log_index::LogIndex;
-use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::record::Record;
 use crate::reputation::Reputation;
@@ -43,7 +42,6 @@ pub struct Consensus {
     signer: Signer,
     rng: ChaCha20Rng,
     timeouts: Timeouts,
-    loss_monitor: LossMonitor,
     reputation: Reputation,
 
     dag: Dag,
@@ -90,10 +88,6 @@ impl Consensus {
         match message {
             Message::Batch(batch) => self.receive_batch(Some(from), batch, log),
             Message::Proposal(proposal) => self.receive_proposal(from, proposal),
-            Message::ProposalCopy { batches, proposal } => {
-                batches.into_iter().for_each(|batch| self.receive_batch(Some(from), batch, log));
-                self.queue_proposal(from, proposal);
-            }
             Message::Votes(votes) => self.receive_votes(from, votes),
             Message::FetchVertices(ids) => self.serve_vertices(from, &ids, log),
             Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),

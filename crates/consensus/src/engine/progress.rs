@@ -49,6 +49,10 @@ impl Tracker {
         self.committee_round
     }
 
+    pub fn get_claimed_round(&self, peer: ValidatorIndex) -> Round {
+        self.claims[peer.index()].round
+    }
+
     pub fn observe_round(&mut self, peer: ValidatorIndex, round: Round) {
         let claimed = &mut self.claims[peer.index()].round;
         *claimed = round.max(*claimed);

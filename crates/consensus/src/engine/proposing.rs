@@ -300,15 +300,6 @@ impl Consensus {
             self.send_to_all(self.peers, Message::Batch(batch.clone()), self.signed_end);
         }
         self.send_to_all(self.peers, Message::Proposal(node.proposal.clone()), self.signed_end);
-        let payload_bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
-        if payload_bytes < self.timeouts.timing.max_copied_bytes && self.loss_monitor.needs_copies(round - 1)
-        {
-            self.send_to_all(
-                self.peers,
-                Message::ProposalCopy { batches, proposal: node.proposal.clone() },
-                self.signed_end,
-            );
-        }
     }
 
     /// Repeats each own uncertified proposal to the peers whose vote is missing.

@@ -27,42 +27,32 @@ pub(super) struct Inbox {
 }
 
 impl Consensus {
+    /// Queues a new proposal for verification.
     pub(super) fn receive_proposal(&mut self, from: ValidatorIndex, proposal: Arc<Proposal>) {
-        let (round, round_trip) = (proposal.vertex.id.round, self.timeouts.round_trip());
-        let is_first = self.loss_monitor.observe_proposal(from, round, round_trip, self.now);
-        if let Some(node) = self.queue_proposal(from, proposal).filter(|_| !is_first) {
-            self.answer_repeated_proposal(&node);
-        }
-    }
-
-    /// Queues a new proposal for verification. Returns one that was already known.
-    pub(super) fn queue_proposal(
-        &mut self,
-        from: ValidatorIndex,
-        proposal: Arc<Proposal>,
-    ) -> Option<Arc<Node>> {
         let id = proposal.vertex.id;
         if id.author != from {
-            self.report_misbehavior(from, "a proposal of another author");
-            return None;
+            return self.report_misbehavior(from, "a proposal of another author");
         }
-        match self.dag.get_node(id).or(self.inbox.proposals.get(&id)) {
-            Some(held) if held.proposal.vertex == proposal.vertex => return Some(held.clone()),
+        match self.dag.get_node(id).or(self.inbox.proposals.get(&id)).cloned() {
+            Some(held) if held.proposal.vertex == proposal.vertex => self.answer_repeated_proposal(&held),
             Some(_) => self.report_misbehavior(from, "two vertices for one round"),
             None => {
                 let node = Node::new(proposal);
                 self.fence.observe_votes(&node.author_vote);
+                let is_repeated = self.tracker.get_claimed_round(from) >= id.round;
                 self.tracker.observe_round(from, id.round);
                 self.request_poll();
-                if self.inbox.proposals.is_empty() {
-                    self.inbox.first_arrival = self.now;
-                }
-                if self.dag.is_in_window(id.round) {
+                // A suspect's vertex costs signatures, fetches and perhaps a wait for its batches. It is taken
+                // only from a retransmission, and only if its round still lacks a quorum.
+                let is_needed = is_repeated && id.round > self.dag.quorum_round();
+                if self.dag.is_in_window(id.round) && (is_needed || !self.list_suspects().contains(from)) {
+                    if self.inbox.proposals.is_empty() {
+                        self.inbox.first_arrival = self.now;
+                    }
                     self.inbox.proposals.insert(id, node);
                 }
             }
         }
-        None
     }
 
     /// The author lacks a certificate: either the vote was lost, or something that the vote needs.
@@ -83,7 +73,6 @@ impl Consensus {
             return self.report_misbehavior(from, "votes of another voter");
         }
         self.fence.observe_votes(&votes);
-        self.loss_monitor.observe_votes(from, self.dag.quorum_round());
         self.insert_votes(&votes, false);
     }
 
@@ -103,7 +92,6 @@ impl Consensus {
                 }
             }
             if vote_count == self.size.weak_quorum() {
-                self.loss_monitor.observe_weak_quorum(reference.id.author, reference.id.round, self.now);
                 self.request_contents(reference.id);
             }
         }

@@ -20,7 +20,6 @@ use crate::committer::Committer;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
 use crate::log_index::LogIndex;
-use crate::loss_monitor::LossMonitor;
 use crate::planted::PlantedBug;
 use crate::position::Position;
 use crate::record::{DecisionKind, Record};
@@ -85,7 +84,6 @@ impl Consensus {
             rng: ChaCha20Rng::from_seed(hash_parts(&[b"mojave/consensus", &seed, &now.to_le_bytes()]).0),
             fetcher: Fetcher::new(size, peers, &timing),
             timeouts: Timeouts::new(timing),
-            loss_monitor: LossMonitor::new(size),
             reputation: Reputation::new(size),
             dag: Dag::new(size, 1),
             coins: Coins::new((network.id, id.shard), committee, coin_secret),

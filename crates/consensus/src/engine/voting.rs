@@ -36,7 +36,7 @@ impl Consensus {
             .filter(|candidate| self.is_votable(&candidate.node))
             .map(|candidate| (candidate.node.clone(), candidate.arrival))
             .collect();
-        let (mut references, mut is_urgent) = (Vec::new(), false);
+        let mut references = Vec::new();
         for (node, arrival) in ready {
             let is_postponed = self.is_execution_behind
                 && !node.vertex().batches.is_empty()
@@ -44,15 +44,9 @@ impl Consensus {
             if !is_postponed && references.len() < MAX_VOTES_PER_BUNDLE {
                 self.proposer.follow_vertex(node.vertex());
                 references.push(node.reference);
-                // A suspect's vertex waits for the next bundle, instead of costing a signature and a log sync.
-                is_urgent |= !self.list_suspects().contains(node.id().author)
-                    || self.poll_elapsed(arrival, self.timeouts.round_trip().saturating_mul(2));
             }
         }
-        let Some(highest_round) = references.last().map(|reference| reference.id.round).filter(|_| is_urgent)
-        else {
-            return false;
-        };
+        let Some(highest_round) = references.last().map(|reference| reference.id.round) else { return false };
         tracing::debug!(round = highest_round, vote_count = references.len(), "voted");
         let votes = Arc::new(self.signer.sign_votes(references, self.fence.allocate_sequence(highest_round)));
         self.append_record(Record::OwnVotes(votes.clone()), log);
@@ -110,15 +104,9 @@ impl Consensus {
                 unverified.push(candidate.node.clone());
             }
         }
-        // One invalid share makes the whole batch slow, so known offenders get a batch of their own.
-        let suspects = self.list_suspects();
-        let groups: (Vec<_>, Vec<_>) =
-            unverified.into_iter().partition(|node| suspects.contains(node.id().author));
-        for nodes in [groups.0, groups.1] {
-            for id in self.coins.verify_shares(&nodes, &mut self.rng) {
-                self.candidates.remove(&id);
-                self.report_misbehavior(id.author, "an invalid coin share");
-            }
+        for id in self.coins.verify_shares(&unverified, &mut self.rng) {
+            self.candidates.remove(&id);
+            self.report_misbehavior(id.author, "an invalid coin share");
         }
     }
 

@@ -52,7 +52,7 @@ fn alter_proposals(cluster: &mut Cluster, alter: impl Fn(&mut Vertex, usize) + '
                 alter(&mut vertex, to);
                 *proposal = Arc::new(signer.sign_vertex(vertex, proposal.sequence));
             }
-            (Some(_), Message::Vertices(_) | Message::Rounds { .. } | Message::ProposalCopy { .. }) => {
+            (Some(_), Message::Vertices(_) | Message::Rounds { .. }) => {
                 return None;
             }
             _ => {}

@@ -143,10 +143,7 @@ fn memory_stays_bounded_while_commits_are_not_pulled_or_batches_cannot_be_fetche
     cluster.start_all();
     cluster.replicas[2].is_execution_paused = true;
     cluster.interceptor = Box::new(|_, to, message| {
-        let has_batch = matches!(
-            message,
-            Message::Batch(_) | Message::FetchedBatch { .. } | Message::ProposalCopy { .. }
-        );
+        let has_batch = matches!(message, Message::Batch(_) | Message::FetchedBatch { .. });
         (to != 3 || !has_batch).then_some(0)
     });
     cluster.run_load(&[0, 1], 50 * MILLISECOND, 20 * SECOND);

@@ -16,11 +16,7 @@ fn request_admitted_before_the_cut_and_ordered_after_it_is_redirected() -> TestR
     // Without its batches, no vertex with the request is certified.
     script.set_filter(move |from, _, message| {
         let PeerMessage::Consensus(message) = message else { return true };
-        from != admitter
-            || !matches!(
-                message,
-                Message::Batch(_) | Message::FetchedBatch { .. } | Message::ProposalCopy { .. }
-            )
+        from != admitter || !matches!(message, Message::Batch(_) | Message::FetchedBatch { .. })
     });
     script.send_raw(0, admitter, &ClientMessage::Submit(request.clone()));
     script.move_bucket(1, 1, 2)?;

@@ -87,9 +87,7 @@ fn fetch_of_a_vertex_ends_when_the_floor_passes_it() -> TestResult {
                 *filter_count.borrow_mut() += ids.iter().filter(|id| id.round == MISSING_ROUND).count();
                 return true;
             }
-            Message::Proposal(proposal) | Message::ProposalCopy { proposal, .. } => {
-                std::slice::from_ref(proposal)
-            }
+            Message::Proposal(proposal) => std::slice::from_ref(proposal),
             Message::Vertices(evidence) | Message::Rounds { evidence, .. } => &evidence.proposals,
             _ => return true,
         };

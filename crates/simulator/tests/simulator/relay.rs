@@ -41,7 +41,6 @@ fn receipt_in_a_vertex_that_is_never_certified_is_proposed_by_another_validator(
             PeerMessage::Consensus(Message::Proposal(proposal)) if Some(from) == *relayer => {
                 return proposal.vertex.batches.is_empty();
             }
-            PeerMessage::Consensus(Message::ProposalCopy { .. }) => return false,
             _ => {}
         }
         true
