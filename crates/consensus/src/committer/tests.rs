@@ -23,6 +23,7 @@ fn create_node(
     id: VertexId,
     parents: &[VertexRef],
     weak_links: Vec<VertexRef>,
+    abstentions: ValidatorSet,
     timestamp_ms: u64,
 ) -> Arc<Node> {
     let mut parents: Vec<_> = parents.iter().map(|parent| (parent.id.author, parent.digest)).collect();
@@ -31,7 +32,7 @@ fn create_node(
         id,
         parents,
         weak_links,
-        abstentions: ValidatorSet::default(),
+        abstentions,
         batches: Vec::new(),
         timestamp_ms,
         has_pending_payload: false,
@@ -88,8 +89,13 @@ fn generate_dag(size: CommitteeSize, round_count: Round, rng: &mut ChaCha8Rng) -
         let shunned = rng.random_range(0..size.0);
         let preferred: Vec<_> =
             previous.iter().copied().filter(|parent| parent.id.author.index() != shunned).collect();
+        let certified: ValidatorSet = previous.iter().map(|parent| parent.id.author).collect();
         let mut nodes = Vec::new();
         for author in size.members().iter() {
+            // Faulty authors abstain from anything, and honest ones from most uncertified vertices.
+            let is_faulty = author.index() < size.max_faulty();
+            let mut abstains = |parent| (is_faulty || !certified.contains(parent)) && rng.random_bool(0.8);
+            let abstentions = size.members().iter().filter(|parent| abstains(*parent)).collect();
             let pool = if preferred.len() >= size.quorum() && rng.random_bool(0.65) {
                 &preferred
             } else {
@@ -99,9 +105,10 @@ fn generate_dag(size: CommitteeSize, round_count: Round, rng: &mut ChaCha8Rng) -
             let link_count = rng.random_range(0..2);
             let weak_links =
                 older[older.len().saturating_sub(8 * size.0)..].sample(rng, link_count).copied().collect();
-            nodes.push(create_node(VertexId { round, author }, &parents, weak_links, rng.random()));
-            if author.index() < size.max_faulty() {
-                vertices.push((create_node(VertexId { round, author }, &previous, Vec::new(), 0), false));
+            let id = VertexId { round, author };
+            nodes.push(create_node(id, &parents, weak_links, abstentions, rng.random()));
+            if is_faulty {
+                vertices.push((create_node(id, &previous, Vec::new(), size.members(), 0), false));
             }
         }
         nodes.shuffle(rng);
@@ -176,7 +183,8 @@ fn run_scheduler(size: CommitteeSize, is_omitted: impl Fn(&View, VertexId, Verte
             let id = VertexId { round, author };
             let parents =
                 previous.iter().map(|node| node.reference).filter(|parent| !is_omitted(&view, id, parent.id));
-            create_node(id, &parents.collect::<Vec<_>>(), Vec::new(), 1000 * round + u64::from(author.0))
+            let timestamp_ms = 1000 * round + u64::from(author.0);
+            create_node(id, &parents.collect::<Vec<_>>(), Vec::new(), ValidatorSet::default(), timestamp_ms)
         };
         previous = size.members().iter().map(create_child).collect();
         previous.iter().for_each(|node| view.deliver_vertex(node, true));
@@ -200,6 +208,24 @@ fn fallback_leaders_commit_against_a_scheduler_that_learns_coins_early() {
     assert!(count_blocks_against_informed_scheduler() >= 40);
     select_bug(Some(PlantedBug::EarlyFallbackCoin));
     assert_eq!(count_blocks_against_informed_scheduler(), 0);
+}
+
+#[test]
+fn fallback_leaders_commit_while_every_slot_is_skipped() {
+    // A single author is eligible at first, and it never proposes.
+    let size = CommitteeSize(4);
+    let mut view = View::new(size, GC_DEPTH, 1);
+    view.committer.eligible = ValidatorSet::full(1);
+    let mut previous: Vec<VertexRef> = Vec::new();
+    for round in 1..=30 {
+        let create_child =
+            |author| create_node(VertexId { round, author }, &previous, Vec::new(), ValidatorSet::full(1), 0);
+        let nodes: Vec<_> = size.members().iter().skip(1).map(create_child).collect();
+        nodes.iter().for_each(|node| view.deliver_vertex(node, true));
+        previous = nodes.iter().map(|node| node.reference).collect();
+    }
+    let leader_round = view.blocks[0].0.last_leader.round;
+    assert!(leader_round >= 5 && leader_round % 2 == 1, "{leader_round}");
 }
 
 #[test]

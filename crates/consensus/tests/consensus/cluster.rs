@@ -302,7 +302,14 @@ impl Cluster {
 
     fn check_signatures(&mut self, signer: usize, message: &Message) {
         let references = match message {
-            Message::Proposal(proposal) => vec![proposal.vertex.compute_reference()],
+            Message::Proposal(proposal) => {
+                // An abstention conflicts with a vote for any digest.
+                let round = proposal.vertex.id.round - 1;
+                let abstain =
+                    |author| VertexRef { id: VertexId { round, author }, digest: Default::default() };
+                let abstentions = proposal.vertex.abstentions.iter().map(abstain);
+                abstentions.chain([proposal.vertex.compute_reference()]).collect()
+            }
             Message::Votes(votes) => votes.references.clone(),
             _ => return,
         };

@@ -4,7 +4,7 @@ use mojave_consensus::{Message, Timing};
 use mojave_types::Micros;
 
 use crate::byzantine::create_withholding_interceptor;
-use crate::cluster::{Cluster, MILLISECOND, SECOND};
+use crate::cluster::{Cluster, Interceptor, MILLISECOND, SECOND};
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Scenario {
@@ -114,4 +114,39 @@ fn print_latency_table() {
             );
         }
     });
+}
+
+/// Runs a load of 6 s, with `interceptor` from the third second on. Returns the longest commit latency in ms.
+fn measure_longest_latency(interceptor: Interceptor, submitters: &[usize]) -> u64 {
+    let mut cluster = Cluster::create(10, 1);
+    cluster.run_load(submitters, 5 * MILLISECOND, 2 * SECOND);
+    let first_index = cluster.requests.len();
+    cluster.interceptor = interceptor;
+    cluster.run_load(submitters, 5 * MILLISECOND, 4 * SECOND);
+    cluster.assert_progress(submitters, 20 * SECOND);
+    let latencies = cluster.requests[first_index..]
+        .iter()
+        .map(|request| request.commit_time.unwrap_or(cluster.now) - request.submit_time);
+    latencies.max().unwrap() / MILLISECOND
+}
+
+#[test]
+fn leaders_that_fall_silent_cost_one_grace_period() {
+    let latency_ms =
+        measure_longest_latency(Box::new(|from, _, _| (from >= 2).then_some(0)), &[2, 3, 4, 5, 6, 7, 8, 9]);
+    assert!(latency_ms <= 260, "{latency_ms}");
+}
+
+#[test]
+fn batches_of_a_skipped_vertex_are_proposed_again_at_once() {
+    let mut delayed_round = None;
+    let delay_one_proposal = move |from: usize, _, message: &mut Message| match message {
+        Message::Proposal(proposal) if from == 0 => {
+            let round = proposal.vertex.id.round;
+            Some(if *delayed_round.get_or_insert(round) == round { SECOND } else { 0 })
+        }
+        _ => Some(0),
+    };
+    let latency_ms = measure_longest_latency(Box::new(delay_one_proposal), &[0]);
+    assert!((300..=600).contains(&latency_ms), "{latency_ms}");
 }
