@@ -2,6 +2,7 @@
 
 mod deciding;
 mod fetching;
+mod pacing;
 mod progress;
 mod proposing;
 mod receiving;
@@ -57,6 +58,7 @@ pub struct Consensus {
     /// Proposals that this validator has not voted for yet.
     candidates: BTreeMap<VertexId, voting::Candidate>,
     proposer: proposing::Proposer,
+    pacer: pacing::Pacer,
     fetcher: fetching::Fetcher,
     tracker: progress::Tracker,
     /// Per peer.

@@ -1,6 +1,5 @@
 //! Proposing: when, in which round, and with which links and batches.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -20,8 +19,6 @@ const RESERVED_BATCH_COUNT: usize = 2;
 const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
 /// Further batches are not re-proposed. Clients and relayers send their contents again.
 const MAX_REQUEUED_BATCHES: usize = 1024;
-/// An ineligible author whose vertex has f+1 votes gets this fraction of the grace period.
-const INELIGIBLE_GRACE_DIVISOR: u64 = 16;
 
 /// A time since which no round has run, and the first round whose parents are all newer.
 #[derive(Clone, Copy)]
@@ -33,8 +30,6 @@ struct IdlePeriod {
 #[derive(Default)]
 pub(super) struct Proposer {
     pub proposed_round: Round,
-    /// The time of the newest proposal, unless it was made before the start.
-    proposal_time: Option<Micros>,
     /// Peers need this validator to propose up to this round.
     pub required_round: Round,
     /// Whether there was a reason to propose at the last poll.
@@ -42,8 +37,6 @@ pub(super) struct Proposer {
     idle_period: Option<IdlePeriod>,
     /// Vertices of lower rounds carry no payload.
     first_payload_round: Round,
-    /// The newest round with a quorum of certificates, and when the proposer first saw it.
-    quorum_time: (Round, Micros),
     /// Batches that were sent ahead of the next vertex.
     staged: Vec<Batch>,
     /// Own batches whose vertex fell below the floor uncommitted, or is unlikely to be certified.
@@ -90,6 +83,11 @@ impl Proposer {
         });
     }
 
+    /// Stops retransmitting the own vertex of `round`. Returns whether that was the newest and still uncertified.
+    pub fn confirm_certificate(&mut self, round: Round) -> bool {
+        self.uncertified.remove(&round).is_some() && round == self.proposed_round
+    }
+
     pub fn forget_batches(&mut self, round: Round) {
         self.uncommitted_batches.remove(&round);
     }
@@ -114,31 +112,12 @@ impl Consensus {
         self.request_poll();
     }
 
-    pub(super) fn observe_certificate(&mut self, id: VertexId) {
-        let (quorum_round, quorum_time) = self.proposer.quorum_time;
-        let lateness = match id.round.cmp(&quorum_round) {
-            Ordering::Greater => 0,
-            Ordering::Equal => self.now.saturating_sub(quorum_time),
-            Ordering::Less => Micros::MAX,
-        };
-        self.reputation.record_lateness(id.author, lateness.min(self.timeouts.get_grace()));
-        if id.author == self.own_index
-            && self.proposer.uncertified.remove(&id.round).is_some()
-            && id.round == self.proposer.proposed_round
-            && let Some(time) = self.proposer.proposal_time
-        {
-            self.timeouts.record_round_trip(self.now.saturating_sub(time));
-        }
-    }
-
     /// Proposes if there is a reason and nothing to wait for. Returns whether it did.
     pub(super) fn poll_proposer(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log) -> bool {
         self.retransmit_proposals();
         let has_open_lost_votes = self.has_open_lost_votes();
         let (proposer, quorum_round) = (&mut self.proposer, self.dag.quorum_round());
-        if proposer.quorum_time.0 != quorum_round {
-            proposer.quorum_time = (quorum_round, self.now);
-        }
+        self.pacer.observe_quorum(quorum_round, self.now);
         proposer.is_active = proposer.required_round.max(self.fence.state.min_round)
             > proposer.proposed_round
             || has_open_lost_votes
@@ -177,41 +156,6 @@ impl Consensus {
         }
         let late_round = Some(quorum_round).filter(|round| !self.has_round_started(round + 1));
         late_round.into_iter().chain([quorum_round + 1]).find(|round| is_open(*round))
-    }
-
-    /// Returns whether an honest validator has proposed in `round`.
-    fn has_round_started(&self, round: Round) -> bool {
-        self.dag.get_proposed_authors(round).len() >= self.size.weak_quorum()
-    }
-
-    /// Returns whether the minimum interval and the grace period before `round` are over.
-    fn poll_round_timers(&mut self, round: Round) -> bool {
-        if self.has_round_started(round) {
-            return true;
-        }
-        let interval = self.timeouts.timing.min_round_interval;
-        if self.proposer.proposal_time.is_some_and(|time| !self.poll_elapsed(time, interval)) {
-            return false;
-        }
-        round == 1 || self.poll_elapsed(self.proposer.quorum_time.1, self.compute_grace(round - 1))
-    }
-
-    /// Returns how long to wait for the uncertified vertices of `round`.
-    fn compute_grace(&self, round: Round) -> Micros {
-        let grace = self.timeouts.get_grace();
-        let trusted = self.reputation.list_punctual(grace).0 & !self.list_suspects().0;
-        let uncertified = ValidatorSet(trusted & !self.dag.get_certified_authors(round).0);
-        let proposed = self.dag.get_proposed_authors(round);
-        // An author that has missed two rounds is down, although it stays eligible until its slot is decided.
-        let present =
-            proposed.0 | self.dag.get_certified_authors(round - 1).0 | if round == 1 { u32::MAX } else { 0 };
-        if uncertified.0 & self.committer.eligible().0 & present != 0 {
-            return grace;
-        }
-        let is_in_progress = self.dag.iter_entries(round).any(|(author, entry)| {
-            uncertified.contains(author) && entry.votes.len() >= self.size.weak_quorum()
-        });
-        if is_in_progress { grace / INELIGIBLE_GRACE_DIVISOR } else { 0 }
     }
 
     fn can_carry_payload(&mut self, round: Round) -> bool {
@@ -288,10 +232,10 @@ impl Consensus {
         };
         let node = Node::new(Arc::new(self.signer.sign_vertex(vertex, self.fence.allocate_sequence(round))));
         self.append_record(Record::OwnProposal(node.proposal.clone()), log);
-        let wait_us = if round > 1 { self.now.saturating_sub(self.proposer.quorum_time.1) } else { 0 };
+        let wait_us = if round > 1 { self.now.saturating_sub(self.pacer.quorum_time) } else { 0 };
         tracing::debug!(round, parents = %format_args!("{:b}", node.parent_set.0), wait_us, batch_count = batches.len(), "proposed");
         self.proposer.track_own_vertex(node.vertex());
-        self.proposer.proposal_time = Some(self.now);
+        self.pacer.observe_proposal(&node, self.now);
         if self.dag.insert_vertex(&node) {
             self.adopt_vertex(&node, log);
         }

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use super::fetching::Fetcher;
+use super::pacing::Pacer;
 use super::progress::Tracker;
 use super::proposing::Proposer;
 use super::{Consensus, IMMEDIATELY};
@@ -96,6 +97,7 @@ impl Consensus {
             inbox: Default::default(),
             candidates: BTreeMap::new(),
             proposer: Proposer::new(),
+            pacer: Pacer::new(size),
             tracker: Tracker::new(size),
             reply_budgets: vec![Default::default(); size.0],
             signed_end: log_end,

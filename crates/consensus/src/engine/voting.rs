@@ -43,6 +43,7 @@ impl Consensus {
                 && !self.poll_elapsed(arrival, self.timeouts.timing.vote_postponement);
             if !is_postponed && references.len() < MAX_VOTES_PER_BUNDLE {
                 self.proposer.follow_vertex(node.vertex());
+                self.pacer.observe_vote(node.id().author, self.now);
                 references.push(node.reference);
             }
         }

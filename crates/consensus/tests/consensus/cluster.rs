@@ -249,7 +249,7 @@ impl Cluster {
     }
 
     pub fn has_signed(&self, signer: usize, id: VertexId) -> bool {
-        self.signed.contains_key(&(signer, id))
+        self.signed.get(&(signer, id)).is_some_and(|digest| *digest != Default::default())
     }
 
     pub fn is_idle(&self) -> bool {

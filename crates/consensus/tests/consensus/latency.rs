@@ -139,14 +139,14 @@ fn leaders_that_fall_silent_cost_one_grace_period() {
 
 #[test]
 fn batches_of_a_skipped_vertex_are_proposed_again_at_once() {
-    let mut delayed_round = None;
-    let delay_one_proposal = move |from: usize, _, message: &mut Message| match message {
+    let mut dropped_round = None;
+    let drop_one_proposal = move |from: usize, _, message: &mut Message| match message {
         Message::Proposal(proposal) if from == 0 => {
             let round = proposal.vertex.id.round;
-            Some(if *delayed_round.get_or_insert(round) == round { SECOND } else { 0 })
+            (*dropped_round.get_or_insert(round) != round).then_some(0)
         }
         _ => Some(0),
     };
-    let latency_ms = measure_longest_latency(Box::new(delay_one_proposal), &[0]);
+    let latency_ms = measure_longest_latency(Box::new(drop_one_proposal), &[0]);
     assert!((300..=600).contains(&latency_ms), "{latency_ms}");
 }

@@ -149,7 +149,7 @@ fn every_disk_of_an_idle_committee_is_replaced_after_its_logs_were_released() ->
 }
 
 fn has_batch(message: &Message) -> bool {
-    matches!(message, Message::Batch(_) | Message::FetchedBatch { .. } | Message::ProposalCopy { .. })
+    matches!(message, Message::Batch(_) | Message::FetchedBatch { .. })
 }
 
 #[test]

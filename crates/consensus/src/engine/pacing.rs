@@ -1,0 +1,115 @@
+//! How long a validator with a quorum of certificates waits for the others before it proposes.
+//!
+//! A leader slot is decided at once if the next round links its vertex or abstains from it. Anything between needs
+//! a fallback leader and three more rounds. So the wait is short for a vertex that nobody has voted for, and long for
+//! one that has votes.
+
+use std::cmp::Ordering;
+
+use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex, ValidatorSet};
+
+use super::Consensus;
+use crate::VertexId;
+use crate::dag::Entry;
+use crate::vertex::Node;
+
+/// An eligible author whose vertex has fewer than f+1 votes gets this fraction of the grace period.
+const ABSENT_GRACE_DIVISOR: u64 = 2;
+/// An ineligible author whose vertex has f+1 votes gets this fraction of the grace period.
+const INELIGIBLE_GRACE_DIVISOR: u64 = 16;
+
+pub(super) struct Pacer {
+    /// The newest round with a quorum of certificates, and when the proposer first saw it.
+    quorum_round: Round,
+    pub quorum_time: Micros,
+    /// The time of the newest proposal, unless it was made before the start.
+    proposal_time: Option<Micros>,
+    /// Per author, the newest round whose vertex an own proposal has omitted.
+    omitted_rounds: Vec<Round>,
+    /// Per author, when this validator last voted for its vertex.
+    vote_times: Vec<Micros>,
+}
+
+impl Pacer {
+    pub fn new(size: CommitteeSize) -> Self {
+        Self {
+            quorum_round: 0,
+            quorum_time: 0,
+            proposal_time: None,
+            omitted_rounds: vec![0; size.0],
+            vote_times: vec![0; size.0],
+        }
+    }
+
+    pub fn observe_quorum(&mut self, round: Round, now: Micros) {
+        if self.quorum_round != round {
+            (self.quorum_round, self.quorum_time) = (round, now);
+        }
+    }
+
+    pub fn observe_vote(&mut self, author: ValidatorIndex, now: Micros) {
+        self.vote_times[author.index()] = now;
+    }
+
+    pub fn observe_proposal(&mut self, node: &Node, now: Micros) {
+        self.proposal_time = Some(now);
+        for author in
+            ValidatorSet(ValidatorSet::full(self.omitted_rounds.len()).0 & !node.parent_set.0).iter()
+        {
+            self.omitted_rounds[author.index()] = node.id().round - 1;
+        }
+    }
+}
+
+impl Consensus {
+    pub(super) fn observe_certificate(&mut self, id: VertexId) {
+        let lateness = match id.round.cmp(&self.pacer.quorum_round) {
+            Ordering::Greater => 0,
+            Ordering::Equal => self.now.saturating_sub(self.pacer.quorum_time),
+            Ordering::Less => Micros::MAX,
+        };
+        self.reputation.record_lateness(id.author, lateness.min(self.timeouts.get_grace()));
+        if id.author == self.own_index
+            && self.proposer.confirm_certificate(id.round)
+            && let Some(time) = self.pacer.proposal_time
+        {
+            self.timeouts.record_round_trip(self.now.saturating_sub(time));
+        }
+    }
+
+    /// Returns whether an honest validator has proposed in `round`.
+    pub(super) fn has_round_started(&self, round: Round) -> bool {
+        self.dag.get_proposed_authors(round).len() >= self.size.weak_quorum()
+    }
+
+    /// Returns whether the minimum interval and the grace period before `round` are over.
+    pub(super) fn poll_round_timers(&mut self, round: Round) -> bool {
+        if self.has_round_started(round) {
+            return true;
+        }
+        let interval = self.timeouts.timing.min_round_interval;
+        if self.pacer.proposal_time.is_some_and(|time| !self.poll_elapsed(time, interval)) {
+            return false;
+        }
+        let trusted = self.reputation.list_punctual(self.timeouts.get_grace()).0 & !self.list_suspects().0;
+        let uncertified = self.dag.iter_entries(round - 1).filter(|(author, entry)| {
+            ValidatorSet(trusted).contains(*author) && entry.certified_digest.is_none()
+        });
+        let wait = uncertified.map(|(author, entry)| self.compute_wait(author, entry)).max();
+        self.poll_elapsed(self.pacer.quorum_time, wait.unwrap_or(0))
+    }
+
+    /// Returns how long after the quorum to wait for the uncertified `entry` of `author`.
+    fn compute_wait(&self, author: ValidatorIndex, entry: &Entry) -> Micros {
+        let grace = self.timeouts.get_grace();
+        let is_in_progress = entry.votes.len() >= self.size.weak_quorum();
+        // An author that has missed an undecided round stays eligible only until that slot is skipped.
+        let has_missed = self.pacer.omitted_rounds[author.index()] >= self.committer.position().round;
+        if has_missed || !self.committer.eligible().contains(author) {
+            return if is_in_progress { grace / INELIGIBLE_GRACE_DIVISOR } else { 0 };
+        }
+        let wait = if is_in_progress { grace } else { grace / ABSENT_GRACE_DIVISOR };
+        let vote_delay = self.pacer.vote_times[author.index()].saturating_sub(self.pacer.quorum_time);
+        if entry.own_vote.is_some() { wait.max(vote_delay.saturating_add(grace / 2)) } else { wait }
+    }
+}
