@@ -81,6 +81,10 @@ struct PartArguments {
     /// Load generator threads [default: one per 15,000 requests/s]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     generator_threads: Option<u16>,
+    /// How often a thread sends its due requests, with one write per shard. A longer interval saves packets when there
+    /// are many shards, and counts as latency [default: 4]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=45))]
+    send_interval_ms: Option<u8>,
     /// Delay what the clients send. The workload's [wan] is not applied
     #[arg(long, value_name = "RTT,JITTER,LOSS")]
     emulate_link: Option<LinkEmulation>,
@@ -95,6 +99,7 @@ impl From<PartArguments> for LoadPart {
             start_at: u64::from(arguments.start_at) * 1_000_000,
             clock_error: u64::from(arguments.clock_error_ms) * 1000,
             thread_count: arguments.generator_threads.map(usize::from),
+            turn_interval: arguments.send_interval_ms.map(|interval_ms| u64::from(interval_ms) * 1000),
             emulation: arguments.emulate_link,
             output_directory: arguments.output,
         }

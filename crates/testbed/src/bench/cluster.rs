@@ -15,7 +15,7 @@ use mojave_types::{FORMAT_VERSION, Micros, Network, ValidatorId};
 use super::recording::{Recording, check_files, list_files, read_file};
 use super::run::Run;
 use super::supervisor::LiveSecond;
-use crate::load::LoadOptions;
+use crate::load::{DEFAULT_TURN_INTERVAL, LoadOptions};
 use crate::local::host::{self, CpuPlan};
 use crate::report::Report;
 use crate::workload::Workload;
@@ -32,6 +32,7 @@ pub struct LoadPart {
     /// The most by which this machine's clock differs from any other generator's.
     pub clock_error: Micros,
     pub thread_count: Option<usize>,
+    pub turn_interval: Option<Micros>,
     pub emulation: Option<LinkEmulation>,
     pub output_directory: PathBuf,
 }
@@ -144,6 +145,7 @@ impl ClusterBench<'_> {
             operator_key: NetworkDirectory::new(self.directory)?.load_role_key("operator")?.secret_key,
             load: LoadOptions {
                 thread_count: part.thread_count,
+                turn_interval: part.turn_interval.unwrap_or(DEFAULT_TURN_INTERVAL),
                 part_index: part.index,
                 part_count: part.count,
                 traffic_share,

@@ -136,6 +136,7 @@ impl Bench {
             operator_key: self.local.directory.load_role_key("operator")?.secret_key,
             load: LoadOptions {
                 thread_count: self.generator_thread_count,
+                turn_interval: crate::load::DEFAULT_TURN_INTERVAL,
                 part_index: 0,
                 part_count: 1,
                 traffic_share: 1.0,

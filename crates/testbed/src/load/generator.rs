@@ -19,8 +19,6 @@ use super::traffic::{Action, Actor, TicketEffect, Traffic, Write};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
 use crate::background_file::BackgroundFile;
 
-/// A thread wakes at most this often, so that one write and one field inversion serve several requests.
-const TURN_INTERVAL: Micros = 4000;
 /// A thread that is behind handles replies after this many arrivals.
 const MAX_ARRIVALS_PER_TURN: usize = 512;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
@@ -132,7 +130,8 @@ impl<'a> Generator<'a> {
                 history_written_at = self.now;
             }
             if arrival_count < MAX_ARRIVALS_PER_TURN {
-                let remaining = (turn_started_at + TURN_INTERVAL).saturating_sub(self.shared.clock.now());
+                let remaining =
+                    (turn_started_at + self.shared.turn_interval).saturating_sub(self.shared.clock.now());
                 std::thread::sleep(Duration::from_micros(remaining));
             }
         }

@@ -31,6 +31,8 @@ use crate::lock;
 pub const CLIENT_TIMEOUT: Micros = 60_000_000;
 /// The rate per thread for which threads are provisioned. It leaves room for a machine that is busy.
 const RATE_PER_THREAD: f64 = 20_000.0;
+/// A thread wakes at most this often, so that one write and one field inversion serve several requests.
+pub const DEFAULT_TURN_INTERVAL: Micros = 4000;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Progress since the previous call of [`Load::take_live_counts`].
@@ -46,6 +48,7 @@ pub struct LiveCounts {
 pub struct LoadOptions {
     /// The default follows from the peak rate.
     pub thread_count: Option<usize>,
+    pub turn_interval: Micros,
     /// This process is part `part_index` of `part_count`.
     pub part_index: usize,
     pub part_count: usize,
@@ -65,6 +68,7 @@ struct SharedLoad {
     wallets: Wallets,
     clock: Clock,
     clock_error: Micros,
+    turn_interval: Micros,
     connected_count: AtomicUsize,
     started_at: OnceLock<Micros>,
     is_cancelled: AtomicBool,
@@ -134,6 +138,7 @@ impl Load {
             wallets: Wallets::new(model, model.workload.estimate_request_count() * options.traffic_share),
             clock,
             clock_error: options.clock_error,
+            turn_interval: options.turn_interval,
             connected_count: AtomicUsize::new(0),
             started_at: OnceLock::new(),
             is_cancelled: AtomicBool::new(false),
