@@ -1,0 +1,53 @@
+# Congestion collapse
+
+## Problem
+
+On separate machines, shards whose links had once saturated stayed saturated for minutes, and committed almost nothing
+([many-machines.md](many-machines.md)). We believed that repeated fetch replies were the cause, and planned to drop a
+reply while an earlier one was unsent. **That guess was wrong**, and the planned fix would not have helped.
+
+## Reproduction
+
+The simulator got one FIFO queue of limited bandwidth per node and direction. Three shards of ten take 1,500 transfers/s,
+which is about 300 kB/s per validator. One shard's links carry 600 kB/s, but only 100 kB/s from second 4 to 12. Frames
+that were queued then keep their slow times, so the disturbance lasts longer than those 8 s. We counted bytes by message.
+
+Fetched batches were under 1% of them. The bytes were ordinary batches, full of **copies of relayed segments**:
+
+1. A round takes seconds, but the relay timeouts are multiples of a commit time that is capped at 1 s, and that is only
+   updated by commits.
+2. So within one round every validator pulls every channel, and each reply has up to 256 KiB of the same segments.
+3. Every validator proposes its replies, up to 1 MiB per vertex, to nine peers. The next round is slower still.
+
+The backup of each push also timed out before the primary's vertex arrived, which doubled the first load.
+
+## Options
+
+Each row adds to the one above. The figure is the end of the first 3 s in which the shard ran 10 rounds again.
+
+| Change | Uplinks limited | Downlinks limited |
+|---|---|---|
+| None | Never: 4 rounds from second 8 to 44 | Not run |
+| A second proposal of a segment also waits for own vertices: 2 for a backup, 6 once it is proposed. A pulled bundle whose first segment is proposed counts as a backup. | Second 23 | Never: 7 rounds from second 8 to 44 |
+| A busy shard asks for segments only after 4 rounds without one, one validator per round | Second 23 | Second 17 |
+
+With the last row, bundles between shards peaked at 2.5 times their normal bytes, against 10 times before.
+
+Timeouts in rounds need no estimate, and slow down exactly as much as the shard does. We rejected two alternatives on paper:
+
+- **A higher cap on the commit time.** It reacts only after a commit, and one outage would slow repairs for 20 rounds.
+- **Dropping duplicates in the transport.** The copies come from different validators, and each is sent only once.
+
+## Fetches
+
+A validator that catches up through a slow downlink has a weaker form of the problem. A reply with rounds is 570 kB, and
+it asked the next peer after at most 1 s. Fetch timeouts now follow the reply times of f+1 peers. After 9 s of downtime, a
+validator with 800 kB/s is level 16 s later. We did not run that case without the change. With 500 kB/s, and the change
+applied to batches but not to rounds, it never caught up.
+
+## Left as it is
+
+- A validator that is behind still receives all live traffic, and discards what is beyond its window. It needs more than
+  twice the shard's bandwidth to catch up.
+- Delays above 16 s are not measured, so a fetch is repeated at least that often.
+- Votes have no priority over batches in a shared queue outside the machine.
