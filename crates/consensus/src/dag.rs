@@ -48,6 +48,11 @@ impl Entry {
         self.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.bundle.voter).collect()
     }
 
+    /// Returns whether a validator other than `author` has voted, and so can no longer abstain.
+    pub fn has_peer_vote(&self, author: ValidatorIndex) -> bool {
+        self.votes.iter().any(|vote| vote.bundle.voter != author)
+    }
+
     /// Returns the authors of the signed proposals that strongly link the certified vertex.
     pub fn get_linkers(&self) -> ValidatorSet {
         let linkers = self.linkers.iter().find(|linkers| Some(linkers.0) == self.certified_digest);

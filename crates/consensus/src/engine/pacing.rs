@@ -13,7 +13,7 @@ use crate::VertexId;
 use crate::dag::Entry;
 use crate::vertex::Node;
 
-/// An eligible author whose vertex has fewer than f+1 votes gets this fraction of the grace period.
+/// An eligible author whose vertex nobody else has voted for gets this fraction of the grace period.
 const ABSENT_GRACE_DIVISOR: u64 = 2;
 /// An ineligible author whose vertex has f+1 votes gets this fraction of the grace period.
 const INELIGIBLE_GRACE_DIVISOR: u64 = 16;
@@ -102,13 +102,13 @@ impl Consensus {
     /// Returns how long after the quorum to wait for the uncertified `entry` of `author`.
     fn compute_wait(&self, author: ValidatorIndex, entry: &Entry) -> Micros {
         let grace = self.timeouts.get_grace();
-        let is_in_progress = entry.votes.len() >= self.size.weak_quorum();
         // An author that has missed an undecided round stays eligible only until that slot is skipped.
         let has_missed = self.pacer.omitted_rounds[author.index()] >= self.committer.position().round;
         if has_missed || !self.committer.eligible().contains(author) {
+            let is_in_progress = entry.votes.len() >= self.size.weak_quorum();
             return if is_in_progress { grace / INELIGIBLE_GRACE_DIVISOR } else { 0 };
         }
-        let wait = if is_in_progress { grace } else { grace / ABSENT_GRACE_DIVISOR };
+        let wait = if entry.has_peer_vote(author) { grace } else { grace / ABSENT_GRACE_DIVISOR };
         let vote_delay = self.pacer.vote_times[author.index()].saturating_sub(self.pacer.quorum_time);
         if entry.own_vote.is_some() { wait.max(vote_delay.saturating_add(grace / 2)) } else { wait }
     }

@@ -30,6 +30,8 @@ struct IdlePeriod {
 #[derive(Default)]
 pub(super) struct Proposer {
     pub proposed_round: Round,
+    /// The newest round in which this validator was eligible when it proposed.
+    eligible_round: Round,
     /// Peers need this validator to propose up to this round.
     pub required_round: Round,
     /// Whether there was a reason to propose at the last poll.
@@ -189,14 +191,17 @@ impl Consensus {
         (batches, sent_count)
     }
 
-    /// Gives up the own uncertified vertices from which a peer has abstained.
+    /// Gives up the own uncertified vertices from which peers have abstained. Honest validators abstain only from
+    /// eligible authors, so faulty ones alone cannot make a slow author repeat its batches for ever.
     fn requeue_abandoned_batches(&mut self) {
-        let Proposer { uncertified, uncommitted_batches, requeued, .. } = &mut self.proposer;
+        let Proposer { uncertified, uncommitted_batches, requeued, eligible_round, .. } = &mut self.proposer;
         uncertified.retain(|&round, _| {
+            let min_abstainer_count = if round <= *eligible_round { 1 } else { self.size.weak_quorum() };
             let entry = self.dag.get_entry(VertexId { round, author: self.own_index });
             let is_abandoned = requeued.len() < MAX_REQUEUED_BATCHES
-                && entry
-                    .is_some_and(|entry| entry.certified_digest.is_none() && !entry.abstainers.is_empty());
+                && entry.is_some_and(|entry| {
+                    entry.certified_digest.is_none() && entry.abstainers.len() >= min_abstainer_count
+                });
             if is_abandoned {
                 requeued.extend(uncommitted_batches.remove(&round).unwrap_or_default());
             }
@@ -207,6 +212,9 @@ impl Consensus {
     fn propose_vertex(&mut self, round: Round, source: &mut dyn PayloadSource, log: &mut dyn Log) {
         let id = VertexId { round, author: self.own_index };
         self.requeue_abandoned_batches();
+        if self.committer.eligible().contains(self.own_index) {
+            self.proposer.eligible_round = round;
+        }
         let (batches, sent_count) = if self.can_carry_payload(round) {
             self.collect_batches(source, log)
         } else {

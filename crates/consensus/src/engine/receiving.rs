@@ -91,7 +91,7 @@ impl Consensus {
                     self.request_poll();
                 }
             }
-            if vote_count == self.size.weak_quorum() {
+            if vote_count == self.size.weak_quorum() || vote_count == 2 && self.is_voted_slot(reference.id) {
                 self.request_contents(reference.id);
             }
         }
@@ -158,9 +158,19 @@ impl Consensus {
             entry.certified_digest.is_some()
                 || entry.get_voters(node.reference.digest).len() >= self.size.weak_quorum()
         });
-        if is_vouched_for {
+        if is_vouched_for || self.is_voted_slot(id) {
             self.request_contents(id);
         }
+    }
+
+    /// Returns whether `id` is a held vertex of an eligible author with a peer's vote. Its slot may then lack the
+    /// abstentions to be skipped at once, so its batches are worth fetching.
+    fn is_voted_slot(&self, id: VertexId) -> bool {
+        self.committer.eligible().contains(id.author)
+            && self
+                .dag
+                .get_entry(id)
+                .is_some_and(|entry| entry.node.is_some() && entry.has_peer_vote(id.author))
     }
 
     /// Verifies just enough votes to certify every vertex that has 2f+1, and follows up on new certificates.

@@ -138,6 +138,22 @@ fn leaders_that_fall_silent_cost_one_grace_period() {
 }
 
 #[test]
+fn leader_whose_batch_reaches_two_voters_is_certified_instead_of_skipped() {
+    let drop_batches = |from: usize, to: usize, message: &mut Message| match message {
+        Message::Votes(_) if from == 0 => None,
+        Message::Batch(_) | Message::FetchedBatch { .. } if from == 0 && to > 2 => None,
+        _ => Some(0),
+    };
+    let mut cluster = Cluster::create(10, 1);
+    cluster.interceptor = Box::new(drop_batches);
+    cluster.run_load(&[0], 5 * MILLISECOND, 500 * MILLISECOND);
+    cluster.assert_progress(&[0, 5], 20 * SECOND);
+    let first = &cluster.requests[0];
+    let latency_ms = (first.commit_time.unwrap() - first.submit_time) / MILLISECOND;
+    assert!(latency_ms <= 400, "{latency_ms}");
+}
+
+#[test]
 fn batches_of_a_skipped_vertex_are_proposed_again_at_once() {
     let mut dropped_round = None;
     let drop_one_proposal = move |from: usize, _, message: &mut Message| match message {

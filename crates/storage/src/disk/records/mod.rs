@@ -141,7 +141,7 @@ impl RecordSequence {
     }
 
     fn submit_pending(&mut self) {
-        let next_buffer = Buffer { start: self.get_end(), bytes: Vec::new() };
+        let next_buffer = Buffer { start: self.get_end(), bytes: Vec::with_capacity(WRITE_BEHIND_BYTES / 2) };
         let buffer = std::mem::replace(&mut self.pending, next_buffer);
         let mut state = self.shared.wait_until(|state| {
             state.unwritten.front().is_none_or(|oldest| buffer.start - oldest.start < MAX_UNWRITTEN_BYTES)
