@@ -64,7 +64,7 @@ impl Executor {
                 .iter()
                 .filter_map(|(id, state)| state.get_live_copy(*id))
                 .collect(),
-            snapshot_progress: SnapshotProgress::new(header.ledger_time_ms),
+            snapshot_progress: SnapshotProgress::default(),
             versions: VecDeque::from([Version::new(&shard_state)]),
             shard_state,
             block: OpenBlock::default(),

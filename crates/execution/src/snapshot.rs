@@ -11,18 +11,15 @@ use crate::state::keys::RowKey;
 const MAX_WRITE_LOG_BYTES: u64 = 192 << 20;
 
 /// What happened since the last snapshot. It is deterministic, and never stored because each snapshot resets it.
+#[derive(Default)]
 pub struct SnapshotProgress {
-    previous_time_ms: u64,
+    /// The ledger time of the first commit. Counting from the snapshot instead would make all shards of an idle
+    /// network flush as soon as it wakes up.
+    start_time_ms: Option<u64>,
     pub entry_count: u64,
     /// The ledger time of a snapshot that even an idle shard takes.
     pub deadline_ms: Option<u64>,
     dropped_partitions: BTreeSet<Partition>,
-}
-
-impl SnapshotProgress {
-    pub fn new(previous_time_ms: u64) -> Self {
-        Self { previous_time_ms, entry_count: 0, deadline_ms: None, dropped_partitions: BTreeSet::new() }
-    }
 }
 
 impl Executor {
@@ -51,7 +48,8 @@ impl Executor {
     fn is_snapshot_due(&self) -> bool {
         let progress = &self.snapshot_progress;
         let ledger_time_ms = self.get_ledger_time_ms();
-        self.get_snapshot_interval(ledger_time_ms) > self.get_snapshot_interval(progress.previous_time_ms)
+        let interval = self.get_snapshot_interval(ledger_time_ms);
+        progress.start_time_ms.is_some_and(|start_ms| interval > self.get_snapshot_interval(start_ms))
             || progress.entry_count >= self.get_parameters().snapshot_interval_entries
             || progress.deadline_ms.is_some_and(|deadline_ms| ledger_time_ms >= deadline_ms)
             || self.state.write_log.get_finished_bytes() >= MAX_WRITE_LOG_BYTES
@@ -60,11 +58,12 @@ impl Executor {
     /// Runs after the last block of a commit.
     pub(crate) fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
         let has_new_exports = self.start_exports();
+        let ledger_time_ms = self.get_ledger_time_ms();
         if !has_new_exports && !self.is_snapshot_due() {
+            self.snapshot_progress.start_time_ms.get_or_insert(ledger_time_ms);
             return None;
         }
-        let ledger_time_ms = self.get_ledger_time_ms();
-        let progress = std::mem::replace(&mut self.snapshot_progress, SnapshotProgress::new(ledger_time_ms));
+        let progress = std::mem::take(&mut self.snapshot_progress);
         let row = self.shard_state.encode_row(&self.network, &self.state.buckets);
         self.state.write_log.append(&RowKey::for_shard_state(), Some(&row));
 

@@ -10,6 +10,8 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, anyhow};
 
 const CHUNK_BYTES: usize = 256 << 10;
+/// Left to itself, the kernel writes 30 s of data in one burst, which stalls the validators' logs.
+const CHUNKS_PER_SYNC: usize = 4;
 /// With this many chunks unwritten, a write blocks.
 const MAX_QUEUED_CHUNKS: usize = 1024;
 
@@ -26,7 +28,10 @@ impl BackgroundFile {
         let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_QUEUED_CHUNKS);
         let path = path.to_owned();
         let thread = std::thread::Builder::new().name("file-writer".into()).spawn(move || {
-            let result = receiver.iter().try_for_each(|chunk| file.write_all(&chunk));
+            let result = receiver.iter().zip(1_usize..).try_for_each(|(chunk, number)| {
+                file.write_all(&chunk)?;
+                if number % CHUNKS_PER_SYNC == 0 { file.sync_data() } else { Ok(()) }
+            });
             result.with_context(|| format!("cannot write {}", path.display()))
         })?;
         Ok(Self { chunk: Vec::new(), sender, thread })
