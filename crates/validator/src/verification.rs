@@ -31,6 +31,8 @@ const MAX_PREPARED_BATCHES_PER_AUTHOR: usize = 256;
 const BYTES_PER_ITEM_OF_WORK: usize = 1024;
 /// The most jobs in flight that no commit is waiting for.
 const MAX_EARLY_JOBS: usize = 64;
+/// How much longer a large batch waits for attestations while jobs are in flight.
+const BUSY_TIMEOUT_FACTOR: u64 = 6;
 
 struct Slot {
     received_at: Micros,
@@ -228,12 +230,14 @@ impl Verification {
                 continue;
             };
             // Verifying a large batch at once would make a busy committee busier: each late attestation would add
-            // 2f verifiers.
-            let until = slot.received_at.saturating_add(self.config.tuning.attestation_timeout);
+            // 2f verifiers. While this validator's own jobs are queued, the attesters' probably are too.
+            let factor = if self.job_count == 0 { 1 } else { BUSY_TIMEOUT_FACTOR };
+            let timeout = self.config.tuning.attestation_timeout.saturating_mul(factor);
+            let until = slot.received_at.saturating_add(timeout);
             if !is_large {
                 unverified.push(digest);
             } else if now < until {
-                retry_at = Some(until);
+                retry_at = Some(retry_at.map_or(until, |earlier: Micros| earlier.min(until)));
             } else {
                 self.start_job(batch, true, outbox, now);
             }
