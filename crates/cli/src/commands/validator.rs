@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use mojave_execution::CacheConfig;
 use mojave_network::{Limits, LinkEmulation};
 use mojave_node::{
     Behavior, HALT_EXIT_CODE, ProcessOptions, StandardInput, StopReason, Tuning, load_network, run_validator,
@@ -73,6 +74,11 @@ pub struct Settings {
     // See journal/one-machine-on-sale.md.
     #[arg(long, value_name = "MIB", default_value_t = 0)]
     preallocate_log_mib: u16,
+    /// The memory for cached accounts. An uncached one costs two reads of the store, so allow 100 MiB per million
+    /// active accounts of the shard.
+    // See journal/large-state.md.
+    #[arg(long, value_name = "MIB", default_value_t = (Tuning::default().cache.account_bytes >> 20) as u32)]
+    account_cache_mib: u32,
     /// The most client connections.
     #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
     max_clients: usize,
@@ -97,6 +103,7 @@ impl Settings {
             format!("--archive-retention-s={}", self.archive_retention_s),
             format!("--prefault-heap-mib={}", self.prefault_heap_mib),
             format!("--preallocate-log-mib={}", self.preallocate_log_mib),
+            format!("--account-cache-mib={}", self.account_cache_mib),
             format!("--max-clients={}", self.max_clients),
             format!("--min-turn-interval-us={}", self.min_turn_interval_us),
         ];
@@ -147,6 +154,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tuning: Tuning {
             archive_retention_ms: settings.archive_retention_s.saturating_mul(1000),
             archives_entries: !settings.archive_certificates_only,
+            cache: CacheConfig {
+                account_bytes: (settings.account_cache_mib as usize) << 20,
+                ..CacheConfig::default()
+            },
             ..Tuning::default()
         },
         preallocated_log_bytes: u64::from(settings.preallocate_log_mib) << 20,

@@ -26,15 +26,23 @@ pub struct ValidatorView {
     requested_at: Micros,
 }
 
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Writes {
+    /// To the disk of the run's directory, by any process.
+    pub device_bytes: u64,
+    /// To the page cache, by all validators.
+    pub dirtied_bytes: u64,
+}
+
 /// Maxima over all validators in one second.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct SecondSample {
     pub max_rss_bytes: u64,
     pub max_dag_bytes: u64,
     pub max_log_bytes: u64,
-    /// This and the next are sums over all validators.
+    /// The sum over all validators.
     pub cpu_s: f64,
-    pub written_bytes: u64,
+    pub writes: Writes,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -86,7 +94,7 @@ impl Monitor {
     }
 
     /// Records the next second from the newest statuses and the given figures of the operating system.
-    pub fn add_second(&mut self, max_rss_bytes: u64, cpu_s: f64, written_bytes: u64) {
+    pub fn add_second(&mut self, max_rss_bytes: u64, cpu_s: f64, writes: Writes) {
         let get_max =
             |read: fn(&ValidatorStatus) -> u64| self.views.values().map(|view| read(&view.status)).max();
         self.measurements.seconds.push(SecondSample {
@@ -94,7 +102,7 @@ impl Monitor {
             max_dag_bytes: get_max(|status| status.dag_bytes).unwrap_or(0),
             max_log_bytes: get_max(|status| status.log_bytes).unwrap_or(0),
             cpu_s,
-            written_bytes,
+            writes,
         });
     }
 

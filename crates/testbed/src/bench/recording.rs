@@ -24,8 +24,6 @@ pub(crate) struct ResourceUsage {
     pub shard_cpu: Vec<CpuTime>,
     /// Until the last request ended.
     pub cpu_with_drain_s: f64,
-    /// Until the last request ended.
-    pub written_bytes: u64,
     pub max_rss_bytes: u64,
     pub max_disk_bytes: u64,
     pub genesis_s: f64,

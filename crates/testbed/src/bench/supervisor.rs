@@ -11,7 +11,7 @@ use mojave_types::{Height, Micros};
 use super::chain::ObservedMove;
 use super::faults::{FaultContext, FaultInjector};
 use super::follower::Follower;
-use super::monitor::Monitor;
+use super::monitor::{Monitor, Writes};
 use super::operator::Operator;
 use super::recording::{Recording, ResourceUsage};
 use super::run::Run;
@@ -77,9 +77,10 @@ pub struct Supervisor<'a> {
     /// Per shard, at the start of the load and at the newest sample.
     initial_cpu: Vec<CpuTime>,
     sampled_cpu_s: f64,
-    /// Over all validators, at the start of the load and since then.
-    initial_written_bytes: u64,
-    written_bytes: u64,
+    /// The sum over all validators, as `measure_validators` last found it.
+    dirtied_bytes: u64,
+    /// The counters at the newest sample.
+    sampled_writes: Writes,
     quiet_time: Micros,
     follower: Follower,
     monitor: Monitor,
@@ -104,8 +105,8 @@ impl<'a> Supervisor<'a> {
             injector: FaultInjector::new(&run.workload.faults, started_at),
             initial_cpu: Vec::new(),
             sampled_cpu_s: 0.0,
-            initial_written_bytes: 0,
-            written_bytes: 0,
+            dirtied_bytes: 0,
+            sampled_writes: Writes::default(),
             quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
             usage: ResourceUsage::default(),
             output_directory: &run.load.output_directory,
@@ -136,23 +137,37 @@ impl<'a> Supervisor<'a> {
         let Some(local) = &self.local else { return (Vec::new(), 0) };
         let network = local.get_network();
         let (mut shard_cpu, mut max_rss_bytes) = (vec![CpuTime::default(); network.shard_count()], 0);
-        let mut written_bytes = 0;
+        self.dirtied_bytes = 0;
         for id in network.validators() {
             let usage = local.read_usage(id);
-            written_bytes += usage.written_bytes;
+            self.dirtied_bytes += usage.dirtied_bytes;
             shard_cpu[id.shard.index()] = shard_cpu[id.shard.index()].plus(usage.cpu);
             max_rss_bytes = max_rss_bytes.max(usage.rss_bytes);
             self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(usage.peak_rss_bytes);
         }
         if self.initial_cpu.is_empty() {
             self.initial_cpu.clone_from(&shard_cpu);
-            self.initial_written_bytes = written_bytes;
         }
-        self.written_bytes = written_bytes.saturating_sub(self.initial_written_bytes);
         (
             shard_cpu.iter().zip(&self.initial_cpu).map(|(cpu, initial)| cpu.minus(*initial)).collect(),
             max_rss_bytes,
         )
+    }
+
+    /// Returns the writes since the previous call.
+    fn take_writes(&mut self) -> Writes {
+        if self.local.is_none() {
+            return Writes::default();
+        }
+        let counters = Writes {
+            device_bytes: host::read_device_written_bytes(self.output_directory),
+            dirtied_bytes: self.dirtied_bytes,
+        };
+        let previous = std::mem::replace(&mut self.sampled_writes, counters);
+        Writes {
+            device_bytes: counters.device_bytes.saturating_sub(previous.device_bytes),
+            dirtied_bytes: counters.dirtied_bytes.saturating_sub(previous.dirtied_bytes),
+        }
     }
 
     /// Returns when the schedule has ended and every request has been resolved or given up.
@@ -163,6 +178,7 @@ impl<'a> Supervisor<'a> {
             self.monitor.poll(TICK)?;
         }
         self.measure_validators();
+        self.take_writes();
         let ends_at = self.started_at + to_micros(self.model.workload.get_duration_s());
         loop {
             self.tick(false)?;
@@ -217,9 +233,8 @@ impl<'a> Supervisor<'a> {
         let (shard_cpu, max_rss_bytes) = self.measure_validators();
         let cpu_s: f64 = shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum();
         let validator_cpu_s = cpu_s - std::mem::replace(&mut self.sampled_cpu_s, cpu_s);
-        let written_bytes = self.written_bytes.saturating_sub(self.usage.written_bytes);
-        self.usage.written_bytes = self.written_bytes;
-        self.monitor.add_second(max_rss_bytes, validator_cpu_s, written_bytes);
+        let writes = self.take_writes();
+        self.monitor.add_second(max_rss_bytes, validator_cpu_s, writes);
         self.monitor.request_all_statuses();
         let root = self.output_directory;
         let free_bytes = host::get_free_bytes(root)?;

@@ -77,6 +77,17 @@ pub fn measure_disk_usage(directory: &Path) -> u64 {
     files.filter(|file| inodes.insert(file.ino())).map(|file| file.blocks() * 512).sum()
 }
 
+/// Returns what all processes have written to the block device of `directory`, or 0 if it has none.
+pub fn read_device_written_bytes(directory: &Path) -> u64 {
+    let read_bytes = || {
+        let device = directory.metadata().ok()?.dev();
+        let numbers = (rustix::fs::major(device) as i32, rustix::fs::minor(device) as i32);
+        let disk = procfs::diskstats().ok()?.into_iter().find(|disk| (disk.major, disk.minor) == numbers)?;
+        Some(disk.sectors_written * 512)
+    };
+    read_bytes().unwrap_or(0)
+}
+
 pub fn is_in_memory(directory: &Path) -> bool {
     rustix::fs::statfs(directory).is_ok_and(|statistics| statistics.f_type == TMPFS_MAGIC)
 }
@@ -157,8 +168,8 @@ pub struct ProcessUsage {
     pub rss_bytes: u64,
     /// The kernel's high-water mark, which also covers the time between two samples.
     pub peak_rss_bytes: u64,
-    /// The bytes that the process sent to a disk, counted in whole pages. 0 if the kernel does not count them.
-    pub written_bytes: u64,
+    /// The page cache that the process has dirtied. It counts whole folios, so it is an upper bound on disk writes.
+    pub dirtied_bytes: u64,
 }
 
 /// Returns `None` if the process no longer exists.
@@ -170,7 +181,7 @@ pub fn read_usage(pid: u32) -> Option<ProcessUsage> {
         cpu: CpuTime { user_s: stat.utime as f64 / ticks_per_s, system_s: stat.stime as f64 / ticks_per_s },
         rss_bytes: status.vmrss.unwrap_or(0) * 1024,
         peak_rss_bytes: status.vmhwm.unwrap_or(0) * 1024,
-        written_bytes: process.io().map_or(0, |io| io.write_bytes),
+        dirtied_bytes: process.io().map_or(0, |io| io.write_bytes),
     })
 }
 

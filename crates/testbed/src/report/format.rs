@@ -81,8 +81,8 @@ pub struct Resources {
     pub validator_system_cpu_s: f64,
     /// All validator CPU time until the last request ended, per answered request.
     pub validator_cpu_us_per_request: f64,
-    /// What all validators wrote to disk in the same time.
-    pub validator_written_bytes: u64,
+    /// What any process wrote to the disk of the run's directory in the same time.
+    pub disk_written_bytes: u64,
     pub generator_thread_count: u32,
     pub generator_cpu_s: f64,
     pub genesis_s: f64,
@@ -145,6 +145,7 @@ pub struct Second {
     pub max_dag_bytes: u64,
     pub max_log_bytes: u64,
     pub validator_cpu_s: f64,
-    pub validator_written_bytes: u64,
+    pub validator_dirtied_bytes: u64,
+    pub disk_written_bytes: u64,
     pub entries_by_shard: Vec<u64>,
 }

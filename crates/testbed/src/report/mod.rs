@@ -155,7 +155,8 @@ fn build_timeline(recording: &Recording, duration_s: f64) -> Vec<Second> {
             max_dag_bytes: measured.max_dag_bytes,
             max_log_bytes: measured.max_log_bytes,
             validator_cpu_s: round_to_thousandths(measured.cpu_s),
-            validator_written_bytes: measured.written_bytes,
+            validator_dirtied_bytes: measured.writes.dirtied_bytes,
+            disk_written_bytes: measured.writes.device_bytes,
             entries_by_shard: shards.map(|shard| shard.count_entries(start, start + 1_000_000)).collect(),
             ..*row
         };
@@ -195,7 +196,12 @@ fn describe_resources(recording: &Recording, usage: &ResourceUsage, requests: &R
         validator_cpu_us_per_request: round_to_thousandths(
             usage.cpu_with_drain_s * 1e6 / answered_count as f64,
         ),
-        validator_written_bytes: usage.written_bytes,
+        disk_written_bytes: recording
+            .measurements
+            .seconds
+            .iter()
+            .map(|second| second.writes.device_bytes)
+            .sum(),
         generator_thread_count: recording.load.thread_count,
         generator_cpu_s: round_to_thousandths(recording.load.cpu_us as f64 / 1e6),
         genesis_s: round_to_thousandths(usage.genesis_s),

@@ -69,7 +69,7 @@ impl Report {
             resources.validator_cpu_us_per_request,
             HumanBytes(self.max_validator_rss_bytes.unwrap_or(0)),
             HumanBytes(resources.max_disk_bytes),
-            HumanBytes(resources.validator_written_bytes)
+            HumanBytes(resources.disk_written_bytes)
         )?;
         writeln!(
             out,
