@@ -23,6 +23,8 @@ const STUCK_DESTINATION_MS: u64 = 60_000;
 #[derive(Clone, Default)]
 struct ShardHistory {
     has_reported: bool,
+    /// The load in the previous view. A change means that a new report has arrived.
+    load: u64,
     trend: LoadTrend,
     ignored_until_ms: u64,
 }
@@ -58,7 +60,7 @@ impl Planner {
         for (smoothed, load) in self.smoothed_costs.iter_mut().zip(&view.loads) {
             *smoothed += weight * (f64::from(load.cost_per_s) - *smoothed);
         }
-        let action = self.find_stuck_move(view).or_else(|| self.plan_moves(network, view, elapsed_ms))?;
+        let action = self.find_stuck_move(view).or_else(|| self.plan_moves(network, view))?;
         Some(build_plan(view, action)).filter(|plan| check_plan(network, view, plan, false).is_ok())
     }
 
@@ -110,7 +112,7 @@ impl Planner {
         loads
     }
 
-    fn plan_moves(&mut self, network: &Network, view: &ControlView, elapsed_ms: u64) -> Option<PlanAction> {
+    fn plan_moves(&mut self, network: &Network, view: &ControlView) -> Option<PlanAction> {
         let mut available = self.list_available_shards(network, view);
         let (loads, smoothed_loads) =
             (project_shard_loads(network, view, &[]), self.sum_smoothed_loads(view));
@@ -132,14 +134,16 @@ impl Planner {
                 history.trend = LoadTrend::default();
                 continue;
             }
+            if std::mem::replace(&mut history.load, loads[shard.index()]) == history.load {
+                continue;
+            }
             let sample = LoadSample {
                 ratio: loads[shard.index()] as f64 / mean_load,
                 smoothed_ratio: smoothed_loads[shard.index()] / smoothed_mean_load,
                 hot_ratio: hot_load / mean_load,
-                elapsed_ms,
             };
             hot_shards
-                .extend(history.trend.update(sample, report_interval_ms).map(|urgency| (shard, urgency)));
+                .extend(history.trend.add_report(sample, report_interval_ms).map(|urgency| (shard, urgency)));
         }
         hot_shards.sort_by_key(|(shard, _)| std::cmp::Reverse(loads[shard.index()]));
         available

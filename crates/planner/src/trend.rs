@@ -9,6 +9,7 @@ const MAX_BASELINE_RATIO: f64 = 1.35;
 /// A shard that catches up after a stall looks hot until it has done the work of that stall. It must therefore do
 /// this much more work than the mean, in milliseconds of the mean load, before it counts as hot.
 const MIN_EXCESS_MS: f64 = 1500.0;
+const MIN_REPORT_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -26,23 +27,20 @@ pub struct LoadSample {
     pub smoothed_ratio: f64,
     /// The shard is never hot at or below this.
     pub hot_ratio: f64,
-    /// The time since the previous sample.
-    pub elapsed_ms: u64,
 }
 
 /// An uninterrupted period of high load.
 #[derive(Clone, Copy, Default)]
 struct Period {
-    duration_ms: u64,
+    report_count: u32,
     /// The work above the mean, in milliseconds of the mean load.
     excess_ms: f64,
 }
 
-fn extend_period(period: Option<Period>, sample: LoadSample) -> Period {
-    period.map_or_else(Period::default, |Period { duration_ms, excess_ms }| Period {
-        duration_ms: duration_ms.saturating_add(sample.elapsed_ms),
-        excess_ms: excess_ms + (sample.ratio - 1.0) * sample.elapsed_ms as f64,
-    })
+impl Period {
+    fn is_confirmed(self) -> bool {
+        self.report_count >= MIN_REPORT_COUNT && self.excess_ms >= MIN_EXCESS_MS
+    }
 }
 
 #[derive(Clone, Default)]
@@ -55,25 +53,28 @@ pub struct LoadTrend {
 }
 
 impl LoadTrend {
-    /// Returns `None` unless the shard needs a plan.
-    pub fn update(&mut self, sample: LoadSample, report_interval_ms: u64) -> Option<Urgency> {
+    /// Call it once per load report of the shard. Returns `None` unless the shard needs a plan.
+    pub fn add_report(&mut self, sample: LoadSample, report_interval_ms: u64) -> Option<Urgency> {
+        let interval_ms = report_interval_ms as f64;
+        let extend_period = |period: Option<Period>| {
+            let Period { report_count, excess_ms } = period.unwrap_or_default();
+            Period {
+                report_count: report_count.saturating_add(1),
+                excess_ms: excess_ms + (sample.ratio - 1.0) * interval_ms,
+            }
+        };
         let baseline_ratio = self.baseline_ratio.clamp(1.0, MAX_BASELINE_RATIO);
         let is_hot = sample.ratio > sample.hot_ratio;
         let is_step = is_hot && sample.ratio > baseline_ratio + STEP_RATIO;
-        self.step = is_step.then(|| extend_period(self.step, sample));
-        self.hot = (sample.smoothed_ratio > sample.hot_ratio).then(|| extend_period(self.hot, sample));
+        self.step = is_step.then(|| extend_period(self.step));
+        self.hot = (sample.smoothed_ratio > sample.hot_ratio).then(|| extend_period(self.hot));
         if !is_step {
-            let weight = sample.elapsed_ms as f64 / (sample.elapsed_ms as f64 + BASELINE_MS);
+            let weight = interval_ms / (interval_ms + BASELINE_MS);
             self.baseline_ratio = baseline_ratio + weight * (sample.ratio - baseline_ratio);
         }
-        // A period must last longer than one interval, and thus two reports.
-        let is_confirmed = |period: Period| {
-            period.duration_ms >= report_interval_ms.saturating_mul(5) / 4
-                && period.excess_ms >= MIN_EXCESS_MS
-        };
         match self.step {
-            Some(period) => is_confirmed(period).then_some(Urgency::Immediate),
-            None => (is_hot && self.hot.is_some_and(is_confirmed)).then_some(Urgency::Gradual),
+            Some(period) => period.is_confirmed().then_some(Urgency::Immediate),
+            None => (is_hot && self.hot.is_some_and(Period::is_confirmed)).then_some(Urgency::Gradual),
         }
     }
 }
