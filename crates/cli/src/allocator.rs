@@ -17,9 +17,3 @@ pub fn configure_allocator() {
         libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS);
     }
 }
-
-/// Writes to `size_bytes` of heap and frees them, which leaves their pages with the allocator.
-pub fn prefault_heap(size_bytes: usize) {
-    const PIECE_BYTES: usize = 16 << 20;
-    std::hint::black_box(vec![vec![1_u8; PIECE_BYTES.min(size_bytes)]; size_bytes.div_ceil(PIECE_BYTES)]);
-}

@@ -161,6 +161,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ..Tuning::default()
         },
         preallocated_log_bytes: u64::from(settings.preallocate_log_mib) << 20,
+        prefaulted_heap_bytes: usize::from(settings.prefault_heap_mib) << 20,
         limits: Limits {
             max_clients: settings.max_clients,
             min_turn_interval: Duration::from_micros(settings.min_turn_interval_us.into()),
@@ -169,7 +170,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         },
     };
     abort_on_panic();
-    crate::allocator::prefault_heap(usize::from(settings.prefault_heap_mib) << 20);
     exit_if_halted(run_validator(options)?);
     Ok(())
 }

@@ -43,6 +43,8 @@ pub struct ProcessOptions {
     pub behavior: Option<Behavior>,
     pub tuning: Tuning,
     pub preallocated_log_bytes: u64,
+    /// Beyond the memory of the loaded state.
+    pub prefaulted_heap_bytes: usize,
     pub limits: Limits,
 }
 
@@ -100,6 +102,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         Config { network, id, secret_key, coin_secret, tuning: options.tuning, seed: rand::random() };
     let clock = Clock::new();
     let validator = Validator::open(config.clone(), storage, clock.now());
+    prefault_heap(options.prefaulted_heap_bytes);
 
     let listener =
         TcpListener::bind(listen_address).with_context(|| format!("cannot listen on {listen_address}"))?;
@@ -114,6 +117,12 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let reason = EventLoop::new(config, validator, endpoint, clock, jobs, monitor).run(&input_receiver)?;
     tracing::info!("stopped");
     Ok(reason)
+}
+
+/// Writes to `size_bytes` of heap and frees them, which leaves their pages with the allocator.
+fn prefault_heap(size_bytes: usize) {
+    const PIECE_BYTES: usize = 16 << 20;
+    std::hint::black_box(vec![vec![1_u8; PIECE_BYTES.min(size_bytes)]; size_bytes.div_ceil(PIECE_BYTES)]);
 }
 
 fn choose_listen_address(network: &Network, id: ValidatorId) -> Result<SocketAddr> {
