@@ -15,6 +15,10 @@ use crate::Digest;
 
 /// Below this many signatures, verifying one by one is faster than a batch.
 const MIN_BATCH_SIZE: usize = 6;
+/// For these sizes commonware builds 10 kB of tables per signature. Parts of `MAX_PART_SIZE` reuse one buffer, which
+/// stays in the L2 cache. Larger batches use another algorithm.
+const SPLIT_BATCH_SIZES: std::ops::Range<usize> = 36..192;
+const MAX_PART_SIZE: usize = 31;
 
 /// What a signature is for, and on which network. A signature is valid in one domain only.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,6 +190,10 @@ impl VerificationBackend {
             let mut verifier = ed25519_zebra::batch::Verifier::new();
             claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
             return verifier.verify(rng).is_ok();
+        }
+        if SPLIT_BATCH_SIZES.contains(&claims.len()) {
+            let part_size = claims.len().div_ceil(claims.len().div_ceil(MAX_PART_SIZE));
+            return claims.chunks(part_size).all(|part| self.verify_claims(part, rng));
         }
         let decoded: Vec<_> = claims.iter().map(|claim| (claim, claim.decode_for_commonware())).collect();
         signing::VerifyingKey::verify_batch(
