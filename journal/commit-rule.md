@@ -57,3 +57,8 @@ set and diverge.
 The property test with restarts passed 3,000 cases even after we delayed one such vertex on purpose, because in a dense DAG
 the next leader nearly always links it. A test that withholds each such vertex at each block boundary failed within a second.
 The position now carries the links of unscored rounds, so the committer reads only the causal history of its own leaders.
+
+## Later changes
+
+[absent-leaders.md](absent-leaders.md) adds a direct skip and changes what follows a skipped slot. The comparison with the model above
+is of the rule before that; the property test of agreement covers the current one.

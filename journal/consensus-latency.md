@@ -71,3 +71,24 @@ wait for the next bundle. With 2 withholding, simulated:
 The same trace showed what the steady state hides. While the withholders were still eligible, their skipped slots stopped
 commits for 473 ms at the longest after the first decision, and the run's longest commit gap was 857 ms. After its first 1.3 s,
 the traced validator had no gap above 160 ms.
+
+## Fewer vote bundles, and the end of the copies
+
+At the on-sale's full rate, a round's proposals arrive up to 20 ms apart. A wait of 4 ms after the first gave 2.8 bundles and 3.7 log
+syncs per round. A bundle is useless until a quorum of the round has votes, so proposals now wait for that quorum. The settings below were
+switched every 7 s within one run of 160 validators, with copies on unless stated:
+
+| Setting | Busy cores | p50 / p99 of all writes, ms |
+|---|---|---|
+| Wait for a quorum for a thirtieth of a round trip | 25.6 | 563 / 925 |
+| **For a third**, first and last in the run | 25.3, 24.1 | 538 / 874, 536 / 878 |
+| And 12 or 25 ms for the last proposal, instead of 4 | 24.7, 24.5 | 538 / 878, 538 / 884 |
+| And a grace of 0.6 round trips | 24.7 | 540 / 880 |
+| No copies | 23.9 | 612 / 1,026 |
+
+The later votes broke the trigger for copies: a stalled proposal no longer arrived "long after" its votes, so copies switched off under
+loss. By then datagrams with parity ([many-machines.md](many-machines.md)) repaired a lost packet without a second copy, and the copies and
+their monitor were removed. Commit `9cf2a4f` is the first without them. A network that blocks UDP has the first row of the table of options again.
+
+Proposals of a validator that has sent an invalid message are now ignored, instead of being verified and voted for late. Together with the
+above, a round has 1.07 bundles and 2.06 syncs, and fetches fell from 0.3 to 0.01 per validator and round.

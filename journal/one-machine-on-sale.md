@@ -67,15 +67,48 @@ needs none.
 | `--prefault-heap-mib`, `--preallocate-log-mib` | Memory, disk and time at each start. They move a one-time cost before the load. |
 | `--archive-certificates-only` | Indexers need f+1 validators per committee without it |
 
+## From 1,743 ms to under a second
+
+We had read the machine as CPU-bound. A sample per CPU showed a quarter of it idle, with 44 threads waiting to run. A trace of one
+committee then showed rounds of 109 ms instead of 57, made of many delays of 3 to 15 ms. A round waits twice for the slowest of eight
+validators, so it collects their worst delays. Removing work from every round therefore gained more than its share of the CPU.
+
+Each row is one run of the whole `on-sale.toml` on an otherwise idle machine. The host's speed varies: the same binary took 305 to 350 µs
+per request within an hour.
+
+| Changes | Worst-window p99, ms | Worst window | Median window, ms | µs per request |
+|---|---|---|---|---|
+| | 1,743 | Moves | 1,000 to 1,100 | 356 |
+| [Abstentions](absent-leaders.md), [fewer vote bundles](consensus-latency.md#fewer-vote-bundles-and-the-end-of-the-copies), datagrams, [a cheaper client](load-generator.md), [smaller plans](planner.md) | 1,085 | A disk stall | 850 | 305 |
+| Waits that depend on a leader's votes | 1,409 | A disk stall; then the first second, 1,103 | 900 | 335 |
+ROWS
+
+Measured by themselves:
+
+| Change | Method | Result |
+|---|---|---|
+| Batches of 36 to 191 signatures verified in parts of 31 | A quarter of the validators per variant in one run, three samples | 1.9 to 4.0% less CPU on the protocol thread. Parts of 23 gave -0.6 to 4.1% less, and parts of 15 up to 5% more. A microbenchmark says the opposite, 7.0 against 6.0 µs, because its cache is warm. |
+| No flush when an idle shard wakes | 8 s runs, one each | The first second's p99 fell from 1,328 to 894 ms |
+| **Rejected:** the validators of a committee flush 90 ms apart | Switched every 12 s in one run | p99 948 and 962 ms, against 906 and 903. A round waits for its slowest validator, so flushing in turn slows more rounds than flushing together. |
+| **Rejected:** each validator pinned to one CPU | 30 s runs, one each | 1,038 against 1,087 ms in the steady state, within the noise. Groups of 2 and 4 CPUs were no better. |
+| **Rejected:** real-time priority | Switched within one run | p99 about 1,450 against 1,250 ms. The kernel's disk workers starved, and a log sync took 11 ms instead of 2. |
+| **Rejected:** time slices of 0.5 or 10 ms | The same | No visible change |
+
+More wrong guesses:
+
+- **The disk stalls were the benchmark's own.** Its history files grow by 36 MB/s, and the kernel wrote 30 s of them in one burst. We first
+  suspected memory pressure, compaction and segment switches. The report's own counter gave it away: the validators wrote *less* in that second.
+- **The prefaulted heap was spent before the load began**, on the account cache. A quarter of the first second went to page faults.
+- **`perf report --comms` with `--sort sym` merges samples across threads.** Some earlier profiles were distorted by that.
+
 ## What is left
 
-The system is a closed loop. Rounds run as fast as the CPUs allow, about 10 blocks per second and shard against 17 on an idle machine,
-so their fixed cost fills whatever is free, and any burst becomes latency. Of the protocol threads' 17.7 cores, Ed25519 takes 25%, the
-kernel 23%, allocation and copying 14%, execution 7% and the coin 3%. Nothing else is above 4%.
+| Share of the protocol threads' 17 cores | Work | Distance from the limit |
+|---|---|---|
+| 29% | Ed25519 of requests and relayed certificates, four times each | About 14 µs per signature on the loaded machine, 6 on an idle one, and an estimated 2.4 for ideal code |
+| 24% | Sockets, encryption, decoding and sleeping | About 20 wake-ups per round |
+| 21% | Execution | 2.8 µs per entry, against 1 with a warm cache |
+| 12% | Signatures and coin shares of consensus | Batches of 6 to 9 |
 
-1. **Moves** double the median for 3 to 7 s. The bulk threads take 1.4 to 1.8 cores, all ten source validators flush and scan at once,
-   and a plan opens up to 1,500 connections. Their shares were not separated.
-2. **The start of withholding** stalls commits for several rounds, because an absent leader's slot is skipped only through a fallback leader
-   two rounds later, whose coin comes two rounds after that. A direct skip rule would need a different indirect rule, and a new proof.
-3. **The steady state** has a p99 of 940 to 1,150 ms, set by purchases. Fewer signatures per round would lower it: relayed certificates are
-   more than half of the fixed ones.
+Flushes and log syncs take about one core each. With every vCPU busy, the same code runs at less than half its idle speed, so the machine has
+less headroom than its 20% of idle time suggests. A round takes 80 ms, against a floor of 55.

@@ -28,9 +28,14 @@ Two mistakes:
 - A validator first trusted any batch whose author was itself. The simulator's first 30 seeds found that a validator which forges
   items then diverges from its committee. An honest validator was not affected, but the shortcut had no gain and was removed.
 - Each batch first had a batch verification of its own. In the on-sale a batch has about 40 signatures, so the three batches that a
-  validator attests to in a round now share one. Its gain was not measured by itself.
+  validator attests to in a round then shared one. That was wrong too. From 48 to 192 signatures the cost is flat at 6 µs each, and the
+  wait for the third batch put all the work in front of the votes. Each batch is now verified on arrival.
 
-Signatures are still the largest item in the on-sale's profile: 25% of the protocol threads' time.
+Verifying only f+1 of a relayed certificate's signatures would save about 3% of the CPU, and one honest signature does prove a block final.
+We rejected it. Reads are linearizable because f+1 honest validators have executed a certified block, so a client could have seen its
+transfer settle and then read the sender's old balance.
+
+Signatures are still the largest item in the on-sale's profile: 29% of the protocol threads' time.
 
 ## Who relays
 
