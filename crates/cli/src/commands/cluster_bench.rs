@@ -83,7 +83,7 @@ struct PartArguments {
     generator_threads: Option<u16>,
     /// How often a thread sends its due requests, with one write per shard. A longer interval saves packets when there
     /// are many shards, and counts as latency [default: 4]
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=45))]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=200))]
     send_interval_ms: Option<u8>,
     /// Delay what the clients send. The workload's [wan] is not applied
     #[arg(long, value_name = "RTT,JITTER,LOSS")]

@@ -19,8 +19,8 @@ use super::traffic::{Action, Actor, TicketEffect, Traffic, Write};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
 use crate::background_file::BackgroundFile;
 
-/// A thread that is behind handles replies after this many arrivals.
-const MAX_ARRIVALS_PER_TURN: usize = 512;
+/// A thread that is behind handles replies after this many arrivals per millisecond of its turn interval.
+const MAX_ARRIVALS_PER_MS: Micros = 128;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
 const MAX_CALLS_IN_FLIGHT: usize = 400_000;
 const LATE_THRESHOLD: Micros = 50_000;
@@ -105,13 +105,14 @@ impl<'a> Generator<'a> {
         let mut arrivals = ArrivalProcess::new(&self.shared.model.workload.phases, share);
         let mut next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
         let mut history_written_at = 0;
+        let max_arrival_count = MAX_ARRIVALS_PER_MS * self.shared.turn_interval.div_ceil(1000);
         while next_arrival.is_some() || !self.calls.is_empty() || !self.delayed_duplicates.is_empty() {
             self.shared.require_active()?;
             self.read_clocks();
             let turn_started_at = self.now;
             let mut arrival_count = 0;
             while let Some(arrival) = next_arrival.filter(|arrival| self.is_due(*arrival))
-                && arrival_count < MAX_ARRIVALS_PER_TURN
+                && arrival_count < max_arrival_count
             {
                 self.handle_arrival(arrival)?;
                 next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
@@ -129,7 +130,7 @@ impl<'a> Generator<'a> {
                 self.write_history()?;
                 history_written_at = self.now;
             }
-            if arrival_count < MAX_ARRIVALS_PER_TURN {
+            if arrival_count < max_arrival_count {
                 let remaining =
                     (turn_started_at + self.shared.turn_interval).saturating_sub(self.shared.clock.now());
                 std::thread::sleep(Duration::from_micros(remaining));
