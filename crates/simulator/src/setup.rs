@@ -82,6 +82,7 @@ impl Scenario {
             &mut consensus.max_timestamp_age,
             &mut sync.request_timeout,
             &mut sync.retry_delay,
+            &mut sync.max_batch_delay,
             &mut sync.stall_timeout,
             &mut sync.lease_timeout,
             &mut sync.max_lease_duration,

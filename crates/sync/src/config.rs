@@ -23,6 +23,8 @@ pub struct Tuning {
     pub request_timeout: Micros,
     /// How long a source that lacks a download's subject is not asked for it again.
     pub retry_delay: Micros,
+    /// How long a small bucket waits for others that are being downloaded, to share one ingestion with them.
+    pub max_batch_delay: Micros,
     /// How long a download that blocks execution may receive nothing before a newer snapshot is sought.
     pub stall_timeout: Micros,
     /// How long a checkpoint is kept for a peer after its last request.
@@ -43,6 +45,7 @@ impl Default for Tuning {
             max_served_bytes_per_s: 200_000_000,
             request_timeout: 500_000,
             retry_delay: 200_000,
+            max_batch_delay: 100_000,
             stall_timeout: 5_000_000,
             lease_timeout: 15_000_000,
             max_lease_duration: 3_600_000_000,

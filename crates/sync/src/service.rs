@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mojave_types::storage::{Job, LogPosition, StateChanges};
 use mojave_types::{Certificate, Height, Micros, MoveId, MoveTask, ShardId, ValidatorId};
 use rand::SeedableRng;
-use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
+use rand_chacha::ChaCha20Rng;
 
 use crate::catalog::Catalog;
 use crate::checkpoint::{FlushRecord, Snapshot};
@@ -45,12 +45,12 @@ pub struct SyncService {
 impl SyncService {
     /// Reads the store's metadata, so it blocks.
     pub fn open(config: Config, store: Arc<dyn StateStore>, now: Micros) -> Self {
-        let mut rng = ChaCha20Rng::from_seed(config.seed);
+        let rng = ChaCha20Rng::from_seed(config.seed);
         let catalog = Catalog::open(store.clone(), now);
         let flushed_height = catalog.get_flushed().map_or(0, |record| record.scope.height);
         Self {
             server: Server::new(config.id.shard, config.tuning.clone()),
-            downloader: Downloader::new(config.tuning.clone(), ChaCha8Rng::from_rng(&mut rng)),
+            downloader: Downloader::new(config.tuning.clone(), config.id.index),
             config,
             store,
             rng,
@@ -227,7 +227,7 @@ impl SyncService {
         }
         self.attest_stages();
         self.server.poll(&self.catalog, now, &mut self.outbox);
-        match self.downloader.take_works() {
+        match self.downloader.take_works(now) {
             Some(works) if self.phase.blocks_execution() => self.ingest_snapshot_chunks(works),
             Some(works) => self.ingest_bucket_chunks(works),
             None => {}

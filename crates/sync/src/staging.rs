@@ -81,13 +81,20 @@ impl SyncService {
             }
             _ => None,
         };
-        let buckets: Vec<StagedBucket> = works.iter().filter_map(describe_copy).collect();
+        let (buckets, small_chunks): (Vec<StagedBucket>, Vec<_>) = (works.iter())
+            .filter_map(|work| Some((describe_copy(work)?, work.get_small_bucket().cloned())))
+            .unzip();
         let checkpoint_id = (!buckets.is_empty()).then(|| self.catalog.allocate_checkpoint_id());
         let store = self.store.clone();
         self.outbox.run(JobQueue::Bulk, move || {
             let mut result = IngestionResult::ingest(&*store, works);
             result.copies = checkpoint_id.map(|id| {
-                let checkpoint = Checkpoint::create(&store, id, &Label::Staged(buckets.clone()));
+                let chunks: Option<Vec<&[u8]>> =
+                    small_chunks.iter().map(|bytes| Some(bytes.as_ref()?.as_slice())).collect();
+                let checkpoint = match chunks {
+                    Some(chunks) => Checkpoint::save_chunks(&store, id, buckets.clone(), &chunks),
+                    None => Checkpoint::create(&store, id, &Label::Staged(buckets.clone())),
+                };
                 (buckets, checkpoint)
             });
             JobResult::Ingested(result)

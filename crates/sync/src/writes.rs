@@ -12,8 +12,6 @@ use crate::{CheckpointId, RowStore, StateStore, find_first_key};
 /// Local rows are in the last partition, which is never live.
 const FLUSH_RECORD_KEY: &[u8] = b"\xff\xff\xff\xff\x00flush";
 const MARKER_KEY: &[u8] = b"\xff\xff\xff\xff\x00marker";
-/// A bucket up to this size shares its table with others.
-const MAX_MERGED_BUCKET_BYTES: usize = 1 << 20;
 /// Partitions from here on are not buckets.
 const FIRST_INTERNAL_PARTITION: Partition = Partition(1 << 31);
 
@@ -32,7 +30,7 @@ impl ChangeSet for WithLocalRow {
 }
 
 pub fn read_flush_record(store: &dyn StateReader) -> Option<Arc<FlushRecord>> {
-    store.get(FLUSH_RECORD_KEY).map(|bytes| decode_metadata(&bytes))
+    store.get(FLUSH_RECORD_KEY).map(|bytes| decode_metadata(&mut bytes.as_slice()))
 }
 
 /// Writes `rows` and `record` atomically.
@@ -63,9 +61,9 @@ pub fn ingest_chunks(store: &dyn RowStore, works: &mut [Work]) {
     let mut runs: Vec<Box<dyn ChangeSet>> = Vec::new();
     let mut small_buckets = Vec::new();
     for work in works {
-        let is_single_chunk_bucket = work.manifest.scope.is_none() && work.manifest.chunks.len() == 1;
+        let is_small_bucket = work.get_small_bucket().is_some();
         for bytes in std::mem::take(&mut work.chunks) {
-            if is_single_chunk_bucket && bytes.len() <= MAX_MERGED_BUCKET_BYTES {
+            if is_small_bucket {
                 small_buckets.push((work.subject, bytes));
             } else {
                 runs.push(Box::new(ChunkRows(vec![(work.subject, bytes)])));

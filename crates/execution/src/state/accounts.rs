@@ -5,7 +5,7 @@ use std::ops::Bound;
 use mojave_types::storage::{Partition, StateReader};
 use mojave_types::{Account, AccountId, Amount, BucketId, Height, Value, encode};
 
-use super::keys::{ACCOUNT_TABLE, RowKey, decode_row};
+use super::keys::{ACCOUNT_TABLE, BALANCE_TABLE, RowKey, decode_row};
 use super::values::{TrailingInteger, decode_trailing_integer};
 use super::{AccountSlot, State};
 
@@ -18,11 +18,15 @@ pub fn read_stored_account(store: &dyn StateReader, partition: Partition, id: Ac
 }
 
 /// Applies the stored balance rows to `accounts`, which are in ascending order.
-pub fn scan_balances(store: &dyn StateReader, partition: Partition, accounts: &mut [(AccountId, Account)]) {
-    let (Some(first), Some(last)) = (accounts.first(), accounts.last()) else { return };
-    let (start, end) =
-        (RowKey::for_balance(partition, first.0), RowKey::for_balance(partition, last.0).get_successor());
-    let mut accounts = accounts.iter_mut().peekable();
+pub fn scan_balances<'a>(
+    store: &dyn StateReader,
+    partition: Partition,
+    accounts: impl Iterator<Item = &'a mut (AccountId, Account)>,
+) {
+    let mut accounts = accounts.peekable();
+    let Some((first_id, _)) = accounts.peek() else { return };
+    let start = RowKey::for_balance(partition, *first_id);
+    let end = RowKey::for_table(partition, BALANCE_TABLE).get_prefix_end();
     store.scan(start.as_bytes(), end.as_bytes(), &mut |key, value| {
         let balance_id = RowKey::from_bytes(key).parse_account_id();
         while let Some((id, account)) = accounts.next_if(|(id, _)| *id <= balance_id) {
@@ -30,7 +34,7 @@ pub fn scan_balances(store: &dyn StateReader, partition: Partition, accounts: &m
                 account.balance = decode_trailing_integer(value);
             }
         }
-        true
+        accounts.peek().is_some()
     });
 }
 
@@ -217,7 +221,7 @@ impl State {
             accounts.len() < limit
         });
 
-        scan_balances(&*self.store, partition, &mut accounts);
+        scan_balances(&*self.store, partition, accounts.iter_mut());
         for (id, account) in &mut accounts {
             // A cached balance is newer than the stored one.
             if let Some(slot) = self.accounts.find(bucket, *id) {

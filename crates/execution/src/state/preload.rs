@@ -12,34 +12,55 @@ use crate::planted_bugs::{self, PlantedBug};
 /// A bucket with more accounts, more recent records or more other rows caches those one by one.
 const MAX_PRELOADED_ROWS: usize = 1 << 18;
 
+/// The size of each allocation of a [`RowList`].
+const PAGE_BYTES: usize = 8 << 10;
+
+/// Rows in allocations of one small size. A vector that doubles would touch fresh memory in every size class of the
+/// allocator, which costs more than the scan (journal/bulk-transfer.md).
+struct RowList<T> {
+    pages: Vec<Vec<T>>,
+    row_count: usize,
+}
+
+impl<T> RowList<T> {
+    fn push_row(&mut self, row: T) {
+        let rows_per_page = PAGE_BYTES / size_of::<T>();
+        if self.row_count.is_multiple_of(rows_per_page) {
+            self.pages.push(Vec::with_capacity(rows_per_page));
+        }
+        self.pages[self.row_count / rows_per_page].push(row);
+        self.row_count += 1;
+    }
+}
+
 /// The rows of one copy of a bucket. A part is `None` if it is too large or was not asked for.
 pub struct BucketRows {
     pub partition: Partition,
     /// The lowest id time in `records`.
     records_from_ms: u64,
-    accounts: Option<Vec<(AccountId, Account)>>,
-    records: Option<Vec<(RowKey, Box<[u8]>)>>,
-    other_rows: Option<Vec<(RowKey, Box<[u8]>)>>,
+    accounts: Option<RowList<(AccountId, Account)>>,
+    records: Option<RowList<(RowKey, Box<[u8]>)>>,
+    other_rows: Option<RowList<(RowKey, Box<[u8]>)>>,
 }
 
 fn collect_rows<T>(
     store: &dyn StateReader,
     (start, end): (RowKey, RowKey),
     convert: impl Fn(RowKey, &[u8]) -> T,
-) -> Option<Vec<T>> {
-    let mut rows = Vec::new();
+) -> Option<RowList<T>> {
+    let mut rows = RowList { pages: Vec::new(), row_count: 0 };
     store.scan(start.as_bytes(), end.as_bytes(), &mut |key, value| {
-        rows.push(convert(RowKey::from_bytes(key), value));
-        rows.len() <= MAX_PRELOADED_ROWS
+        rows.push_row(convert(RowKey::from_bytes(key), value));
+        rows.row_count <= MAX_PRELOADED_ROWS
     });
-    (rows.len() <= MAX_PRELOADED_ROWS).then_some(rows)
+    (rows.row_count <= MAX_PRELOADED_ROWS).then_some(rows)
 }
 
-fn read_accounts(store: &dyn StateReader, partition: Partition) -> Option<Vec<(AccountId, Account)>> {
+fn read_accounts(store: &dyn StateReader, partition: Partition) -> Option<RowList<(AccountId, Account)>> {
     let prefix = RowKey::for_table(partition, ACCOUNT_TABLE);
     let convert = |key: RowKey, value: &[u8]| (key.parse_account_id(), decode_row::<Account>(value));
     let mut accounts = collect_rows(store, (prefix, prefix.get_prefix_end()), convert)?;
-    scan_balances(store, partition, &mut accounts);
+    scan_balances(store, partition, accounts.pages.iter_mut().flatten());
     Some(accounts)
 }
 
@@ -85,9 +106,10 @@ impl State {
     /// Caches the rows that are not cached yet. No row may have become evictable since the read began, so that
     /// every row that differs from `rows` is cached.
     pub fn insert_bucket_rows(&mut self, bucket: BucketId, rows: BucketRows) {
-        if let Some(accounts) = rows.accounts.filter(|accounts| self.accounts.can_preload(accounts.len())) {
-            self.accounts.reserve(bucket, accounts.len());
-            for (id, account) in &accounts {
+        if let Some(accounts) = rows.accounts.filter(|accounts| self.accounts.can_preload(accounts.row_count))
+        {
+            self.accounts.reserve(bucket, accounts.row_count);
+            for (id, account) in accounts.pages.iter().flatten() {
                 if self.accounts.find(bucket, *id).is_none() {
                     self.accounts.insert(bucket, *id, Some(account));
                 }
@@ -95,11 +117,11 @@ impl State {
             self.accounts.mark_complete(bucket);
         }
         if let Some(other_rows) = rows.other_rows {
-            self.rows.insert_partition(rows.partition, other_rows, self.config.row_bytes / 4 * 3);
+            self.rows.insert_partition(rows.partition, other_rows.pages, self.config.row_bytes / 4 * 3);
         }
         let records = rows.records.filter(|_| !planted_bugs::is_selected(PlantedBug::RecordsLeftBehind));
         if let Some(records) = records
-            && self.records.insert_stored(&records, self.config.record_bytes)
+            && self.records.insert_stored(records.pages.iter().flatten(), self.config.record_bytes)
         {
             self.cache_info[bucket.index()].loaded_records_from_ms = Some(rows.records_from_ms);
         }

@@ -156,8 +156,12 @@ impl RecordCache {
 
     /// Adds the `rows` from the store that are not cached. Returns false, and adds none, once the stored rows added
     /// since the last eviction would pass `max_bytes`.
-    pub fn insert_stored(&mut self, rows: &[(RowKey, Box<[u8]>)], max_bytes: usize) -> bool {
-        let size_bytes: usize = rows.iter().map(|(_, value)| size_of::<RecordRow>() + value.len()).sum();
+    pub fn insert_stored<'a>(
+        &mut self,
+        rows: impl Iterator<Item = &'a (RowKey, Box<[u8]>)> + Clone,
+        max_bytes: usize,
+    ) -> bool {
+        let size_bytes: usize = rows.clone().map(|(_, value)| size_of::<RecordRow>() + value.len()).sum();
         if self.loaded_bytes + size_bytes > max_bytes {
             return false;
         }

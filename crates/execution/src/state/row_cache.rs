@@ -54,13 +54,13 @@ impl RowCache {
     pub fn insert_partition(
         &mut self,
         partition: Partition,
-        rows: Vec<(RowKey, Box<[u8]>)>,
+        pages: Vec<Vec<(RowKey, Box<[u8]>)>>,
         max_bytes: usize,
     ) {
-        let size_bytes: usize = rows.iter().map(|(_, value)| measure_row(Some(value))).sum();
+        let size_bytes: usize = pages.iter().flatten().map(|(_, value)| measure_row(Some(value))).sum();
         if self.loaded_bytes + size_bytes <= max_bytes {
             self.loaded_bytes += size_bytes;
-            for (key, value) in rows {
+            for (key, value) in pages.into_iter().flatten() {
                 self.rows.entry(key).or_insert(CachedRow { value: Some(value), written_height: 0 });
             }
             self.complete_partitions.insert(partition);

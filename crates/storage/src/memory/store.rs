@@ -113,6 +113,15 @@ impl StateStore for MemoryStore {
         assert!(state.checkpoints.insert(id, checkpoint).is_none(), "checkpoint {} already exists", id.0);
     }
 
+    fn create_empty_checkpoint(&self, id: CheckpointId, label_parts: &[&[u8]]) {
+        let previous = self.0.lock().checkpoints.insert(id, (label_parts.concat(), Rows::default()));
+        assert!(previous.is_none(), "checkpoint {} already exists", id.0);
+    }
+
+    fn read_label(&self, id: CheckpointId) -> Option<Vec<u8>> {
+        Some(self.0.lock().checkpoints.get(&id)?.0.clone())
+    }
+
     fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)> {
         self.0.lock().checkpoints.iter().map(|(id, (label, _))| (*id, label.clone())).collect()
     }

@@ -7,7 +7,9 @@ use mojave_crypto::Digest;
 use mojave_sync::CheckpointId;
 use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
 
-use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
+use crate::fixture::{
+    Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, truncate_file, wait_until,
+};
 
 const STAGED: Partition = Partition(5000);
 
@@ -118,4 +120,20 @@ fn a_replacement_resumes_by_id_and_takes_effect_only_at_its_commit() {
         GENESIS_ROW_COUNT
     );
     assert_eq!(fs::read_dir(fixture.get_path("data/state/databases")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_checkpoint_without_rows_survives_a_restart_unless_a_crash_cut_it() {
+    let fixture = Fixture::new();
+    let directory = fixture.open();
+    (0..2).for_each(|id| directory.store.create_empty_checkpoint(CheckpointId(id), &[b"la", b"", b"bel"]));
+    drop(directory);
+    truncate_file(&fixture.get_path("data/state/checkpoints/0000000000000001"), 12);
+
+    let store = fixture.open().store;
+    assert_eq!(store.read_label(CheckpointId(1)), None);
+    assert_eq!(store.list_checkpoints(), [(CheckpointId(0), b"label".to_vec())]);
+    assert_eq!(store.read_label(CheckpointId(0)), Some(b"label".to_vec()));
+    store.delete_checkpoint(CheckpointId(0));
+    assert!(store.list_checkpoints().is_empty());
 }

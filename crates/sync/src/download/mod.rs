@@ -7,9 +7,7 @@ mod transfer;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::{ManifestId, Micros, ValidatorId};
-use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
+use mojave_types::{ManifestId, Micros, ValidatorId, ValidatorIndex};
 
 use self::transfer::{Transfer, Verdict};
 pub use self::transfer::{Work, WorkKind};
@@ -73,7 +71,7 @@ impl Peer {
 
 pub struct Downloader {
     tuning: Tuning,
-    rng: ChaCha8Rng,
+    own_index: ValidatorIndex,
     transfers: BTreeMap<Subject, Transfer>,
     peers: BTreeMap<ValidatorId, Peer>,
     limiter: RateLimiter,
@@ -84,10 +82,10 @@ pub struct Downloader {
 }
 
 impl Downloader {
-    pub fn new(tuning: Tuning, rng: ChaCha8Rng) -> Self {
+    pub fn new(tuning: Tuning, own_index: ValidatorIndex) -> Self {
         Self {
             tuning,
-            rng,
+            own_index,
             transfers: BTreeMap::new(),
             peers: BTreeMap::new(),
             limiter: RateLimiter::default(),
@@ -189,18 +187,30 @@ impl Downloader {
         }
     }
 
+    /// Returns until when the small buckets that have arrived wait for the others, to share their syncs.
+    fn get_batch_deadline(&self) -> Option<Micros> {
+        let mut small = self.transfers.values().filter(|transfer| transfer.is_deferrable());
+        let received = small.clone().filter(|transfer| transfer.is_received());
+        let first_received_at = received.map(|transfer| transfer.progressed_at).min()?;
+        let can_grow = small.any(Transfer::is_waiting_for_sources)
+            && self.count_held_bytes() < self.get_budget_bytes() / 4;
+        can_grow.then(|| first_received_at.saturating_add(self.tuning.max_batch_delay))
+    }
+
     /// Returns the work for the next ingestion job, or `None` if one is running or there is nothing to do.
-    pub fn take_works(&mut self) -> Option<Vec<Work>> {
+    pub fn take_works(&mut self, now: Micros) -> Option<Vec<Work>> {
         if self.ingesting_bytes.is_some() {
             return None;
         }
+        let is_batch_open = self.get_batch_deadline().is_some_and(|deadline| now < deadline);
         let works: Vec<Work> = self
             .transfers
             .iter_mut()
+            .filter(|(_, transfer)| !(is_batch_open && transfer.is_deferrable() && transfer.is_received()))
             .filter_map(|(subject, transfer)| transfer.take_work(*subject))
             .collect();
-        self.ingesting_bytes =
-            (!works.is_empty()).then(|| works.iter().flat_map(|work| &work.chunks).map(Vec::len).sum());
+        self.ingesting_bytes = (!works.is_empty())
+            .then(|| works.iter().flat_map(|work| &work.chunks).map(|bytes| bytes.len()).sum());
         self.ingesting_bytes.map(|_| works)
     }
 
@@ -290,9 +300,12 @@ impl Downloader {
             let is_usable = peer.avoided_until.max(*ready_at) <= now
                 && peer.requests.len() < max_request_count
                 && requested_bytes < max_source_bytes;
-            is_usable.then(|| (peer.miss_count, requested_bytes, self.rng.random::<u16>(), *source))
+            // Small buckets all come from the source with this validator's index, so a plan opens few connections.
+            let chunk_count = requested_bytes / self.tuning.chunk_bytes.max(1);
+            let distance = source.index.0.wrapping_sub(self.own_index.0);
+            is_usable.then_some((peer.miss_count, chunk_count, distance, requested_bytes, *source))
         };
-        let (miss_count, requested_bytes, _, source) =
+        let (miss_count, _, _, requested_bytes, source) =
             transfer.sources.iter().filter_map(rank_source).min()?;
         let part = transfer.unrequested.pop_first()?;
         let size_bytes = transfer.get_size_bytes(part);
@@ -318,6 +331,10 @@ impl Downloader {
                     })
                 },
             );
-        timeouts.chain(ready_times).filter(|time| *time > now && *time != Micros::MAX).min()
+        timeouts
+            .chain(ready_times)
+            .chain(self.get_batch_deadline())
+            .filter(|time| *time > now && *time != Micros::MAX)
+            .min()
     }
 }

@@ -10,6 +10,8 @@ use crate::{Manifest, Part, Subject};
 
 /// The assumed size of a manifest, whose real size is unknown until it arrives.
 const MANIFEST_ESTIMATE_BYTES: usize = 16 << 10;
+/// A bucket up to this size shares its ingestion, its table and the file of its copy with others.
+const MAX_SMALL_BUCKET_BYTES: u64 = 2 << 20;
 
 /// What a job must do to the store for one download.
 pub struct Work {
@@ -17,8 +19,18 @@ pub struct Work {
     /// Distinguishes this download from an earlier one of the same subject.
     pub serial: u64,
     pub manifest: Arc<Manifest>,
-    pub chunks: Vec<Vec<u8>>,
+    pub chunks: Vec<Arc<Vec<u8>>>,
     pub kind: WorkKind,
+}
+
+impl Work {
+    /// Returns the chunk if it is the whole of a small bucket.
+    pub fn get_small_bucket(&self) -> Option<&Arc<Vec<u8>>> {
+        let is_single_chunk_bucket = self.manifest.scope.is_none() && self.manifest.chunks.len() == 1;
+        self.chunks
+            .first()
+            .filter(|bytes| is_single_chunk_bucket && bytes.len() as u64 <= MAX_SMALL_BUCKET_BYTES)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,6 +96,16 @@ impl Transfer {
         !self.missing.is_empty()
     }
 
+    /// Returns whether it is a small bucket that execution does not wait for.
+    pub fn is_deferrable(&self) -> bool {
+        !self.is_urgent && self.manifest_id.size_bytes <= MAX_SMALL_BUCKET_BYTES
+    }
+
+    /// Returns whether every part has arrived, and some are not ingested.
+    pub fn is_received(&self) -> bool {
+        self.missing.is_empty() && !self.received.is_empty()
+    }
+
     pub fn retry_part(&mut self, part: Part) {
         if self.missing.contains(&part) {
             self.unrequested.insert(part);
@@ -128,7 +150,7 @@ impl Transfer {
             (true, false) if self.received.is_empty() => return None,
             (true, false) => WorkKind::Ingest,
         };
-        let chunks = std::mem::take(&mut self.received).into_values().collect();
+        let chunks = std::mem::take(&mut self.received).into_values().map(Arc::new).collect();
         Some(Work { subject, serial: self.serial, manifest, chunks, kind })
     }
 

@@ -33,6 +33,7 @@ pub fn create_uniform_tuning(timer: Micros) -> Tuning {
     Tuning {
         request_timeout: timer,
         retry_delay: timer,
+        max_batch_delay: timer,
         stall_timeout: timer,
         lease_timeout: timer,
         max_lease_duration: timer,

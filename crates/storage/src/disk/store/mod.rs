@@ -23,6 +23,7 @@ const DATABASES_NAME: &str = "databases";
 const GENESIS_DATABASE_NAME: &str = "genesis";
 const CHECKPOINTS_NAME: &str = "checkpoints";
 /// A file in each checkpoint. It is written last and removed first, so a checkpoint without it is incomplete.
+/// A checkpoint without rows is only such a file, in place of its directory.
 const LABEL_NAME: &str = "label";
 const UNPOISONED: &str = "no thread panics while it holds the lock";
 
@@ -43,6 +44,10 @@ impl Failure {
             stop_process(&error)
         })
     }
+}
+
+fn get_label_path(checkpoint_path: &Path) -> PathBuf {
+    if checkpoint_path.is_dir() { checkpoint_path.join(LABEL_NAME) } else { checkpoint_path.to_owned() }
 }
 
 /// Prepares the removal of a database's files. A scan that is still running keeps its tables open.
@@ -100,7 +105,7 @@ impl DiskStore {
         let mut labels = Vec::new();
         for name in files::list_names(&directory)? {
             let path = directory.join(&name);
-            match (u64::from_str_radix(&name, 16), files::read_value(&path.join(LABEL_NAME))) {
+            match (u64::from_str_radix(&name, 16), files::read_value(&get_label_path(&path))) {
                 (Ok(id), Ok(label)) => labels.push((CheckpointId(id), label)),
                 (Err(_), _) | (_, Err(StorageError::Damaged { .. })) => files::remove_path(&path)?,
                 (_, Err(error)) => return Err(error),
@@ -164,6 +169,20 @@ impl StateStore for DiskStore {
         self.failure.check(files::write_value(&path.join(LABEL_NAME), label));
     }
 
+    fn create_empty_checkpoint(&self, id: CheckpointId, label_parts: &[&[u8]]) {
+        self.failure.check(files::create_bytes_file(&self.get_checkpoint_path(id), label_parts));
+    }
+
+    fn read_label(&self, id: CheckpointId) -> Option<Vec<u8>> {
+        match files::read_value(&get_label_path(&self.get_checkpoint_path(id))) {
+            Err(error @ StorageError::Damaged { .. }) => {
+                tracing::warn!(%error, "a checkpoint cannot be served");
+                None
+            }
+            result => Some(self.failure.check(result)),
+        }
+    }
+
     fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)> {
         self.failure.check(self.read_labels())
     }
@@ -181,7 +200,7 @@ impl StateStore for DiskStore {
     fn delete_checkpoint(&self, id: CheckpointId) {
         let path = self.get_checkpoint_path(id);
         self.failure
-            .check(files::remove_path(&path.join(LABEL_NAME)).and_then(|()| files::remove_path(&path)));
+            .check(files::remove_path(&get_label_path(&path)).and_then(|()| files::remove_path(&path)));
     }
 
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore> {

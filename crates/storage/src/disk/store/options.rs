@@ -23,6 +23,7 @@ const DATABASE_OPTIONS: &str = "
     stats_dump_period_sec=0;
     stats_persist_period_sec=0;
     bytes_per_sync=1048576;
+    writable_file_max_buffer_size=65536;
     max_manifest_file_size=1048576;
     compaction_style=kCompactionStyleUniversal;
     compaction_options_universal={size_ratio=20;min_merge_width=4;max_size_amplification_percent=400};
