@@ -56,13 +56,11 @@ impl Catalog {
             catalog.next_checkpoint_id = CheckpointId(id.0 + 1);
             let checkpoint = Checkpoint::new(&store, id);
             catalog.checkpoints.insert(id, checkpoint.clone());
-            match decode_metadata(&mut label.as_slice()) {
+            match decode_metadata(&label) {
                 // A copy of the directory, made while it was in use, can have a checkpoint ahead of its store.
                 Label::Snapshot(record) if record.scope.height > flushed_height => {}
                 Label::Snapshot(record) => catalog.add_snapshot(Snapshot { record, checkpoint }, now),
-                Label::Staged(buckets) | Label::Chunks(buckets) => {
-                    catalog.add_copies(buckets, checkpoint, now)
-                }
+                Label::Staged(buckets) => catalog.add_copies(buckets, checkpoint, now),
             }
         }
         if let Some(record) = record {

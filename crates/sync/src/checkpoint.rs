@@ -3,11 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::storage::{Partition, SharedReader};
-use mojave_types::{Certificate, FORMAT_VERSION, Height, MoveId, encode};
+use mojave_types::storage::{ChangeSet, Partition, SharedReader};
+use mojave_types::{Certificate, FORMAT_VERSION, Height, MoveId, decode, encode};
 
-use crate::chunk::{ChunkRows, Selection};
-use crate::{CheckpointId, Manifest, SnapshotScope, StateStore, Subject};
+use crate::chunk::Selection;
+use crate::{CheckpointId, Manifest, SnapshotScope, StateStore};
 
 /// What a flush stores with its rows. It differs between validators, so no snapshot includes it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -34,17 +34,15 @@ pub enum Label {
     Snapshot(Arc<FlushRecord>),
     /// The checkpoint holds these buckets as they were downloaded.
     Staged(Vec<StagedBucket>),
-    /// The checkpoint has no rows. Each of these buckets has one chunk, and the chunks follow the label in this order.
-    Chunks(Vec<StagedBucket>),
 }
 
 pub fn encode_metadata(value: &impl BorshSerialize) -> Vec<u8> {
     encode(&(FORMAT_VERSION, value))
 }
 
-/// Removes the metadata from the start of `bytes`. The store has verified their checksum and format version.
-pub fn decode_metadata<T: BorshDeserialize>(bytes: &mut &[u8]) -> T {
-    <(u16, T)>::deserialize(bytes).expect("local metadata was written in this format version").1
+/// The store has verified the checksum of `bytes` and the version of its directory.
+pub fn decode_metadata<T: BorshDeserialize>(bytes: &[u8]) -> T {
+    decode::<(u16, T)>(bytes).expect("local metadata was written in this format version").1
 }
 
 pub struct Checkpoint {
@@ -64,35 +62,20 @@ impl Checkpoint {
         Self::new(store, id)
     }
 
-    /// Saves `buckets` with the only chunk of each. It needs two syncs and one file, where a checkpoint of the
-    /// store needs about eight syncs and a link to every table. It blocks.
-    pub fn save_chunks(
+    /// Ingests `rows`, and blocks until a checkpoint of them alone is durable.
+    pub fn create_from_rows(
         store: &Arc<dyn StateStore>,
         id: CheckpointId,
-        buckets: Vec<StagedBucket>,
-        chunks: &[&[u8]],
+        label: &Label,
+        rows: Box<dyn ChangeSet>,
     ) -> Arc<Self> {
-        let label = encode_metadata(&Label::Chunks(buckets));
-        store.create_empty_checkpoint(id, &[&[&label[..]], chunks].concat());
+        store.ingest_with_checkpoint(rows, id, &encode_metadata(label));
         Self::new(store, id)
-    }
-
-    fn open_reader(&self) -> Option<SharedReader> {
-        let label = self.store.read_label(self.id)?;
-        let mut chunks = label.as_slice();
-        let Label::Chunks(buckets) = decode_metadata(&mut chunks) else {
-            return self.store.open_checkpoint(self.id);
-        };
-        let take_chunk = |bucket: StagedBucket| {
-            let bytes = chunks.split_off(..bucket.manifest.chunks.first()?.size_bytes as usize)?;
-            Some((Subject::Move(bucket.id), Arc::new(bytes.to_vec())))
-        };
-        Some(Arc::new(ChunkRows(buckets.into_iter().map(take_chunk).collect::<Option<_>>()?)))
     }
 
     /// Opens the checkpoint at the first call, so only a job may call it. Most are never opened.
     pub fn get_reader(&self) -> Option<&SharedReader> {
-        self.reader.get_or_init(|| self.open_reader()).as_ref()
+        self.reader.get_or_init(|| self.store.open_checkpoint(self.id)).as_ref()
     }
 
     pub fn delete(self: Arc<Self>) {

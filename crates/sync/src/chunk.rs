@@ -101,48 +101,21 @@ pub fn get_key_prefix(subject: Subject) -> Vec<u8> {
     }
 }
 
-/// Verified chunks in ascending order, as rows to ingest or to serve.
-pub struct ChunkRows(pub Vec<(Subject, Arc<Vec<u8>>)>);
+/// Verified chunks in ascending order, as rows to ingest.
+pub struct ChunkRows(pub Vec<(Subject, Vec<u8>)>);
 
-impl ChunkRows {
-    /// Visits the rows in ascending order until `visit` returns false. It may skip those below `start`.
-    fn visit_rows(&self, start: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
+impl ChangeSet for ChunkRows {
+    fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
         for (subject, bytes) in &self.0 {
             let mut full_key = get_key_prefix(*subject);
-            if full_key.as_slice() < start && !start.starts_with(&full_key) {
-                continue;
-            }
             let prefix_length = full_key.len();
             let mut remaining = bytes.as_slice();
             while let Some((key, value)) = decode_row(&mut remaining) {
                 full_key.truncate(prefix_length);
                 full_key.extend_from_slice(key);
-                if !visit(&full_key, value) {
-                    return;
-                }
+                visit(&full_key, Some(value));
             }
         }
-    }
-}
-
-impl ChangeSet for ChunkRows {
-    fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
-        self.visit_rows(&[], |key, value| {
-            visit(key, Some(value));
-            true
-        });
-    }
-}
-
-impl StateReader for ChunkRows {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let mut found = None;
-        self.scan(key, &[key, &[0]].concat(), &mut |_, value| found.replace(value.to_vec()).is_some());
-        found
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.visit_rows(start, |key, value| key < start || key < end && visit(key, value));
     }
 }
 

@@ -6,7 +6,7 @@ use mojave_types::{Attestation, Micros, MoveId, MoveTask};
 use crate::checkpoint::{Checkpoint, Label, StagedBucket};
 use crate::download::{IngestionResult, Work, WorkKind};
 use crate::output::JobResult;
-use crate::{JobQueue, Output, Subject, SyncService};
+use crate::{JobQueue, Output, Subject, SyncService, writes};
 
 #[derive(Clone, Copy, Default)]
 pub struct Stage {
@@ -68,7 +68,7 @@ impl SyncService {
     }
 
     /// One checkpoint covers all the buckets that the job completes.
-    pub(crate) fn ingest_bucket_chunks(&mut self, works: Vec<Work>) {
+    pub(crate) fn ingest_bucket_chunks(&mut self, mut works: Vec<Work>) {
         let describe_copy = |work: &Work| match work.subject {
             Subject::Move(id)
                 if work.kind == WorkKind::IngestLast && !self.catalog.copies.contains_key(&id) =>
@@ -81,19 +81,19 @@ impl SyncService {
             }
             _ => None,
         };
-        let (buckets, small_chunks): (Vec<StagedBucket>, Vec<_>) = (works.iter())
-            .filter_map(|work| Some((describe_copy(work)?, work.get_small_bucket().cloned())))
-            .unzip();
+        let buckets: Vec<StagedBucket> = works.iter().filter_map(describe_copy).collect();
+        let are_all_small = works.iter().all(|work| work.has_small_bucket() || describe_copy(work).is_none());
         let checkpoint_id = (!buckets.is_empty()).then(|| self.catalog.allocate_checkpoint_id());
+        let small_rows =
+            checkpoint_id.filter(|_| are_all_small).and_then(|_| writes::take_small_buckets(&mut works));
         let store = self.store.clone();
         self.outbox.run(JobQueue::Bulk, move || {
             let mut result = IngestionResult::ingest(&*store, works);
             result.copies = checkpoint_id.map(|id| {
-                let chunks: Option<Vec<&[u8]>> =
-                    small_chunks.iter().map(|bytes| Some(bytes.as_ref()?.as_slice())).collect();
-                let checkpoint = match chunks {
-                    Some(chunks) => Checkpoint::save_chunks(&store, id, buckets.clone(), &chunks),
-                    None => Checkpoint::create(&store, id, &Label::Staged(buckets.clone())),
+                let label = Label::Staged(buckets.clone());
+                let checkpoint = match small_rows {
+                    Some(rows) => Checkpoint::create_from_rows(&store, id, &label, rows),
+                    None => Checkpoint::create(&store, id, &label),
                 };
                 (buckets, checkpoint)
             });

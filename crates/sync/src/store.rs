@@ -27,10 +27,9 @@ pub trait StateStore: RowStore {
 
     /// Atomically saves an immutable copy of all rows, with `label`, under an unused `id`.
     fn create_checkpoint(&self, id: CheckpointId, label: &[u8]);
-    /// Atomically saves a checkpoint without rows, whose label is the concatenation of `label_parts`.
-    fn create_empty_checkpoint(&self, id: CheckpointId, label_parts: &[&[u8]]);
-    /// Returns the label of a checkpoint, unless it is missing or damaged.
-    fn read_label(&self, id: CheckpointId) -> Option<Vec<u8>>;
+    /// Ingests `rows`, and then atomically saves a checkpoint of them alone, with `label`, under an unused `id`.
+    /// It is much cheaper than a checkpoint of all rows.
+    fn ingest_with_checkpoint(&self, rows: Box<dyn ChangeSet>, id: CheckpointId, label: &[u8]);
     /// Returns each checkpoint with its label, in ascending order of id.
     fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)>;
     /// Returns a reader of the checkpoint, which must not be used after the checkpoint's deletion.

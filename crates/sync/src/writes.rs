@@ -30,7 +30,7 @@ impl ChangeSet for WithLocalRow {
 }
 
 pub fn read_flush_record(store: &dyn StateReader) -> Option<Arc<FlushRecord>> {
-    store.get(FLUSH_RECORD_KEY).map(|bytes| decode_metadata(&mut bytes.as_slice()))
+    store.get(FLUSH_RECORD_KEY).map(|bytes| decode_metadata(&bytes))
 }
 
 /// Writes `rows` and `record` atomically.
@@ -56,26 +56,30 @@ pub fn finish_flush(
     Snapshot { record, checkpoint }
 }
 
+/// Takes the chunks of the small buckets in `works` as one run, which saves several syncs per bucket.
+pub fn take_small_buckets(works: &mut [Work]) -> Option<Box<dyn ChangeSet>> {
+    let small_works = works.iter_mut().filter(|work| work.has_small_bucket());
+    let chunks: Vec<_> = small_works.filter_map(|work| Some((work.subject, work.chunks.pop()?))).collect();
+    if chunks.is_empty() {
+        return None;
+    }
+    // The marker makes the table overlap the flushes, so that it does not take the range in the last level that a
+    // large bucket between two small ones needs.
+    Some(Box::new(WithLocalRow { rows: Box::new(ChunkRows(chunks)), key: MARKER_KEY, value: None }))
+}
+
 /// Ingests the chunks of `works`, which are in ascending order of subject.
 pub fn ingest_chunks(store: &dyn RowStore, works: &mut [Work]) {
+    let small_buckets = take_small_buckets(works);
     let mut runs: Vec<Box<dyn ChangeSet>> = Vec::new();
-    let mut small_buckets = Vec::new();
     for work in works {
-        let is_small_bucket = work.get_small_bucket().is_some();
         for bytes in std::mem::take(&mut work.chunks) {
-            if is_small_bucket {
-                small_buckets.push((work.subject, bytes));
-            } else {
-                runs.push(Box::new(ChunkRows(vec![(work.subject, bytes)])));
-            }
+            runs.push(Box::new(ChunkRows(vec![(work.subject, bytes)])));
         }
     }
     store.ingest(runs);
-    if !small_buckets.is_empty() {
-        // One table saves two syncs per bucket. The marker makes it overlap the flushes, so that it does not
-        // take the place in the last level that a large bucket between two small ones needs.
-        let rows = Box::new(ChunkRows(small_buckets));
-        store.ingest(vec![Box::new(WithLocalRow { rows, key: MARKER_KEY, value: None })]);
+    if let Some(rows) = small_buckets {
+        store.ingest(vec![rows]);
     }
 }
 

@@ -81,23 +81,6 @@ pub fn write_value(path: &Path, value: &(impl BorshSerialize + ?Sized)) -> Resul
     rename_durably(&temporary_path, path)
 }
 
-/// Durably creates a file from which [`read_value`] reads the concatenation of `parts`, without copying them.
-/// A crash may leave a damaged file.
-pub fn create_bytes_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
-    let write_parts = || {
-        let length = u32::try_from(parts.iter().map(|part| part.len()).sum::<usize>());
-        let header = encode(&(FORMAT_VERSION, length.map_err(io::Error::other)?));
-        let mut checksum = crc32fast::Hasher::new();
-        [&header[..]].iter().chain(parts).for_each(|part| checksum.update(part));
-        let mut file = File::create(path)?;
-        file.write_all(&[&checksum.finalize().to_le_bytes()[..], &header].concat())?;
-        parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.sync_data()
-    };
-    write_parts().context("write", path)?;
-    sync_parent(path)
-}
-
 /// Reads a file of [`write_value`]. A missing file counts as damaged.
 pub fn read_value<T: BorshDeserialize>(path: &Path) -> Result<T> {
     match fs::read(path) {

@@ -14,21 +14,20 @@ use super::Shared;
 pub(super) type Rows = Arc<BTreeMap<Arc<[u8]>, Arc<[u8]>>>;
 
 pub(super) fn apply_runs(rows: &mut Rows, runs: Vec<Box<dyn ChangeSet>>) {
+    runs.into_iter().for_each(|mut run| apply_run(rows, run.as_mut()));
+}
+
+fn apply_run(rows: &mut Rows, run: &mut dyn ChangeSet) {
     let rows = Arc::make_mut(rows);
-    for mut run in runs {
-        let mut previous_key = Vec::new();
-        run.visit_sorted(&mut |key, value| {
-            assert!(
-                key > &previous_key[..],
-                "key {key:02x?} is not above the previous key {previous_key:02x?}"
-            );
-            key.clone_into(&mut previous_key);
-            match value {
-                Some(value) => rows.insert(key.into(), value.into()),
-                None => rows.remove(key),
-            };
-        });
-    }
+    let mut previous_key = Vec::new();
+    run.visit_sorted(&mut |key, value| {
+        assert!(key > &previous_key[..], "key {key:02x?} is not above the previous key {previous_key:02x?}");
+        key.clone_into(&mut previous_key);
+        match value {
+            Some(value) => rows.insert(key.into(), value.into()),
+            None => rows.remove(key),
+        };
+    });
 }
 
 #[derive(Clone)]
@@ -65,6 +64,11 @@ pub struct MemoryStore(pub(super) Shared<StoreState>);
 impl MemoryStore {
     fn freeze_rows(&self) -> FrozenRows {
         FrozenRows(self.0.lock().rows.clone())
+    }
+
+    fn insert_checkpoint(&self, id: CheckpointId, label: &[u8], rows: Rows) {
+        let previous = self.0.lock().checkpoints.insert(id, (label.to_vec(), rows));
+        assert!(previous.is_none(), "checkpoint {} already exists", id.0);
     }
 
     fn delete_rows(&self, is_deleted: impl Fn(&[u8]) -> bool) {
@@ -108,18 +112,14 @@ impl StateStore for MemoryStore {
     }
 
     fn create_checkpoint(&self, id: CheckpointId, label: &[u8]) {
-        let mut state = self.0.lock();
-        let checkpoint = (label.to_vec(), state.rows.clone());
-        assert!(state.checkpoints.insert(id, checkpoint).is_none(), "checkpoint {} already exists", id.0);
+        self.insert_checkpoint(id, label, self.freeze_rows().0);
     }
 
-    fn create_empty_checkpoint(&self, id: CheckpointId, label_parts: &[&[u8]]) {
-        let previous = self.0.lock().checkpoints.insert(id, (label_parts.concat(), Rows::default()));
-        assert!(previous.is_none(), "checkpoint {} already exists", id.0);
-    }
-
-    fn read_label(&self, id: CheckpointId) -> Option<Vec<u8>> {
-        Some(self.0.lock().checkpoints.get(&id)?.0.clone())
+    fn ingest_with_checkpoint(&self, mut rows: Box<dyn ChangeSet>, id: CheckpointId, label: &[u8]) {
+        let mut saved_rows = Rows::default();
+        apply_run(&mut saved_rows, rows.as_mut());
+        self.ingest(vec![rows]);
+        self.insert_checkpoint(id, label, saved_rows);
     }
 
     fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)> {

@@ -7,9 +7,7 @@ use mojave_crypto::Digest;
 use mojave_sync::CheckpointId;
 use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
 
-use crate::fixture::{
-    Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, truncate_file, wait_until,
-};
+use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
 
 const STAGED: Partition = Partition(5000);
 
@@ -123,17 +121,19 @@ fn a_replacement_resumes_by_id_and_takes_effect_only_at_its_commit() {
 }
 
 #[test]
-fn a_checkpoint_without_rows_survives_a_restart_unless_a_crash_cut_it() {
+fn a_checkpoint_of_one_ingestion_keeps_exactly_its_rows_across_changes_and_restarts() {
     let fixture = Fixture::new();
-    let directory = fixture.open();
-    (0..2).for_each(|id| directory.store.create_empty_checkpoint(CheckpointId(id), &[b"la", b"", b"bel"]));
-    drop(directory);
-    truncate_file(&fixture.get_path("data/state/checkpoints/0000000000000001"), 12);
-
+    let id = CheckpointId(0);
+    fixture.open().store.ingest_with_checkpoint(create_run(&[STAGED], 1, 0..100, 1), id, b"label");
+    assert_eq!(count_rows(&*fixture.open().store, STAGED), 100);
+    for _ in 0..2 {
+        let store = fixture.open().store;
+        store.delete_partitions(&[STAGED]);
+        assert_eq!(store.list_checkpoints(), [(id, b"label".to_vec())]);
+        let checkpoint = store.open_checkpoint(id).unwrap();
+        assert_eq!([STAGED, Partition(0)].map(|partition| count_rows(&*checkpoint, partition)), [100, 0]);
+    }
     let store = fixture.open().store;
-    assert_eq!(store.read_label(CheckpointId(1)), None);
-    assert_eq!(store.list_checkpoints(), [(CheckpointId(0), b"label".to_vec())]);
-    assert_eq!(store.read_label(CheckpointId(0)), Some(b"label".to_vec()));
-    store.delete_checkpoint(CheckpointId(0));
+    store.delete_checkpoint(id);
     assert!(store.list_checkpoints().is_empty());
 }

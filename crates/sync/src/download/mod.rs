@@ -209,8 +209,8 @@ impl Downloader {
             .filter(|(_, transfer)| !(is_batch_open && transfer.is_deferrable() && transfer.is_received()))
             .filter_map(|(subject, transfer)| transfer.take_work(*subject))
             .collect();
-        self.ingesting_bytes = (!works.is_empty())
-            .then(|| works.iter().flat_map(|work| &work.chunks).map(|bytes| bytes.len()).sum());
+        self.ingesting_bytes =
+            (!works.is_empty()).then(|| works.iter().flat_map(|work| &work.chunks).map(Vec::len).sum());
         self.ingesting_bytes.map(|_| works)
     }
 

@@ -10,7 +10,7 @@ use crate::{Manifest, Part, Subject};
 
 /// The assumed size of a manifest, whose real size is unknown until it arrives.
 const MANIFEST_ESTIMATE_BYTES: usize = 16 << 10;
-/// A bucket up to this size shares its ingestion, its table and the file of its copy with others.
+/// A bucket up to this size shares its ingestion, its table and its checkpoint with others.
 const MAX_SMALL_BUCKET_BYTES: u64 = 2 << 20;
 
 /// What a job must do to the store for one download.
@@ -19,17 +19,16 @@ pub struct Work {
     /// Distinguishes this download from an earlier one of the same subject.
     pub serial: u64,
     pub manifest: Arc<Manifest>,
-    pub chunks: Vec<Arc<Vec<u8>>>,
+    pub chunks: Vec<Vec<u8>>,
     pub kind: WorkKind,
 }
 
 impl Work {
-    /// Returns the chunk if it is the whole of a small bucket.
-    pub fn get_small_bucket(&self) -> Option<&Arc<Vec<u8>>> {
+    /// Returns whether it has the only chunk of a small bucket.
+    pub fn has_small_bucket(&self) -> bool {
         let is_single_chunk_bucket = self.manifest.scope.is_none() && self.manifest.chunks.len() == 1;
-        self.chunks
-            .first()
-            .filter(|bytes| is_single_chunk_bucket && bytes.len() as u64 <= MAX_SMALL_BUCKET_BYTES)
+        is_single_chunk_bucket
+            && self.chunks.first().is_some_and(|bytes| bytes.len() as u64 <= MAX_SMALL_BUCKET_BYTES)
     }
 }
 
@@ -150,7 +149,7 @@ impl Transfer {
             (true, false) if self.received.is_empty() => return None,
             (true, false) => WorkKind::Ingest,
         };
-        let chunks = std::mem::take(&mut self.received).into_values().map(Arc::new).collect();
+        let chunks = std::mem::take(&mut self.received).into_values().collect();
         Some(Work { subject, serial: self.serial, manifest, chunks, kind })
     }
 

@@ -150,7 +150,7 @@ fn a_hundred_small_buckets_share_checkpoints_and_take_under_a_second() {
 }
 
 #[test]
-fn small_buckets_come_from_one_source_and_a_laggard_gets_them_from_the_saved_chunks() {
+fn small_buckets_come_from_one_source_and_a_laggard_gets_them_from_its_committee() {
     let mut cluster = Cluster::new(4, Tuning::default(), 1);
     let exports = Exports::new(&mut cluster, &[20, 300, 1]);
     let members = cluster.list_members(DESTINATION);
@@ -158,11 +158,7 @@ fn small_buckets_come_from_one_source_and_a_laggard_gets_them_from_the_saved_chu
     exports.stage(&mut cluster, others);
     assert!(cluster.sent_parts.iter().all(|(from, to, _)| from.index == to.index));
     for id in others {
-        let store = &cluster.get_node(*id).store;
-        let [(checkpoint_id, _)] = store.list_checkpoints()[..] else { panic!("expected one checkpoint") };
-        let rows =
-            read_partition(&*store.open_checkpoint(checkpoint_id).unwrap(), Partition::for_move(MoveId(0)));
-        assert!(rows.is_empty(), "the copy of a small bucket needs no checkpoint of the store");
+        assert_eq!(cluster.get_node(*id).store.list_checkpoints().len(), 1);
         cluster.restart_node(*id);
     }
     cluster.silent_ids.extend(cluster.list_members(SOURCE));

@@ -17,6 +17,9 @@ use crate::disk::files;
 
 /// The subdirectory of tables that are not yet ingested.
 const INCOMING_NAME: &str = "incoming";
+/// The table of a checkpoint that has only the rows of one ingestion, and the database that is built to read it.
+const ONLY_TABLE_NAME: &str = "rows";
+const READER_NAME: &str = "reader";
 /// One in this many point reads fills the block cache. That reloads filters and indexes after a restart or an
 /// eviction, and keeps out most data blocks, whose rows the executor caches.
 const CACHE_FILL_INTERVAL: u64 = 32;
@@ -70,6 +73,11 @@ impl Database {
     }
 
     pub fn open_checkpoint(path: &Path, failure: Failure) -> Result<Self> {
+        if path.join(ONLY_TABLE_NAME).exists() {
+            files::remove_path(&path.join(READER_NAME))?;
+            let database = Self::open(&path.join(READER_NAME), true, failure)?;
+            return database.link_tables(&[path.join(ONLY_TABLE_NAME)]).map(|()| database);
+        }
         let result = DB::open_for_read_only(&options::create_checkpoint_options(), path, false);
         Ok(Self::new(classify_open_error(result, path)?, SharedExpiry::default(), failure))
     }
@@ -125,6 +133,15 @@ impl Database {
             )?);
         }
         self.ingest_tables(paths)
+    }
+
+    /// Ingests `rows`, which must not be empty, and links their table into a new directory at `path`.
+    pub fn ingest_with_checkpoint(&self, rows: &mut dyn ChangeSet, path: &Path) -> Result<()> {
+        let table_paths = tables::write_tables(&self.table_options, &self.allocate_table_path(), rows, None)?;
+        let [table_path] = &table_paths[..] else { panic!("expected one table, got {table_paths:?}") };
+        files::create_directory(path)?;
+        fs::hard_link(table_path, path.join(ONLY_TABLE_NAME)).context("link", table_path)?;
+        self.ingest_tables(table_paths)
     }
 
     pub fn delete_partitions(&self, partitions: &[Partition]) -> Result<()> {

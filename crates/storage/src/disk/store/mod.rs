@@ -23,7 +23,6 @@ const DATABASES_NAME: &str = "databases";
 const GENESIS_DATABASE_NAME: &str = "genesis";
 const CHECKPOINTS_NAME: &str = "checkpoints";
 /// A file in each checkpoint. It is written last and removed first, so a checkpoint without it is incomplete.
-/// A checkpoint without rows is only such a file, in place of its directory.
 const LABEL_NAME: &str = "label";
 const UNPOISONED: &str = "no thread panics while it holds the lock";
 
@@ -44,10 +43,6 @@ impl Failure {
             stop_process(&error)
         })
     }
-}
-
-fn get_label_path(checkpoint_path: &Path) -> PathBuf {
-    if checkpoint_path.is_dir() { checkpoint_path.join(LABEL_NAME) } else { checkpoint_path.to_owned() }
 }
 
 /// Prepares the removal of a database's files. A scan that is still running keeps its tables open.
@@ -105,7 +100,7 @@ impl DiskStore {
         let mut labels = Vec::new();
         for name in files::list_names(&directory)? {
             let path = directory.join(&name);
-            match (u64::from_str_radix(&name, 16), files::read_value(&get_label_path(&path))) {
+            match (u64::from_str_radix(&name, 16), files::read_value(&path.join(LABEL_NAME))) {
                 (Ok(id), Ok(label)) => labels.push((CheckpointId(id), label)),
                 (Err(_), _) | (_, Err(StorageError::Damaged { .. })) => files::remove_path(&path)?,
                 (_, Err(error)) => return Err(error),
@@ -169,18 +164,10 @@ impl StateStore for DiskStore {
         self.failure.check(files::write_value(&path.join(LABEL_NAME), label));
     }
 
-    fn create_empty_checkpoint(&self, id: CheckpointId, label_parts: &[&[u8]]) {
-        self.failure.check(files::create_bytes_file(&self.get_checkpoint_path(id), label_parts));
-    }
-
-    fn read_label(&self, id: CheckpointId) -> Option<Vec<u8>> {
-        match files::read_value(&get_label_path(&self.get_checkpoint_path(id))) {
-            Err(error @ StorageError::Damaged { .. }) => {
-                tracing::warn!(%error, "a checkpoint cannot be served");
-                None
-            }
-            result => Some(self.failure.check(result)),
-        }
+    fn ingest_with_checkpoint(&self, mut rows: Box<dyn ChangeSet>, id: CheckpointId, label: &[u8]) {
+        let path = self.get_checkpoint_path(id);
+        self.failure.check(self.get_current().ingest_with_checkpoint(rows.as_mut(), &path));
+        self.failure.check(files::write_value(&path.join(LABEL_NAME), label));
     }
 
     fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)> {
@@ -200,7 +187,7 @@ impl StateStore for DiskStore {
     fn delete_checkpoint(&self, id: CheckpointId) {
         let path = self.get_checkpoint_path(id);
         self.failure
-            .check(files::remove_path(&get_label_path(&path)).and_then(|()| files::remove_path(&path)));
+            .check(files::remove_path(&path.join(LABEL_NAME)).and_then(|()| files::remove_path(&path)));
     }
 
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore> {
