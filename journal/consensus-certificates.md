@@ -57,4 +57,10 @@ rounds are excluded: the lost log has no vote for them, and under load one of th
 
 Instrumentation confirmed the cause: all four validators lacked the batch of vertex (68, 3), and the first three had reported
 ready with batches missing. Three versions of a `Cluster` test (one withheld batch, one wipe) passed without the fix too, and
-were not kept. Only the seed reproduces the bug.
+were not kept.
+
+That fix was incomplete. An author can collect votes and reveal the certificate later, so a validator cannot know which
+vertices carry its lost votes. The rule is now that the floor must have passed `min_round`: every such vertex is then executed
+or can never be committed. The recovering validator keeps an idle committee's rounds running until then. That is about 50
+rounds more per lost disk, and it replaced the scan of the DAG. We rejected voting only for vertices whose ancestors' batches
+are stored, because it would put a batch fetch on the path of every round.

@@ -34,7 +34,9 @@ of twenty validators, where one seed took 20 to 30 s.
 2. **A refusal names a request key but no body** (1 failure). One client had two bodies in flight under one id, one of
    them signed by a stranger, and `unknown_key` for that one ended both calls. No promise is broken, since that refusal
    is not final. Naming the signature would add 64 bytes to every refusal, so the behavior is documented instead. The
-   simulator accepts `unknown_key` only if the same client sent a doubtful body under that key.
+   simulator accepted `unknown_key` if the same client had sent a doubtful body under that key. That cost estimate was wrong:
+   only refusals by execution depend on the body, and they are rare. They now carry the signature, the others one more byte,
+   and the simulator is strict again.
 
 ## The leader scheduler
 
@@ -79,8 +81,23 @@ Seeds 0 to 99,999 ran on commit `1dba896`, and 29 failed. The 3,770 seeds before
 | 6 with `InvalidRequestExecuted` | The harness. The mutating client undid the flipped bit of a bad signature, so a valid request was missing from the history. Traced on two of them. | The harness is fixed |
 | 4412; probably 64675, 66780 and 40509, which look alike | A validator decided every block but never executed the first. It apparently waited for a batch that its peers lacked without reporting it as deleted, so it never asked for a snapshot. | Fixed: any stall of execution seeks a snapshot. 4412 passes; the others no longer reproduced on that commit. |
 | 47367 | A shard halted. A validator that its committee needed lacked a required bucket, and asked for another bucket, which nobody could serve, first. With the simulator's 600-byte chunks one request fills the download budget. | Fixed: urgent downloads go first. The seed passes on `1dba896` with only that change. |
-| Those stuck in `Copying`, all with every disk of the source replaced | Presumably the exported snapshot is gone from too many validators. Not traced. | Open. A new export after a state sync would fix it at the root. |
+| Those stuck in `Copying`, all with every disk of the source replaced | Presumably the exported snapshot is gone from too many validators. Not traced. | [Fixed](#lost-exports) |
 | 39920 | Wiped validators reported ready before they held the batches of uncommitted vertices, so replacing every disk in turn lost one. | [Fixed](consensus-certificates.md) |
 | 26401 and the rest | Not traced | They no longer reproduce, which any change of timing can cause |
 
 The run has not been repeated since these fixes.
+
+## Lost exports
+
+A state sync carries the current state and not the older snapshot that a move exports. A directed test confirmed that the move
+then stays in `Copying`.
+
+| Option | Result |
+|---|---|
+| Carry the exported snapshot in a state sync | Not built. It can add 3 GB to a recovery. |
+| Export again under the same move id | Not built. The destination needs a second manifest and a clean partition, which is what a new move is. |
+| Abort after a timeout in ledger time | Rejected. No timeout fits both a small bucket and 3 GB, and an idle shard has no time. |
+| f+1 validators attest to the loss, and the control state aborts | Chosen. It reuses the abort that the model checks. f validators cannot trigger it, and below f+1 reports, f+1 correct validators have the snapshot. |
+
+Reading the code for this showed a worse case that no seed had reached. If the destination's attesters also lose their disks in
+turn, `Ready` can require a copy that nobody has, and the shard stops. An attester is now ready only once it has its copy again.

@@ -56,6 +56,13 @@ Instead each record stores its distance from the durable end, and only a record 
 The header checksum covers the position, which invalidates the old contents of a reused segment, and a random salt, so that a peer
 cannot put a forged proof of damage into a batch.
 
+## After a failed sync
+
+Linux reports a failed write-back once, marks the pages clean and keeps them cached. A restart without a reboot therefore read
+records that the disk lacked, and its own sync had nothing to write. Recovery now rewrites the records after the durable end that
+the last record names, and then syncs. Dropping the cached pages first was rejected, because `POSIX_FADV_DONTNEED` is only advice.
+The test counts the rewritten bytes; no test makes a real device fail.
+
 ## A failure
 
 Tests that reopened a directory failed now and then with "in use by another process". Other tests were starting child processes, and a
