@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+pub mod batch_signing;
 pub mod coin;
 mod hash;
 mod hex_bytes;

@@ -31,7 +31,12 @@ impl Domain {
 
     /// Returns the bytes that Ed25519 signs for `digest`.
     pub fn encode_message(&self, digest: &Digest) -> Vec<u8> {
-        [&[self.0.len() as u8], self.0.as_slice(), &digest.0].concat()
+        [self.encode_prefix().as_slice(), &digest.0].concat()
+    }
+
+    /// Returns the signed bytes before the digest.
+    pub(crate) fn encode_prefix(&self) -> Vec<u8> {
+        [&[self.0.len() as u8], self.0.as_slice()].concat()
     }
 }
 

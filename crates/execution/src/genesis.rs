@@ -129,14 +129,14 @@ impl Span {
                 let previous_id = self.contents.get_derived_id(population, self.bucket, index);
                 while listed_accounts.next_if(|(id, _)| **id < previous_id).is_some() {}
             }
-            for index in self.indexes.clone() {
-                let id = self.contents.get_derived_id(population, self.bucket, index);
+            let get_id = |index| self.contents.get_derived_id(population, self.bucket, index);
+            let ids: Vec<_> = self.indexes.clone().map(get_id).collect();
+            for (&id, key) in ids.iter().zip(population.derive_public_keys(&ids)) {
                 while let Some((listed_id, account)) =
                     listed_accounts.next_if(|(listed_id, _)| **listed_id < id)
                 {
                     visit_account(*listed_id, account);
                 }
-                let key = population.derive_secret_key(id).public_key();
                 let balance = population.initial_balance;
                 visit_account(id, &Account { balance, key, recovery_key: None, is_frozen: false });
             }

@@ -4,7 +4,8 @@
 //! and class, ids therefore ascend with the ordinal, and genesis can be written without sorting.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::{SecretKey, hash_parts};
+use mojave_crypto::batch_signing::expand_keys;
+use mojave_crypto::{PublicKey, SecretKey, hash_parts};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::mix_bits;
@@ -15,6 +16,9 @@ pub const DERIVED_TICKET_TERMS: TicketTerms =
     TicketTerms { face_price: 5000, royalty_bps: 1000, resale_cap: 10_000 };
 /// The size of one wallet's key and value in the state store.
 pub const WALLET_ROW_BYTES: u64 = 63;
+
+/// The keys that are derived together.
+const KEY_BATCH_SIZE: usize = 256;
 
 const WALLET_CLASS: u8 = 0xf0;
 const PROMOTER_CLASS: u8 = 0xf1;
@@ -105,6 +109,12 @@ impl Population {
     /// Returns the key of a derived account. Anyone who reads genesis can compute it.
     pub fn derive_secret_key(&self, id: AccountId) -> SecretKey {
         SecretKey::from_seed(&self.derive_seed(id))
+    }
+
+    /// Iterates over the public keys of the derived accounts `ids`.
+    pub fn derive_public_keys(&self, ids: &[AccountId]) -> impl Iterator<Item = PublicKey> {
+        let expand_batch = |batch: &[AccountId]| expand_keys(batch.iter().map(|id| self.derive_seed(*id)));
+        ids.chunks(KEY_BATCH_SIZE).flat_map(expand_batch).map(|key| key.public_key)
     }
 
     /// Returns the RFC 8032 seed of [`Self::derive_secret_key`].

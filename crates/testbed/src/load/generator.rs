@@ -106,6 +106,9 @@ impl<'a> Generator<'a> {
         let mut next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
         let mut history_written_at = 0;
         let max_arrival_count = MAX_ARRIVALS_PER_MS * self.shared.turn_interval.div_ceil(1000);
+        // Growing the vector would stall the thread for as long as copying it takes.
+        let expected_count = self.shared.model.workload.estimate_request_count() * share;
+        self.result.samples.reserve((expected_count * 1.05) as usize);
         while next_arrival.is_some() || !self.calls.is_empty() || !self.delayed_duplicates.is_empty() {
             self.shared.require_active()?;
             self.read_clocks();

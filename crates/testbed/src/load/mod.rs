@@ -3,7 +3,6 @@
 mod generator;
 mod sample;
 mod sampling;
-mod signer;
 mod traffic;
 mod wallets;
 

@@ -1,0 +1,118 @@
+//! Derives keys and signs for many wallets at once. The results are bit for bit those of [`SecretKey`].
+//!
+//! It is only for the accounts of a test network, whose keys anyone can derive: it does not erase secrets from memory,
+//! and its portable backend does not run in constant time.
+//!
+//! [`SecretKey`]: crate::SecretKey
+
+#[cfg(target_arch = "x86_64")]
+mod base_table;
+#[cfg(target_arch = "x86_64")]
+mod field;
+mod portable;
+
+use curve25519_dalek::Scalar;
+use curve25519_dalek::scalar::clamp_integer;
+use sha2::{Digest as _, Sha512};
+
+use crate::{Digest, Domain, PublicKey, Signature};
+
+/// An RFC 8032 key after expansion.
+#[derive(Clone, Copy)]
+pub struct ExpandedKey {
+    scalar: Scalar,
+    prefix: [u8; 32],
+    pub public_key: PublicKey,
+}
+
+fn hash_wide(parts: &[&[u8]]) -> [u8; 64] {
+    parts.iter().fold(Sha512::new(), Sha512::chain_update).finalize().into()
+}
+
+/// Returns the compressed product of the base point and each scalar.
+fn multiply_base(scalars: &[Scalar]) -> Vec<[u8; 32]> {
+    if scalars.is_empty() {
+        return Vec::new();
+    }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512ifma") {
+        static TABLE: std::sync::OnceLock<base_table::BaseTable> = std::sync::OnceLock::new();
+        let scalars: Vec<_> = scalars.iter().map(Scalar::to_bytes).collect();
+        #[allow(
+            unsafe_code,
+            reason = "the functions are safe on a CPU with their target feature, which was detected"
+        )]
+        return unsafe { TABLE.get_or_init(|| base_table::BaseTable::new()).multiply(&scalars) };
+    }
+    portable::multiply_base(scalars)
+}
+
+/// Returns the key of each RFC 8032 seed.
+pub fn expand_keys(seeds: impl IntoIterator<Item = [u8; 32]>) -> Vec<ExpandedKey> {
+    let expand = |seed: [u8; 32]| {
+        let hash = hash_wide(&[&seed]);
+        let (halves, _) = hash.as_chunks();
+        (Scalar::from_bytes_mod_order(clamp_integer(halves[0])), halves[1])
+    };
+    let (scalars, prefixes): (Vec<_>, Vec<_>) = seeds.into_iter().map(expand).unzip();
+    let parts = multiply_base(&scalars).into_iter().zip(scalars).zip(prefixes);
+    parts
+        .map(|((point, scalar), prefix)| ExpandedKey { scalar, prefix, public_key: PublicKey(point) })
+        .collect()
+}
+
+/// Signs each digest with its key.
+pub fn sign_digests(domain: &Domain, items: &[(ExpandedKey, Digest)]) -> Vec<Signature> {
+    let prefix = domain.encode_prefix();
+    let derive_nonce = |(key, digest): &(ExpandedKey, Digest)| {
+        Scalar::from_bytes_mod_order_wide(&hash_wide(&[&key.prefix, &prefix, &digest.0]))
+    };
+    let nonces: Vec<_> = items.iter().map(derive_nonce).collect();
+    let parts = multiply_base(&nonces).into_iter().zip(nonces).zip(items);
+    let signatures = parts.map(|((commitment, nonce), (key, digest))| {
+        let challenge = hash_wide(&[&commitment, &key.public_key.0, &prefix, &digest.0]);
+        let response = nonce + Scalar::from_bytes_mod_order_wide(&challenge) * key.scalar;
+        let mut signature = Signature([0; 64]);
+        signature.0[..32].copy_from_slice(&commitment);
+        signature.0[32..].copy_from_slice(response.as_bytes());
+        signature
+    });
+    signatures.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{SecretKey, hash_parts};
+
+    #[test]
+    fn keys_and_signatures_equal_those_of_a_single_signer() {
+        let domain = Domain::new("test:", &Digest([3; 32]));
+        for count in [0, 1, 7, 8, 9, 2000_u32] {
+            let digests: Vec<_> =
+                (0..count).map(|index| hash_parts(&[&(count + index).to_le_bytes()])).collect();
+            let keys = expand_keys(digests.iter().map(|digest| digest.0));
+            let items: Vec<_> = keys.into_iter().zip(digests).collect();
+            let signatures = sign_digests(&domain, &items);
+            assert_eq!(signatures.len(), count as usize);
+            for ((key, digest), signature) in items.iter().zip(signatures) {
+                let expected = SecretKey::from_seed(&digest.0);
+                assert_eq!(
+                    (key.public_key, signature),
+                    (expected.public_key(), expected.sign(&domain, digest))
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn both_backends_multiply_extreme_scalars_correctly() {
+        let scalars = [0, 1, 15, 16, 2047, 2048, u128::from(u64::MAX), u128::MAX].map(Scalar::from);
+        let scalars =
+            [scalars, scalars.map(|scalar| -scalar), scalars.map(|scalar| scalar * scalar)].concat();
+        let multiply = |scalar| curve25519_dalek::EdwardsPoint::mul_base(scalar).compress().0;
+        let expected: Vec<_> = scalars.iter().map(multiply).collect();
+        assert_eq!(multiply_base(&scalars), expected);
+        assert_eq!(portable::multiply_base(&scalars), expected);
+    }
+}
