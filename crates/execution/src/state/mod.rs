@@ -6,6 +6,7 @@
 mod account_cache;
 mod accounts;
 mod bucket;
+mod evicted_records;
 pub mod keys;
 mod preload;
 mod record_cache;

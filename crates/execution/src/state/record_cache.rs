@@ -10,11 +10,14 @@ use hashbrown::{HashMap, HashTable};
 use mojave_types::storage::Partition;
 use mojave_types::{Height, RequestKey};
 
+use super::evicted_records::EvictedRecords;
 use super::keys::RowKey;
 
 const SLICE_MS: u64 = 128;
 /// Clients are expected to send ids younger than this, so evicting them makes new requests read the disk.
 const MIN_AGE_MS: u64 = 2000;
+/// The filters of evicted records may take the budget of the cache divided by this, in addition to it.
+const FILTER_BUDGET_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct RecordRow {
@@ -120,6 +123,7 @@ pub struct RecordCache {
     hasher: RandomState,
     /// No record with this id time or a later one was evicted.
     complete_from_ms: u64,
+    evicted: EvictedRecords,
     /// The size of the rows from `insert_stored` since the last eviction.
     loaded_bytes: usize,
 }
@@ -175,8 +179,14 @@ impl RecordCache {
         true
     }
 
-    pub fn get_complete_from_ms(&self) -> u64 {
-        self.complete_from_ms
+    /// Returns false only if the record of `key` was never evicted.
+    #[inline]
+    pub fn may_be_evicted(&self, partition: Partition, key: RequestKey) -> bool {
+        let time_ms = key.id.timestamp_ms();
+        time_ms < self.complete_from_ms
+            && self
+                .evicted
+                .may_contain((time_ms / SLICE_MS + 1) * SLICE_MS, hash_key(&self.hasher, partition, key))
     }
 
     /// Removes rows written at or below `evictable_height`, oldest id first, while their age is above `max_age_ms`
@@ -203,9 +213,12 @@ impl RecordCache {
                 let remainder = slice.copy_newer_rows(&self.hasher, evictable_height);
                 size_bytes = size_bytes - slice.get_size_bytes() + remainder.get_size_bytes();
                 self.complete_from_ms = self.complete_from_ms.max(end_ms);
+                let hashes = slice.rows.iter().map(|row| hash_key(&self.hasher, row.partition, row.key));
+                self.evicted.insert(end_ms, hashes);
                 *slice = remainder;
             }
         }
         self.slices.retain(|_, slice| !slice.rows.is_empty());
+        self.evicted.trim(ledger_time_ms, max_bytes / FILTER_BUDGET_DIVISOR);
     }
 }

@@ -21,7 +21,7 @@ impl State {
         let info = &self.cache_info[bucket.index()];
         let cached_from_ms =
             info.inherited_record_end_ms.min(info.loaded_records_from_ms.unwrap_or(u64::MAX));
-        if time_ms >= cached_from_ms.max(self.records.get_complete_from_ms()) {
+        if time_ms >= cached_from_ms && !self.records.may_be_evicted(state.partition, key) {
             return None;
         }
         self.store.get(RowKey::for_record(state.partition, key).as_bytes()).as_deref().map(decode_record)
