@@ -12,14 +12,18 @@ use rand_chacha::ChaCha12Rng;
 
 use super::health::Health;
 use super::latency::{LatencyEstimate, compute_backoff};
+use super::liveness::{Liveness, PING_ID, PingStatus};
 use super::routing::Routes;
 use super::send_queue::SendQueue;
-use super::timers::Timers;
+use super::timers::{Timer, Timers};
 use crate::{ClientConfig, ClientCounters, ClientError, ClientEvent};
 
 /// The delay after a first refusal. It doubles with each further one.
 const MIN_REFUSAL_DELAY: Micros = 40_000;
 const MAX_REFUSAL_DELAY: Micros = 2_000_000;
+/// A bucket is unavailable for a few commits, so this many refusals during a move are retried without backoff.
+const MAX_MOVE_POLL_COUNT: u8 = 12;
+const MOVE_POLL_DELAY: Micros = 5000;
 /// One turn sends this many submissions and watches to one validator of a shard before it takes the next.
 const MAX_RUN_LENGTH: usize = 32;
 
@@ -28,6 +32,7 @@ pub struct ShardState {
     run: Option<(ValidatorIndex, usize)>,
     pub write_health: Health,
     pub read_health: Health,
+    pub liveness: Liveness,
     /// From the newest verified header, which has `newest_height`.
     pub eligible: ValidatorSet,
     pub newest_height: Height,
@@ -69,6 +74,7 @@ impl Context {
             run: None,
             write_health: create_health(),
             read_health: create_health(),
+            liveness: Liveness::new(size),
             eligible: size.members(),
             newest_height: 0,
             last_heard_at: None,
@@ -104,6 +110,42 @@ impl Context {
         self.frames.push((to, self.frame_bytes.len()));
     }
 
+    /// Sends a `Submit` or `Watch`, and the pings that are due in its shard.
+    pub fn send_subscription(&mut self, to: ValidatorId, message: &ClientMessage) {
+        self.send(to, message);
+        let state = &mut self.shards[to.shard.index()];
+        // A save takes about three block intervals.
+        let max_silence = state.save_latency.get_mean().unwrap_or(self.config.initial_retry_timeout) / 3;
+        let pinged = if state.liveness.record_send(to.index, max_silence, self.now) {
+            Some(to.index)
+        } else if state.run.is_some_and(|(_, length)| length == 1) {
+            state.liveness.start_repeat(self.now)
+        } else {
+            None
+        };
+        if let Some(index) = pinged {
+            let validator = ValidatorId { index, ..to };
+            let timeout = state.liveness.get_timeout(&self.config);
+            self.timers.schedule(self.now.saturating_add(timeout), Timer::Ping(validator));
+            self.send(validator, &ClientMessage::ProbeHeight { id: PING_ID });
+        }
+    }
+
+    pub fn check_ping(&mut self, validator: ValidatorId) {
+        let liveness = &mut self.shards[validator.shard.index()].liveness;
+        match liveness.check_ping(validator.index, &self.config, self.now) {
+            PingStatus::Expired => _ = self.failed_validators.insert(validator),
+            PingStatus::Undecided(time) => self.timers.schedule(time, Timer::Ping(validator)),
+            PingStatus::Closed => {}
+        }
+    }
+
+    /// Returns the eligible validators of `shard` whose ping is not late.
+    fn list_preferred(&self, shard: ShardId) -> ValidatorSet {
+        let state = &self.shards[shard.index()];
+        ValidatorSet(state.eligible.0 & state.liveness.list_responsive(&self.config, self.now).0)
+    }
+
     pub fn send_raw(&mut self, to: ValidatorId, frame: &[u8]) {
         self.frame_bytes.extend_from_slice(frame);
         self.frames.push((to, self.frame_bytes.len()));
@@ -124,13 +166,15 @@ impl Context {
         if *tried == self.network.committee_size.members() {
             *tried = ValidatorSet::default();
         }
-        let state = &mut self.shards[shard.index()];
+        let state = &self.shards[shard.index()];
         let run = state.run.filter(|(index, length)| {
             *length < MAX_RUN_LENGTH && !tried.contains(*index) && !state.write_health.is_suspect(*index)
         });
-        let (index, length) =
-            run.unwrap_or_else(|| (state.write_health.choose(state.eligible, *tried).unwrap_or_default(), 0));
-        state.run = Some((index, length + 1));
+        let (index, length) = run.unwrap_or_else(|| {
+            let preferred = self.list_preferred(shard);
+            (self.shards[shard.index()].write_health.choose(preferred, *tried).unwrap_or_default(), 0)
+        });
+        self.shards[shard.index()].run = Some((index, length + 1));
         tried.insert(index);
         ValidatorId { shard, index }
     }
@@ -138,10 +182,11 @@ impl Context {
     /// Chooses a validator to replace `failed`. Validators that fell silent at the same time may not be suspects
     /// yet, so it prefers those that have answered since.
     pub fn choose_replacement(&mut self, failed: ValidatorId, tried: &mut ValidatorSet) -> ValidatorId {
+        let responsive = self.list_preferred(failed.shard);
         let state = &mut self.shards[failed.shard.index()];
         let margin = state.save_latency.get_mean().unwrap_or(0) / 4;
         let preferred =
-            ValidatorSet(state.write_health.list_more_recent(failed.index, margin).0 & state.eligible.0);
+            ValidatorSet(state.write_health.list_more_recent(failed.index, margin).0 & responsive.0);
         let is_usable = preferred.len() >= self.network.committee_size.weak_quorum();
         match is_usable.then(|| state.write_health.choose(preferred, *tried)).flatten() {
             Some(index) => {
@@ -182,8 +227,13 @@ impl Context {
     /// Returns the delay after `refusal`, which follows `earlier_count` others. The backoff bounds the
     /// validator's hint on both sides, so that one validator can neither stall a call nor make it spin.
     pub fn compute_refusal_delay(&mut self, refusal: Refusal, earlier_count: u8) -> Micros {
-        let backoff = compute_backoff(MIN_REFUSAL_DELAY, earlier_count, MAX_REFUSAL_DELAY);
+        let is_moving = matches!(refusal, Refusal::Migrating { .. } | Refusal::WrongShard { .. });
+        let doubling_count = earlier_count.saturating_sub(if is_moving { MAX_MOVE_POLL_COUNT } else { 0 });
+        let backoff = compute_backoff(MIN_REFUSAL_DELAY, doubling_count, MAX_REFUSAL_DELAY);
         let delay = match refusal {
+            _ if is_moving && earlier_count < MAX_MOVE_POLL_COUNT => {
+                MOVE_POLL_DELAY * u64::from(earlier_count > 0)
+            }
             // One validator may be alone in being behind, so the first retry goes to another at once.
             Refusal::Overloaded { retry_after_ms } if earlier_count > 0 => {
                 (Micros::from(retry_after_ms) * 1000).clamp(backoff, 2 * backoff)

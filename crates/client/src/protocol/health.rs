@@ -21,6 +21,8 @@ struct ValidatorHealth {
     /// The send time of the newest message that it answered.
     answered_sent_at: Option<Micros>,
     miss_score: u32,
+    /// Whether its unanswered messages were sent elsewhere during the current suspicion.
+    is_abandoned: bool,
     strike_count: u8,
     /// When it last became, or ceased to be, a suspect.
     changed_at: Micros,
@@ -128,6 +130,14 @@ impl Health {
             ..ValidatorHealth::default()
         };
         true
+    }
+
+    /// Returns true once per suspicion, when it has lasted for `duration` without a late answer.
+    pub fn try_abandon(&mut self, validator: ValidatorIndex, duration: Micros, now: Micros) -> bool {
+        let health = &mut self.validators[validator.index()];
+        self.suspects.contains(validator)
+            && now.saturating_sub(health.changed_at) >= duration
+            && !std::mem::replace(&mut health.is_abandoned, true)
     }
 
     /// Returns a suspect that is due for a test, to which the caller sends a duplicate identified by `token`.

@@ -8,6 +8,7 @@ mod context;
 mod follower;
 mod health;
 mod latency;
+mod liveness;
 mod procedures;
 mod reads;
 mod reply;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 pub use certificates::CertificateCache;
 use context::Context;
 use follower::Follower;
+use liveness::PING_ID;
 use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, ShardId, ValidatorId};
 use procedures::{Continuation, Procedure};
 use reads::{Reads, Target};
@@ -91,7 +93,9 @@ impl ClientCore {
         if context.network.get_validator(from).is_none() {
             return;
         }
-        context.shards[from.shard.index()].last_heard_at = Some(context.now);
+        let shard = &mut context.shards[from.shard.index()];
+        shard.last_heard_at = Some(context.now);
+        shard.liveness.record_frame(from.index, context.now);
         let Some(message) = decode_reply(frame) else { return context.report_invalid_reply(from) };
         match message {
             ServerMessage::Entries { certificate, entries, proof } => {
@@ -100,6 +104,9 @@ impl ClientCore {
             }
             ServerMessage::Refused { key, account, signature, refusal } => {
                 self.submissions.handle_refusal(from, key, account, signature, refusal, context);
+            }
+            ServerMessage::Height { id: PING_ID, .. } => {
+                context.shards[from.shard.index()].liveness.record_ping_reply(from.index, context.now);
             }
             ServerMessage::Height { id, executed } => self.reads.handle_height(from, id, executed, context),
             ServerMessage::Answers { id, answers } => {
@@ -179,6 +186,7 @@ impl ClientCore {
         match timer {
             Timer::Submission(call) => self.submissions.handle_timer(call, context),
             Timer::DelayedRead(call) => self.reads.enqueue(call),
+            Timer::Ping(validator) => context.check_ping(validator),
             Timer::Probe(id) => self.reads.handle_probe_timer(id, context),
             Timer::ReadBatch(id) => self.reads.handle_batch_timer(id, context),
             Timer::Follower(call) => {

@@ -1,25 +1,38 @@
 //! Holds submissions back while a shard is overloaded, and releases them as fast as it answers.
 //!
 //! Retrying each refused request on its own timer makes the load on the client and the shard grow with the backlog,
-//! until nothing settles. The newest submission goes first, so that latency is normal as soon as the overload ends.
+//! until nothing settles. New submissions go first, and the backlog gets only the capacity that they leave at a normal
+//! latency. So latency is normal as soon as the overload ends.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use mojave_types::Micros;
 
 use crate::CallId;
 
-/// One release costs this much credit and one answer earns one more, so the rate grows by an eighth per round trip.
-const RELEASE_COST: usize = 8;
+/// One release costs this much credit. An answer earns one more or one less, so the number in flight changes by an
+/// eighth per round trip.
+const RELEASE_COST: i64 = 8;
+/// Answers come in bursts. Between them, this many new submissions are sent on the credit of the next burst.
+const MAX_BORROWED_COUNT: i64 = 1024;
 /// This many submissions per interval are released without answers, which restarts a shard that answered none.
-const PROBE_COUNT: usize = 32;
+const PROBE_COUNT: i64 = 32;
 const PROBE_INTERVAL: Micros = 20_000;
+/// A submission older than this is part of the backlog, which is released oldest first.
+const MAX_NEW_AGE: Micros = 1_000_000;
+/// The base latency may rise by the elapsed time divided by this, so that it follows a route that became longer.
+const BASE_DRIFT_DIVISOR: Micros = 1000;
 
 #[derive(Default)]
 pub struct SendQueue {
-    calls: BTreeSet<CallId>,
-    credit: usize,
+    /// The start time of each call.
+    calls: BTreeMap<CallId, Micros>,
+    credit: i64,
     next_probe_at: Micros,
+    /// The lowest mean latency, and when it was measured.
+    base_latency: Option<(Micros, Micros)>,
+    /// Until this time, new submissions alone exceed the capacity.
+    saturated_until: Micros,
 }
 
 impl SendQueue {
@@ -27,22 +40,55 @@ impl SendQueue {
         self.calls.is_empty()
     }
 
-    pub fn push(&mut self, call: CallId, now: Micros) {
+    pub fn push(&mut self, call: CallId, started_at: Micros, now: Micros) {
         if self.calls.is_empty() {
             (self.credit, self.next_probe_at) = (0, now.saturating_add(PROBE_INTERVAL));
         }
-        self.calls.insert(call);
+        self.calls.insert(call, started_at);
     }
 
-    /// Notes that the shard has saved a submission.
-    pub fn record_answer(&mut self) {
-        self.credit = self.credit.saturating_add(RELEASE_COST + 1);
+    /// Returns whether a submission may be sent without waiting in the queue.
+    pub fn try_bypass(&mut self, started_at: Micros, now: Micros) -> bool {
+        if self.is_empty() {
+            return true;
+        }
+        if now.saturating_sub(started_at) > MAX_NEW_AGE {
+            return false;
+        }
+        let has_credit = self.credit > -MAX_BORROWED_COUNT * RELEASE_COST;
+        if has_credit {
+            self.credit -= RELEASE_COST;
+        } else {
+            self.saturated_until = now.saturating_add(MAX_NEW_AGE);
+        }
+        has_credit
     }
 
-    /// Drops the calls before `oldest_call`, which have ended.
-    pub fn remove_before(&mut self, oldest_call: CallId) {
-        while self.calls.first().is_some_and(|call| *call < oldest_call) {
-            self.calls.pop_first();
+    fn get_base_latency(&self, now: Micros) -> Micros {
+        self.base_latency
+            .map_or(Micros::MAX, |(base, time)| base + now.saturating_sub(time) / BASE_DRIFT_DIVISOR)
+    }
+
+    /// Notes that the shard has saved a submission after `latency`, which makes the moving average `mean_latency`.
+    pub fn record_answer(&mut self, latency: Micros, mean_latency: Micros, now: Micros) {
+        if mean_latency < self.get_base_latency(now) {
+            self.base_latency = Some((mean_latency, now));
+        }
+        if !self.is_empty() {
+            // Under saturation only refusals limit the rate, since large batches give the most goodput.
+            let may_grow = now < self.saturated_until || latency <= self.get_base_latency(now) * 3 / 2;
+            self.credit += RELEASE_COST + if may_grow { 1 } else { -1 };
+            if !may_grow {
+                self.next_probe_at = now.saturating_add(mean_latency);
+            }
+        }
+    }
+
+    /// Drops the calls that are so close to their `timeout` that sending them would waste capacity.
+    pub fn remove_expiring(&mut self, timeout: Micros, now: Micros) {
+        let is_expiring = |started_at: &Micros| now.saturating_sub(*started_at) > timeout - timeout / 16;
+        while let Some(oldest) = self.calls.first_entry().filter(|oldest| is_expiring(oldest.get())) {
+            oldest.remove();
         }
     }
 
@@ -53,8 +99,13 @@ impl SendQueue {
             self.credit += PROBE_COUNT * RELEASE_COST;
             self.next_probe_at = now.saturating_add(PROBE_INTERVAL);
         }
+        if self.credit < RELEASE_COST {
+            return None;
+        }
         self.credit -= RELEASE_COST;
-        self.calls.pop_last()
+        let newest =
+            self.calls.last_entry().filter(|newest| now.saturating_sub(*newest.get()) <= MAX_NEW_AGE);
+        newest.map(|newest| newest.remove_entry()).or_else(|| self.calls.pop_first()).map(|(call, _)| call)
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
@@ -66,19 +117,58 @@ impl SendQueue {
 mod tests {
     use super::*;
 
-    #[test]
-    fn answers_release_the_newest_calls_and_probes_need_none() {
+    const NORMAL_LATENCY: Micros = 200_000;
+    const NOW: Micros = 10_000_000;
+
+    /// Returns a queue whose calls 0 to 9,999 are old.
+    fn create_backlog() -> SendQueue {
         let mut queue = SendQueue::default();
-        (0..100).for_each(|call| queue.push(CallId(call), 0));
-        assert_eq!(queue.release(0), None);
+        queue.record_answer(NORMAL_LATENCY, NORMAL_LATENCY, 0);
+        (0..10_000).for_each(|call| queue.push(CallId(call), 0, NOW));
+        queue
+    }
 
-        (0..8).for_each(|_| queue.record_answer());
-        let released: Vec<_> = std::iter::from_fn(|| queue.release(0)).map(|call| call.0).collect();
-        assert_eq!(released, [99, 98, 97, 96, 95, 94, 93, 92, 91]);
+    fn release_after_answers(queue: &mut SendQueue, answer_count: usize, latency: Micros) -> Vec<u64> {
+        (0..answer_count).for_each(|_| queue.record_answer(latency, latency, NOW));
+        std::iter::from_fn(|| queue.release(NOW)).map(|call| call.0).collect()
+    }
 
-        assert_eq!(queue.next_deadline(), Some(PROBE_INTERVAL));
-        assert_eq!(std::iter::from_fn(|| queue.release(PROBE_INTERVAL)).count(), PROBE_COUNT);
-        queue.remove_before(CallId(100));
+    #[test]
+    fn answers_release_new_calls_and_then_the_oldest() {
+        let mut queue = create_backlog();
+        (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));
+        assert_eq!(queue.release(NOW), None);
+        assert_eq!(release_after_answers(&mut queue, 4, NORMAL_LATENCY), [10_001, 10_000, 0, 1]);
+        queue.remove_expiring(2 * NOW, NOW);
+        assert!(!queue.is_empty());
+        queue.remove_expiring(NOW + NORMAL_LATENCY, NOW);
         assert_eq!(queue.next_deadline(), None);
+    }
+
+    #[test]
+    fn backlog_rate_grows_at_normal_latency_and_shrinks_above_it() {
+        let mut queue = create_backlog();
+        assert_eq!(release_after_answers(&mut queue, 80, NORMAL_LATENCY).len(), 90);
+        assert_eq!(release_after_answers(&mut queue, 80, 2 * NORMAL_LATENCY).len(), 70);
+        assert_eq!(queue.next_deadline(), Some(NOW + 2 * NORMAL_LATENCY));
+    }
+
+    #[test]
+    fn new_calls_borrow_from_the_backlog_and_saturation_lifts_the_latency_target() {
+        let mut queue = create_backlog();
+        assert!(!queue.try_bypass(0, NOW));
+        let bypass_count = (0..5000).filter(|_| queue.try_bypass(NOW, NOW)).count();
+        assert_eq!(bypass_count, MAX_BORROWED_COUNT as usize);
+        assert_eq!(
+            release_after_answers(&mut queue, bypass_count, 4 * NORMAL_LATENCY).len(),
+            bypass_count / 8
+        );
+    }
+
+    #[test]
+    fn probes_need_no_answers() {
+        let mut queue = create_backlog();
+        assert_eq!(queue.next_deadline(), Some(NOW + PROBE_INTERVAL));
+        assert_eq!(std::iter::from_fn(|| queue.release(NOW + PROBE_INTERVAL)).count(), PROBE_COUNT as usize);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::Micros;
+use mojave_types::{Micros, ValidatorId};
 
 use crate::CallId;
 
@@ -13,6 +13,7 @@ const RESOLUTION: Micros = 4000;
 pub enum Timer {
     Submission(CallId),
     DelayedRead(CallId),
+    Ping(ValidatorId),
     Probe(u64),
     ReadBatch(u64),
     Follower(CallId),

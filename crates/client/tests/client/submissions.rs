@@ -4,7 +4,7 @@ use mojave_client::{ClientConfig, ClientError, ClientEvent};
 use mojave_types::*;
 
 use crate::ledger::UNKNOWN_ACCOUNT_PREFIX;
-use crate::world::{Behavior, World, build_account};
+use crate::world::{Behavior, ONE_WAY_DELAY, World, build_account};
 
 /// The slowest cross-shard transfer of the model without faults.
 const NORMAL_LATENCY: Micros = 400_000;
@@ -99,6 +99,7 @@ fn faulty_validators_delay_only_the_requests_sent_before_they_are_detected() {
     let overloaded = Refusal::Overloaded { retry_after_ms: u32::MAX };
     let behaviors = [
         Behavior::Silent,
+        Behavior::OnlyProbe,
         Behavior::Down,
         Behavior::OnlyWatch,
         Behavior::ForgeCertificate,
@@ -182,6 +183,34 @@ fn stalled_shard_causes_no_retry_storm() {
     let submit_count = count_submits(&world, None);
     println!("{submit_count} submissions for 6000 requests");
     assert!(submit_count < 6700);
+}
+
+#[test]
+fn silent_validators_are_replaced_while_their_shard_is_stalled() {
+    let mut world = World::new();
+    world.run_transfers(1000);
+    world.set_behavior(2, Behavior::Silent);
+    world.sent.clear();
+    let stall = 600_000;
+    world.stalled_until = world.now + stall;
+    let latencies = world.run_transfers(600);
+    assert!(latencies[599] < stall + NORMAL_LATENCY, "{}", latencies[599]);
+    // Without pings, it would get a tenth of them.
+    assert!(count_submits(&world, Some(0)) < 20);
+}
+
+#[test]
+fn submission_follows_the_end_of_a_move_within_a_round_trip() {
+    for unavailable in (100_000..700_000).step_by(50_000) {
+        let mut world = World::new();
+        world.set_behavior(10, Behavior::Refuse(Refusal::Migrating { retry_after_ms: 50 }));
+        let request = world.sign_transfer(build_account(1, 0), build_account(2, 2));
+        world.core.submit(request, world.now).unwrap();
+        world.run_for(unavailable);
+        world.behaviors.clear();
+        world.run_for(2 * ONE_WAY_DELAY + NORMAL_LATENCY / 2);
+        assert_eq!(world.core.count_in_flight(), 0, "{unavailable}");
+    }
 }
 
 #[test]
@@ -326,6 +355,7 @@ fn duplicate_goes_to_another_validator() {
         let validator = world.core.send_duplicate(&request, world.now);
         world.sent.clear();
         world.run_for(1000);
+        world.sent.retain(|(_, message)| matches!(message, ClientMessage::Submit(_)));
         assert!(world.sent[0].0 != validator && world.sent[1] == (validator, ClientMessage::Submit(request)));
     }
 }

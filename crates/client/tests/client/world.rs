@@ -17,6 +17,8 @@ const TICK: Micros = 1000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behavior {
     Silent,
+    /// Answers height probes, and so pings, but nothing else.
+    OnlyProbe,
     /// Every frame for it causes a failed dial.
     Down,
     Refuse(Refusal),
@@ -184,6 +186,7 @@ impl World {
         let ledger = &self.ledgers[to.shard.index()];
         let reply = match (message, behavior) {
             (_, Some(Behavior::Silent)) => return,
+            (ClientMessage::Submit(_) | ClientMessage::Watch { .. }, Some(Behavior::OnlyProbe)) => return,
             (_, Some(Behavior::Down)) => {
                 return self.to_client.entry(self.now + ONE_WAY_DELAY).or_default().push((to, None));
             }
@@ -312,7 +315,7 @@ impl World {
             let proof = tree.build_multi_proof(indexes.into_iter().collect());
             let mut certificate = block.certificate.clone();
             match self.behaviors.get(&validator) {
-                Some(Behavior::Silent | Behavior::Down) => continue,
+                Some(Behavior::Silent | Behavior::OnlyProbe | Behavior::Down) => continue,
                 Some(Behavior::CorruptSignatures) => certificate.signatures[0].0[0] ^= 1,
                 Some(Behavior::AlterEntries) => entries[0].status = Status::Rejected(RejectCode::Expired),
                 _ => {}

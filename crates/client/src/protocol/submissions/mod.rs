@@ -124,6 +124,10 @@ impl Submissions {
         let Some(tree) = proof.verify(leaves.collect(), &certificate.header.entries_root) else {
             return context.report_invalid_reply(from);
         };
+        // A short loop of independent look-ups overlaps their cache misses, which cost more than the work below.
+        let calls: Vec<_> = entries.iter().filter_map(|entry| self.by_key.get(&entry.key)).collect();
+        let submissions: Vec<_> = calls.into_iter().filter_map(|call| self.calls.get(call)).collect();
+        submissions.into_iter().for_each(|submission| submission.load_into_cache());
         let mut saved_calls = Vec::new();
         // A request's later entry comes first, so a final one ends the call without a `Saved` event.
         for (offset, entry) in entries.into_iter().enumerate().rev() {
@@ -194,9 +198,8 @@ impl Submissions {
             let error = context.build_timeout_error(oldest.get_awaited_shard(context), oldest.last_refusal);
             self.finish(oldest.call, Err(error), context);
         }
-        let oldest_call = self.calls.keys().next().copied().unwrap_or(CallId(u64::MAX));
         for shard_index in 0..context.shards.len() {
-            context.shards[shard_index].send_queue.remove_before(oldest_call);
+            context.shards[shard_index].send_queue.remove_expiring(context.config.timeout, context.now);
             while let Some(call) = context.shards[shard_index].send_queue.release(context.now) {
                 self.calls.get_mut(&call).into_iter().for_each(|submission| submission.release(context));
             }

@@ -92,9 +92,6 @@ impl Submission {
         let is_prompt = state.save_latency.get_mean().is_none_or(|mean| age < mean * 3 / 4);
         let is_replay = entry.step == Step::Replay;
         let is_current = leg.current.validator == from;
-        if self.is_submit(role) {
-            state.send_queue.record_answer();
-        }
         match leg.previous {
             previous if self.is_submit(role) && is_current => {
                 // A client with one request at a time has no other evidence of silence than a successful resend.
@@ -112,6 +109,9 @@ impl Submission {
                 state.write_health.record_late_answer(from.index, now);
             }
             _ => {}
+        }
+        if self.is_submit(role) {
+            state.send_queue.record_answer(age, state.save_latency.get_mean().unwrap_or(age), now);
         }
         // The previous validator refused what this one served, or had the watched entry and kept it.
         let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;

@@ -21,6 +21,7 @@ pub struct Submission {
     pub call: CallId,
     pub key: RequestKey,
     pub digest: Digest,
+    started_at: Micros,
     pub deadline: Micros,
     /// The next older call with the same key.
     pub next_with_key: Option<CallId>,
@@ -50,6 +51,7 @@ impl Submission {
             call,
             key,
             digest,
+            started_at: 0,
             deadline: Micros::MAX,
             next_with_key: None,
             last_refusal: None,
@@ -68,6 +70,7 @@ impl Submission {
         let body = &request.request;
         let mut submission =
             Self::new(call, body.key, body.compute_digest(), body.operation.get_counterparty());
+        submission.started_at = context.now;
         submission.deadline = context.add_to_now(context.config.timeout);
         submission.is_round_trip = body.operation.is_round_trip();
         submission.has_recipient &= !submission.is_round_trip;
@@ -94,6 +97,20 @@ impl Submission {
         (submission.deadline, submission.saved_at) = (deadline, context.now);
         submission.watch_idle_legs(context);
         submission
+    }
+
+    /// Reads the fields that an answer needs, which span several cache lines.
+    pub fn load_into_cache(&self) {
+        let [sender, recipient] =
+            self.legs.each_ref().map(|leg| (leg.due_at, leg.state, leg.previous.is_some()));
+        std::hint::black_box((
+            sender,
+            recipient,
+            self.digest.0[0],
+            self.is_saved(),
+            self.next_with_key,
+            self.timer_at,
+        ));
     }
 
     pub fn get_sender_validator(&self) -> ValidatorId {
@@ -134,7 +151,7 @@ impl Submission {
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
-        context.shards[shard.index()].send_queue.push(self.call, context.now);
+        context.shards[shard.index()].send_queue.push(self.call, self.started_at, context.now);
     }
 
     /// Sends the `Submit` if it is still queued.
@@ -148,8 +165,8 @@ impl Submission {
         let is_submit = self.is_submit(role);
         let leg = &mut self.legs[role as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
-        if is_submit && leg.state != LegState::Queued && !context.shards[shard.index()].send_queue.is_empty()
-        {
+        let queue = &mut context.shards[shard.index()].send_queue;
+        if is_submit && leg.state != LegState::Queued && !queue.try_bypass(self.started_at, context.now) {
             return self.enqueue(shard, context);
         }
         let validator = if leg.is_waiting() && leg.current.validator.shard == shard {
@@ -159,11 +176,12 @@ impl Submission {
         };
         leg.start_attempt(validator, context.now);
         let Some(request) = self.request.as_ref().filter(|_| role == Role::Sender) else {
-            context.send(validator, &ClientMessage::Watch { key: self.key, account: leg.account });
+            context
+                .send_subscription(validator, &ClientMessage::Watch { key: self.key, account: leg.account });
             return self.start_watch_timer(role, context);
         };
         let message = ClientMessage::Submit(request.clone());
-        context.send(validator, &message);
+        context.send_subscription(validator, &message);
         let state = &mut context.shards[shard.index()];
         let expected = state.save_latency.get_expected(&context.config);
         let excluded = ValidatorSet::from_iter([validator.index]);
@@ -252,7 +270,9 @@ impl Submission {
     fn blame_silent_validator(&self, context: &mut Context) {
         let attempt = self.legs[Role::Sender as usize].current;
         let index = attempt.validator.index;
-        let health = &mut context.shards[attempt.validator.shard.index()].write_health;
+        let state = &mut context.shards[attempt.validator.shard.index()];
+        let margin = state.save_latency.get_margin(&context.config);
+        let health = &mut state.write_health;
         if health.list_answered_since(attempt.sent_at.saturating_add(1)).contains(index) {
             return health.record_miss(index, context.now);
         }
@@ -260,8 +280,11 @@ impl Submission {
         // 2f validators have answered later submissions.
         let answered_count = health.list_answered_since(attempt.sent_at).len();
         if answered_count < 2 * context.network.committee_size.max_faulty() {
-            health.record_miss(index, context.now);
-        } else if health.suspect(index, context.now) {
+            return health.record_miss(index, context.now);
+        }
+        // An honest validator whose vertex missed a commit usually answers with the next one.
+        health.suspect(index, context.now);
+        if health.try_abandon(index, margin, context.now) {
             context.failed_validators.insert(attempt.validator);
         }
     }
