@@ -53,6 +53,51 @@ fewer watches are open on a validator at the moment it falls silent, which moves
 stayed, because the final answer then does not depend on the sender's validator answering promptly. The two were not
 compared on real processes.
 
+## What the slowest 1% wait for
+
+We traced every message of every request: 4 shards of 10, 12,000 requests/s for 9 s, a promoter at 20%, and 2 validators per
+committee that start to withhold at 5 s. We expected the client's timeouts to dominate. They do not.
+
+| Client | p99, ms | p99 without the requests that left a withholder | Their share of the slowest 1% | Wait of a lost submission, p50 / p99 |
+|---|---|---|---|---|
+| Timeouts and suspects | 1,378, 1,211 | 1,313, 1,170 | 36%, 18% | 225 / 377, 247 / 1,050 |
+| With pings | 1,165, 1,357 | 1,113, 1,322 | 26%, 9% | 212 / 384, 252 / 409 |
+
+The others waited for honest validators, whose commits stalled. So no client could have lowered this p99 by more than 35 to 65 ms. When
+one validator was killed, the closed connection moved its requests at once, and the slow requests again waited for commits. During moves,
+the slow requests were mostly purchases with no refusal and no resend.
+
+## Pings
+
+The timeouts need a later request to be answered, so they wait while the shard is stalled, and the start of withholding is just when it
+stalls. In one trace a watch stayed on a withholder for 1,663 ms. A ping needs no commit.
+
+| Option | Verdict |
+|---|---|
+| An acknowledgement of every submission | A write per turn and validator, and no better against a validator that acknowledges and drops |
+| Every request to two validators | Doubles the cost of ordering and verification |
+| **A ping in the next write after a silence** | Chosen. A validator that replies with every block is rarely pinged. |
+
+On real processes the median wait did not change, and the worst case went (the table above). In the model, at 1,000 requests/s:
+
+| Two validators per shard | Requests slower than normal | p99, ms | Max, ms |
+|---|---|---|---|
+| Fall silent | 46 | 389 | 659 |
+| Answer pings and drop requests | 206 | 639 | 1,145 |
+
+The `withhold` fault is the first kind. An adversary would choose the second, which only the timeouts catch.
+
+With pings, a suspect that still replies is probably honest, so it keeps its other requests for one more margin. In two runs each,
+resends away from honest suspects fell from 630 and 1,097 submissions to 0, and the p99 stayed within its noise (941 and 1,109 ms
+before, 1,020 and 1,096 after).
+
+## Refusals during a move
+
+A bucket is unavailable for 250 to 600 ms, and the backoff had doubled to as much by then. The first 12 refusals are now retried within
+5 ms, so a submission arrives within one round trip of the activation. A test checks that in the model; the few requests concerned do not
+show in a real p99. Holding them at the destination would save half a round trip more, but the client's timeouts would take the silence for
+a fault.
+
 ## CPU
 
 A cross-shard transfer costs the core 5.6 to 8.5 µs besides signing, at 50,000 requests/s, and a read 0.65 to 1.0 µs. These

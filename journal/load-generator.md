@@ -6,6 +6,8 @@ the system, never for it. All figures below come from a 32-core virtual machine 
 
 ## Cost per request
 
+[client-cost.md](client-cost.md) has the later work on this.
+
 One thread at 15,000 requests/s, 8 shards of 4 validators, 2 million wallets, 50 ms round trip: 41 µs per request.
 
 | Part | Share of the profile |
