@@ -106,4 +106,5 @@ two Merkle paths. Hashing each path only up to where it joins the previous one i
 5.6 to 6.2 µs in consecutive runs. Hashing 16 paths at a time is the next step; signing costs more than all of this.
 
 One committee of 10 served 100,000 reads/s at a p99 of 133 ms (50 ms round trip) on 1.7 cores, with 0.7 cores for the
-clients.
+clients. With turns of 4 ms, and 1,000 transfers/s besides, the p99 is 138 ms on 2.1 cores, with 0.8 for the clients.
+[client-cost.md](client-cost.md) has the later work on writes.

@@ -34,6 +34,45 @@ bypasses it, or the requests to one dead shard would use up the releases of all 
 
 There were 0.5 refusals per request; an earlier, different overload run without the queue had 7.7. The peak workload was not repeated.
 
-Two things remain. Clients keep the committee saturated until their backlog is gone, so new requests wait in the validators for up to
-the congestion delay, and latency does not return to normal within 10 s. And goodput halves once the backlog is over 30 s old, the age at
-which records leave memory; we suspect the resulting store reads on the protocol thread, which the peak run's profile showed.
+Two things remained. Clients kept the committee saturated until their backlog was gone, so new requests waited in the validators for up to
+the congestion delay. And goodput halved once the backlog was over 30 s old, the age at which records leave memory.
+
+## Pacing the backlog by latency
+
+Refusals start only at the congestion delay, so a sender that they alone limit holds the latency there. The queue now treats its backlog as
+background traffic: an answer slower than 1.5 times the lowest mean latency releases 7/8 of a call instead of 9/8. New calls go ahead, on the
+credit of the next block's answers. While they alone exceed the capacity the target is off, because large batches give the most goodput.
+
+**The committee's capacity was about 40,000/s at some times and 25,000/s at others**; an unchanged binary showed both. We first blamed the
+new datagram path, and switching it off changed nothing. Only rows that ran at the same time, on different CPUs, compare. One run each.
+
+| Time | Variant | Settled/s under overload | Settled/s, next three windows | p99 of new requests, 10 to 30 s after | Timed out |
+|---|---|---|---|---|---|
+| Fast | Refusals only, newest first | 29,722 | 40,224, 41,642, 16,857 | 1,406, 1,932 ms | 0 |
+| Fast | **Target 1.5** | 28,730 | 37,838, 37,656, 29,170 | 734, 495 ms | 0 |
+| Slow | Target 1.5 | 23,127 | 22,430, 19,211, 22,388 | 861, 803 ms | 136,829 |
+| Slow | Target 1.3, without the filters below | 25,537 | 19,449, 16,550, 13,936 | 618, 723 ms | 500,884 |
+| Slow, alone | The final version | 21,498 | 17,683, 18,608, 26,529 | 756, 1,031 ms | 111,260 |
+
+The p99 before the overload was 360 to 440 ms, and the first result above had 296,439 timeouts. Ten validators on 2 CPUs cannot have both the
+latency of an idle committee and its full goodput: a round takes as long as its batches take to verify and execute. 1.5 is a compromise.
+
+The backlog is released oldest first, which cut the longest latency from 48 to 32 s in the fast runs. That order had a flaw: once the oldest
+calls were expiring, every released call timed out on its way. Calls in the last sixteenth of their timeout are now dropped.
+
+## Old ids
+
+A request whose id is older than the record cache cost a store read on each protocol thread, only to learn that it had no record.
+
+| Option | Verdict |
+|---|---|
+| Prefetch on the compute thread | The same CPU time, and CPU is the limit. Not built. |
+| Keep records longer | Over 100 bytes each. Not built. |
+| **A Bloom filter per evicted slice of ids** | Chosen: 2 bytes per record, for ids up to 120 s old, within an eighth of the cache's budget. |
+
+Two runs at the same time, with the backlog 40 to 57 s old:
+
+| Filters | Store reads in the profile | Settled/s, last two windows | Timed out |
+|---|---|---|---|
+| Off | 21% | 12,592, 8,361 | 260,728 |
+| On | 3.6% | 19,887, 18,443 | 143,913 |
