@@ -46,3 +46,8 @@ After these, no shard in the on-sale had more than 200 ms between decisions when
 
 An author first proposed its batches again after a single abstention. One faulty validator could thereby make a slow author repeat
 committed batches for ever. An author that is not eligible now needs f+1 abstentions.
+
+## A congestion test failed
+
+The author also sent those batches again. On a saturated uplink a large vertex was late, was skipped, and was sent again behind its own first
+copy: the shard ran no round in 2 s, long after the link had recovered. The new vertex now only names the batches.

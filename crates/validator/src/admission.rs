@@ -118,7 +118,9 @@ impl Admission {
     }
 
     fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
-        if !self.bad_signatures.has_credit(&client, now) {
+        let pending_cost =
+            || self.client_counts.get(&client).map_or(0, |count| u64::from(*count) * BAD_SIGNATURE_PENALTY);
+        if !self.bad_signatures.can_cover(&client, pending_cost, now) {
             return false;
         }
         if self.pending_count < MIN_CONGESTED_REQUESTS {

@@ -22,6 +22,12 @@ impl<K: Eq + Hash> Credits<K> {
         self.spent_until.get(sender).is_none_or(|until| *until <= now.saturating_add(BURST))
     }
 
+    /// Returns whether `sender` could also pay `pending_cost`. While it has half of its credit, it is trusted to.
+    pub fn can_cover(&self, sender: &K, pending_cost: impl FnOnce() -> Micros, now: Micros) -> bool {
+        let debt = self.spent_until.get(sender).map_or(0, |until| until.saturating_sub(now));
+        debt <= BURST / 2 || debt.saturating_add(pending_cost()) <= BURST
+    }
+
     pub fn spend(&mut self, sender: K, cost: Micros, now: Micros) {
         if self.spent_until.len() == self.spent_until.capacity() {
             self.spent_until.retain(|_, until| *until > now);

@@ -41,8 +41,8 @@ pub(super) struct Proposer {
     first_payload_round: Round,
     /// Batches that were sent ahead of the next vertex.
     staged: Vec<Batch>,
-    /// Own batches whose vertex fell below the floor uncommitted, or is unlikely to be certified.
-    requeued: VecDeque<Digest>,
+    /// Own batches whose vertex fell below the floor uncommitted or was abandoned, and whether to send them again.
+    requeued: VecDeque<(Digest, bool)>,
     /// The batches of the own vertices that are outside a closed block.
     uncommitted_batches: BTreeMap<Round, Vec<Digest>>,
     /// Complete vertices with payload that are outside a closed block.
@@ -79,7 +79,7 @@ impl Proposer {
         self.uncertified.retain(|round, _| *round >= position.floor);
         self.uncommitted_batches.retain(|&round, digests| {
             if round < position.floor && self.requeued.len() < MAX_REQUEUED_BATCHES {
-                self.requeued.extend(digests.iter());
+                self.requeued.extend(digests.iter().map(|digest| (*digest, true)));
             }
             round >= position.floor && !position.is_committed(VertexId { round, author: own_index })
         });
@@ -176,19 +176,20 @@ impl Consensus {
         round >= self.proposer.first_payload_round && is_awaited
     }
 
-    /// Returns the batches of the next vertex, and how many of them, at the front, were already sent.
-    fn collect_batches(&mut self, source: &mut dyn PayloadSource, log: &dyn Log) -> (Vec<Batch>, usize) {
+    /// Returns the batches of the next vertex, and those of them that must be sent with it.
+    fn collect_batches(&mut self, source: &mut dyn PayloadSource, log: &dyn Log) -> (Vec<Batch>, Vec<Batch>) {
         let mut batches = std::mem::take(&mut self.proposer.staged);
-        let sent_count = batches.len();
-        while batches.len() < MAX_STAGED_BATCHES
-            && let Some(digest) = self.proposer.requeued.pop_front()
+        let mut unsent = Vec::new();
+        while batches.len() + unsent.len() < MAX_STAGED_BATCHES
+            && let Some((digest, is_unsent)) = self.proposer.requeued.pop_front()
         {
-            batches.extend(self.batches.read_batch(&digest, log));
+            if is_unsent { &mut unsent } else { &mut batches }.extend(self.batches.read_batch(&digest, log));
         }
-        batches.extend(source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len()));
+        unsent.extend(source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len() - unsent.len()));
+        batches.extend(unsent.iter().cloned());
         assert!(batches.len() <= MAX_BATCHES_PER_VERTEX, "take_batches returned more than max_count batches");
         batches.iter().for_each(assert_batch_size);
-        (batches, sent_count)
+        (batches, unsent)
     }
 
     /// Gives up the own uncertified vertices from which peers have abstained. Honest validators abstain only from
@@ -203,7 +204,9 @@ impl Consensus {
                     entry.certified_digest.is_none() && entry.abstainers.len() >= min_abstainer_count
                 });
             if is_abandoned {
-                requeued.extend(uncommitted_batches.remove(&round).unwrap_or_default());
+                // A full link may be why the vertex was late, so its batches are only named again.
+                let digests = uncommitted_batches.remove(&round).unwrap_or_default();
+                requeued.extend(digests.into_iter().map(|digest| (digest, false)));
             }
             !is_abandoned
         });
@@ -215,7 +218,7 @@ impl Consensus {
         if self.committer.eligible().contains(self.own_index) {
             self.proposer.eligible_round = round;
         }
-        let (batches, sent_count) = if self.can_carry_payload(round) {
+        let (batches, unsent) = if self.can_carry_payload(round) {
             self.collect_batches(source, log)
         } else {
             Default::default()
@@ -248,8 +251,8 @@ impl Consensus {
             self.adopt_vertex(&node, log);
         }
         // The batches wait for the proposal's log sync, so that each peer gets one write and one wake-up.
-        for batch in &batches[sent_count..] {
-            self.send_to_all(self.peers, Message::Batch(batch.clone()), self.signed_end);
+        for batch in unsent {
+            self.send_to_all(self.peers, Message::Batch(batch), self.signed_end);
         }
         self.send_to_all(self.peers, Message::Proposal(node.proposal.clone()), self.signed_end);
     }
