@@ -125,7 +125,7 @@ impl Path {
             layout.copy_fragment(write, index.into(), fragment);
             self.cipher.seal_packet(packet);
         }
-        self.window.record_write(self.cipher.get_next_number(), write.len(), now);
+        self.window.record_write(self.cipher.get_next_number(), layout, packet_bytes, now);
         (self.unreported_bytes, self.report_deadline) = (0, None);
         packet_bytes
     }

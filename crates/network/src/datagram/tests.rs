@@ -108,3 +108,18 @@ fn window_stays_open_under_light_loss_and_closes_under_heavy_loss() {
         assert_eq!(pair.sender.compute_capacity(pair.now) >= 16_000, is_open, "{loss_probability}");
     }
 }
+
+#[test]
+fn window_closes_when_the_mtu_shrinks_although_small_writes_arrive() {
+    let mut pair = Pair::open();
+    for _ in 0..4 {
+        assert!(pair.sender.window.is_open());
+        for size in [2700, 100, 900, 100, 100] {
+            let delivered =
+                pair.transmit(&vec![0; size], |packets| packets.retain(|packet| packet.len() < 1300));
+            assert_eq!(delivered.is_empty(), size == 2700);
+            pair.send_report(STATE);
+        }
+    }
+    assert!(!pair.sender.window.is_open());
+}

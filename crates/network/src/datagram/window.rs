@@ -1,12 +1,14 @@
 //! Congestion control of a datagram path: a window of unreported bytes, which closes when the path fails.
 //!
 //! The window grows by one packet per report and shrinks by an eighth per lost packet. A closed window opens when the
-//! peer reports a probe.
+//! peer reports a probe. A path whose MTU has shrunk still delivers small writes, so it is detected separately.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::fragments::Layout;
 
 const INITIAL_WINDOW_BYTES: usize = 64 << 10;
 /// A smaller window closes, which takes about 20% loss.
@@ -21,6 +23,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
 /// A window that was open for this long resets the probe interval.
 const MIN_STABLE_LIFETIME: Duration = Duration::from_secs(5);
+/// The window closes when this many writes are lost whole, and none with packets as large has arrived in between.
+const MAX_LOST_WRITES: usize = 4;
 
 /// What a receiver has seen of the path since its start.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -34,6 +38,8 @@ pub(super) struct Report {
 
 struct Write {
     end_number: u64,
+    packet_count: u64,
+    packet_bytes: usize,
     cost_bytes: usize,
     sent_at: Instant,
 }
@@ -45,6 +51,8 @@ pub(super) struct SendWindow {
     in_flight: VecDeque<Write>,
     in_flight_bytes: usize,
     last_report: Report,
+    /// The packet sizes of the writes that count toward `MAX_LOST_WRITES`.
+    lost_packet_sizes: Vec<usize>,
     /// The number of the first probe since the window closed.
     probe_number: Option<u64>,
     next_probe_at: Instant,
@@ -59,6 +67,7 @@ impl SendWindow {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             last_report: Report::default(),
+            lost_packet_sizes: Vec::new(),
             probe_number: None,
             next_probe_at: now,
             probe_interval: MIN_PROBE_INTERVAL,
@@ -72,6 +81,7 @@ impl SendWindow {
     fn close(&mut self, now: Instant) {
         (self.limit_bytes, self.in_flight_bytes, self.probe_number) = (0, 0, None);
         self.in_flight.clear();
+        self.lost_packet_sizes.clear();
         if now.duration_since(self.opened_at) >= MIN_STABLE_LIFETIME {
             self.probe_interval = MIN_PROBE_INTERVAL;
         }
@@ -100,10 +110,17 @@ impl SendWindow {
         is_due
     }
 
-    pub fn record_write(&mut self, end_number: u64, byte_count: usize, now: Instant) {
-        if byte_count > 0 && self.is_open() {
-            let cost_bytes = byte_count.max(MIN_WRITE_COST_BYTES);
-            self.in_flight.push_back(Write { end_number, cost_bytes, sent_at: now });
+    pub fn record_write(&mut self, end_number: u64, layout: Layout, packet_bytes: usize, now: Instant) {
+        if layout.write_bytes > 0 && self.is_open() {
+            let cost_bytes = usize::from(layout.write_bytes).max(MIN_WRITE_COST_BYTES);
+            let packet_count = layout.count_packets() as u64;
+            self.in_flight.push_back(Write {
+                end_number,
+                packet_count,
+                packet_bytes,
+                cost_bytes,
+                sent_at: now,
+            });
             self.in_flight_bytes += cost_bytes;
         }
     }
@@ -121,11 +138,22 @@ impl SendWindow {
             }
             return;
         }
+        // The packet size and count of the reported write with the largest packets.
+        let mut largest = None;
         while let Some(write) = self.in_flight.pop_front_if(|write| write.end_number <= report.end_number) {
             self.in_flight_bytes -= write.cost_bytes;
+            largest = largest.max(Some((write.packet_bytes, write.packet_count)));
         }
         let arrived_count = report.packet_count.saturating_sub(previous.packet_count);
         let lost_count = (report.end_number - previous.end_number).saturating_sub(arrived_count);
+        match largest {
+            Some((size, packet_count)) if lost_count >= packet_count => self.lost_packet_sizes.push(size),
+            Some((size, _)) => self.lost_packet_sizes.retain(|lost_size| *lost_size > size),
+            None => {}
+        }
+        if self.lost_packet_sizes.len() >= MAX_LOST_WRITES {
+            return self.close(now);
+        }
         self.limit_bytes = max_bytes.min(self.limit_bytes + WINDOW_INCREMENT_BYTES);
         for _ in 0..lost_count {
             self.limit_bytes -= self.limit_bytes / 8;
