@@ -136,7 +136,8 @@ mod tests {
             let mut altered = packet;
             altered[index] ^= 0x80;
             assert_eq!(receiver.open_packet(&mut altered), None);
-            assert_eq!(receiver.open_packet(&mut packet.clone()[..index]), None);
+            altered = packet;
+            assert_eq!(receiver.open_packet(&mut altered[..index]), None);
         }
         assert_eq!(sender.open_packet(&mut packet.clone()), None);
         assert_eq!(receiver.open_packet(&mut packet.clone()), Some((0, &[7; 8][..])));
