@@ -40,6 +40,37 @@ was that ten downloads at 100 MB/s would fit a disk that had written 2 GB at 1.3
 fell to 350 to 650 MB/s for about 10 s once some 20 GB were written, and commits paused for up to 2 s. At 650 MB/s the ten copies, 30 GB,
 take 46 s, which leaves too little of the 60 s for the other two steps. A disk per validator would not have this conflict.
 
+## Small buckets
+
+The moves of an on-sale were its worst latency windows. To measure one plan, `mojave plan spread` moved 30 buckets of 450 kB from one
+shard to 15 others, on 16 shards of 10 validators with 30M wallets at 30,000 requests/s, on one 32-vCPU machine. The figures are sums over
+the 160 bulk threads for 6 s or the length of the plan.
+
+| Version | Runs | Bulk CPU, s | Written, MB | New TCP connections | Slowest move, s |
+|---|---|---|---|---|---|
+| Before | 3 | 10.3, 8.9, 11.3 | 160 to 163 | 573 to 595 | 3.1, 3.4, not recorded |
+| The changes below, with the copy in a file of its own | 2 | 5.2, 5.3 | 288 to 290 | 600, 437 | Not recorded, 4.1 |
+| The copy as a link to the table | 1 | 4.2 | 155 | 173 | 2.8 |
+
+In the second row the whole network was slower, and the first plan took 12 s; we did not find the cause. The last row also has newer
+consensus code and a heap that is prefaulted later. The changes were measured together, so their shares come from the profiles:
+
+| Cost before | CPU, s | Change | After, s |
+|---|---|---|---|
+| Zeroing huge pages, nearly all when the destinations preload the bucket | 5.5 | The preload collects rows in allocations of 8 KiB. Its doubling vectors had touched a fresh page in each size class. | 0.3 |
+| Syncs, and creating files and links | 3.0 | Small buckets wait 100 ms to share an ingestion, and their checkpoint is a link to that one table | 0.2 |
+| Scanning and writing rows | 3.0 | None | 2.5 |
+
+A validator now asks the source with its own index first, which needs one connection instead of about four.
+
+We expected the source's forced flush to matter. It does not: it is one of
+about seven that the network does in 6 s anyway. A cache of scanned chunks would save one scan, an estimated 0.6 s, but touch 140 MB of fresh memory,
+about 0.5 s here, so it was not built. The duration of a small move is its seven channel hops and two attestations, which did not change.
+
+Afterwards `large-bucket.toml`, shortened to 75 s, moved 3 GB in 66.7 and 54.0 s, unavailable for 243 and 221 ms. The first run misses the
+60 s, and its phases were not recorded. The second downloaded at the rate limit for 20 s, until the shared disk fell from 1,180 to 410 to
+780 MB/s. The earlier version was not run beside them.
+
 ## Not tried
 
 - Lowering the rate while ingestion is slow. It should protect the latency, and would lengthen the move.

@@ -64,3 +64,6 @@ vertices carry its lost votes. The rule is now that the floor must have passed `
 or can never be committed. The recovering validator keeps an idle committee's rounds running until then. That is about 50
 rounds more per lost disk, and it replaced the scan of the DAG. We rejected voting only for vertices whose ancestors' batches
 are stored, because it would put a batch fetch on the path of every round.
+
+The regression test hides a certificate while all its voters are wiped. With the earlier rule that scenario alone did not halt the
+shard, and we did not find out why, so the test also asserts the round at which the first voter reports ready.

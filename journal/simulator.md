@@ -101,3 +101,6 @@ then stays in `Copying`.
 
 Reading the code for this showed a worse case that no seed had reached. If the destination's attesters also lose their disks in
 turn, `Ready` can require a copy that nobody has, and the shard stops. An attester is now ready only once it has its copy again.
+
+With these fixes, seeds 1,400 to 17,399 passed on commit `dbb844f`. At the earlier rate, about four of them would have failed to finish.
+A seed still costs 1.26 CPU-seconds.

@@ -170,7 +170,7 @@ fn validator_that_gets_no_batch_and_no_report_of_its_deletion_syncs_its_state() 
 }
 
 #[test]
-fn vertex_whose_certificate_stays_hidden_while_its_voters_lose_their_disks_halts_nothing() -> TestResult {
+fn voter_that_lost_its_disk_is_ready_only_once_a_hidden_certificate_can_no_longer_commit() -> TestResult {
     let mut script = Script::start(Scenario::create_quiet(1, 7))?;
     let author = get_validator_id(0, 6);
     // Only the author hears the votes for its vertex, and it sends nothing else.
@@ -189,7 +189,10 @@ fn vertex_whose_certificate_stays_hidden_while_its_voters_lose_their_disks_halts
     script.send_raw(0, author, &ClientMessage::Submit(request));
     script.run_for(SECOND)?;
     script.set_filter(move |from, to, _| from != author && to != author);
-    (0..6).try_for_each(|node| script.replace_disk(node))?;
+    script.replace_disk(0)?;
+    let round = script.get_round(ShardId(0));
+    assert!(round > GC_DEPTH, "ready in round {round}, in which a vertex of round 1 can still be committed");
+    (1..6).try_for_each(|node| script.replace_disk(node))?;
     assert_eq!(script.get_height(ShardId(0)), 0);
 
     // The author links its vertex, and withholds the batch.
