@@ -104,3 +104,8 @@ turn, `Ready` can require a copy that nobody has, and the shard stops. An attest
 
 With these fixes, seeds 1,400 to 17,399 passed on commit `dbb844f`. At the earlier rate, about four of them would have failed to finish.
 A seed still costs 1.26 CPU-seconds.
+
+Seeds 0 to 100,579 then ran on commit `9eebb34`. No move was stuck on a lost export, but 14861, 36170 and 81153 did not finish. They are not
+traced. In 14861, two correct validators have executed 64 blocks past their certified height 14, where execution pauses. The third stays at
+14, and the Byzantine one, which skips signatures, has certified 78. So the third must sign, and only one validator can have a newer snapshot
+to offer it. Why it does not execute from the logs is the open question; the guess is a state sync that blocks execution and cannot finish.
