@@ -1,9 +1,10 @@
-# The first runs on separate machines
+# Runs on separate machines
 
 ## Problem
 
 Every latency figure came from one machine with an emulated link, and no test had ever discarded unsynced writes on a
-real file system. We ran on 40 to 520 virtual machines; [scaling.md](../docs/scaling.md) has the hardware and results.
+real file system. We ran on 40 to 520 virtual machines; [scaling.md](../docs/scaling.md) has the hardware and the
+current results. This file begins with the first series, on TCP alone, and ends with [the second](#the-second-series).
 All runs took place within 50 minutes, often two at once on different machines, and most settings ran once. Three
 on-sale runs used a newer build than the rest.
 
@@ -62,9 +63,8 @@ We then ran the older build, cffc0f2, on the same machines and workload, and it 
 link. It halves a relay timeout and lets the commit-time average rise only slowly, so a slow shard should attract more
 duplicate bundles. It also makes authors ineligible sooner. We did not test the two parts separately.
 
-Still to do:
+The reading about fetches was wrong; [congestion.md](congestion.md) has the cause and the fix. Not done:
 
-- Serve no fetch while an earlier reply to that peer is unsent.
 - Keep the planner from moving buckets of a shard that is slow rather than popular.
 - Vary the placement. With 40 hosts, shards 3, 7, 11 and 15 get exactly the same ten, so they degrade together.
 - Find why one machine was not ready 60 s after the rolling restart.
@@ -100,3 +100,37 @@ Seeds 0 to 99,999 at commit 1dba896 took 32 CPU-hours. 99,971 passed.
 | Requests or validators never settle | 11 | Not diagnosed in these runs |
 
 The 3,600 seeds that had run before found none of them.
+
+## The second series
+
+After [packet-loss.md](packet-loss.md) and [congestion.md](congestion.md). Consensus, the client and the planner had also
+changed, so the gains below are of all changes together.
+
+| Test | First series (cffc0f2) | Second | Commit |
+|---|---|---|---|
+| On-sale, 0.5% loss, worst-window p99 | 5,817 ms | 748 ms; 762 ms | ff72dc6; 9eebb34 |
+| Power loss of one machine; replacement | 2.3 s; 2.2 s | 734 ms; 718 ms | af55a10 |
+| Cut-off site | 5.3 s | 1,332 ms | 9eebb34 |
+| Rolling restart; power loss of all | 21 s; 19 s | 2.7 s; 16 s | 9eebb34 |
+| Settled/s at a p99 under 2 s: 4 shards | 57,499 | 133,705 | 1ddd69f |
+| 16 shards | 187,210 | 409,020 | 1ddd69f |
+| 48 shards | 276,832 | 702,845 | 1ddd69f |
+| 94 shards | Not run | 1,090,406 | 1ddd69f |
+
+The first series had 500,000 wallets per shard and the second 250,000. The 3 GB move was not repeated.
+
+- **A worse run of the cut-off site.** On af55a10 the window had a p99 of 1,912 ms. The command that cut the site reported
+  a failure there, so we do not know how many machines it reached, and repeated the test on 9eebb34.
+- **A 30 s ramp** on af55a10 had a worst window of 1,708 ms during the ramp, and 1,255 ms at the start, before absent
+  leaders were skipped.
+- **The cost per pair of shards was not the bottleneck**, as we had expected it to be. It adds about 16% to a validator's
+  CPU time between 16 and 94 shards. The 16-shard figure in that comparison is from a run on ff72dc6.
+- **Clients' packets were.** A generator thread writes to every shard in each turn, and gets about two packets back per
+  write. At 4 ms and 94 shards that would be 23,000 writes/s per thread, far beyond what the tunnel carries. We added
+  `--send-interval-ms`, and raised it with the shard count. The generators were still the busiest machines.
+- **94 shards, not 96**, left 59 of the 1,000 machines for generators. We aimed the last step at 70% of the rate per shard
+  at 16, and missed the p99 by 381 ms. A step between 1.1 and 1.7 million/s would have given a higher figure, but the
+  history check was already at 27 of 31 GiB. A second run, with the cheaper generator of 9eebb34, did not fit the budget.
+- **No stricter emulation was added.** With datagrams, the emulated link is no faster than the real one for this traffic.
+
+Seeds 0 to 100,579 ran on 9eebb34. Three failed to finish (14861, 36170 and 81153), and none gave a wrong answer.
