@@ -36,6 +36,20 @@ and the second copy of each proposal, which was meant to hide them, added half a
 
 94% of all frames took UDP. The last two rows also had a preallocated log.
 
+## The size of a write
+
+A write was at first limited to 52 kB, one segmentation offload. With one committee at 25,000 transfers/s, some vertex in
+many rounds is larger and took TCP, and a stalled round makes the next vertices larger still. The limit is now 116 kB.
+
+| Commit p50 / p99, ms | 52 kB | 116 kB |
+|---|---|---|
+| Emulated 1% loss, 8 cores, 15 s, four alternating runs each | 218 to 234 / 354 to 375 | 143 to 149 / 270 to 295 |
+| Real 0.5% loss, 20 s, one run each on different machines | 280 / 731 | 142 / 921 |
+
+The builds also differ by a few unrelated commits. We did not find the cause of the worse p99 in the real run; its p90 was
+222 ms against 399. All figures in [scaling.md](../docs/scaling.md) were measured with 52 kB. Without loss, datagrams change
+nothing: 155 / 272 and 146 / 259 with them, 154 / 262 and 149 / 256 without.
+
 ## Design choices
 
 - **The protocols already tolerate loss, duplication and reordering**, and the simulator tests that. So the path needs

@@ -7,16 +7,18 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::MAX_WRITE_BYTES;
+
 /// At 0.5% loss, a full group fails once in 1,100 times.
 const MAX_GROUP_SIZE: usize = 8;
-/// The bits of `Assembly::received_bits`, and the most segments of one segmentation offload.
-const MAX_PACKET_COUNT: usize = 64;
+/// The bits of `Assembly::received_bits`.
+const MAX_PACKET_COUNT: usize = 128;
 /// The newest writes of one path that may still receive fragments.
 const MAX_ASSEMBLIES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Layout {
-    pub write_bytes: u16,
+    pub write_bytes: u32,
     data_count: u8,
     parity_count: u8,
 }
@@ -30,7 +32,7 @@ impl Layout {
         let data_count = write_bytes.div_ceil(max_fragment_bytes).max(1);
         let parity_count = if has_parity { data_count.div_ceil(MAX_GROUP_SIZE) } else { 0 };
         Self {
-            write_bytes: write_bytes as u16,
+            write_bytes: write_bytes as u32,
             data_count: data_count as u8,
             parity_count: parity_count as u8,
         }
@@ -41,11 +43,13 @@ impl Layout {
     }
 
     pub fn get_fragment_bytes(self) -> usize {
-        usize::from(self.write_bytes).div_ceil(self.data_count.into())
+        (self.write_bytes as usize).div_ceil(self.data_count.into())
     }
 
     fn is_valid(self) -> bool {
-        self.data_count >= self.parity_count.max(1) && self.count_packets() <= MAX_PACKET_COUNT
+        self.data_count >= self.parity_count.max(1)
+            && self.count_packets() <= MAX_PACKET_COUNT
+            && self.write_bytes as usize <= MAX_WRITE_BYTES
     }
 
     /// Returns the indexes of the data fragments in `group`.
@@ -68,7 +72,7 @@ struct Assembly {
     layout: Layout,
     /// All fragments, in order. It is empty once the write is complete.
     bytes: Vec<u8>,
-    received_bits: u64,
+    received_bits: u128,
 }
 
 impl Assembly {
@@ -102,7 +106,7 @@ impl Assembly {
             );
         }
         (self.received_bits.trailing_ones() as usize >= data_count).then(|| {
-            self.bytes.truncate(layout.write_bytes.into());
+            self.bytes.truncate(layout.write_bytes as usize);
             std::mem::take(&mut self.bytes)
         })
     }
@@ -152,7 +156,7 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(1);
         let mut write_count = 0;
         for _ in 0..20_000 {
-            let max_count = [3, 70][rng.random_range(0..2)];
+            let max_count = [3, 127][rng.random_range(0..2)];
             let (data_count, parity_count) = (rng.random_range(0..max_count), rng.random_range(0..max_count));
             let layout = Layout { write_bytes: rng.random_range(1..100), data_count, parity_count };
             let mut reassembler = Reassembler::default();
@@ -160,7 +164,7 @@ mod tests {
                 let (index, fragment) =
                     (rng.random_range(0..2 * max_count), vec![1; rng.random_range(0..120)]);
                 if let Some(write) = reassembler.add_fragment(0, layout, index.into(), &fragment) {
-                    assert_eq!(write.len(), usize::from(layout.write_bytes));
+                    assert_eq!(write.len(), layout.write_bytes as usize);
                     write_count += 1;
                 }
             }

@@ -21,10 +21,10 @@ pub(crate) use self::socket::DatagramSocket;
 use self::window::{Report, SendWindow};
 
 /// The encoded size of a `Header`.
-const HEADER_BYTES: usize = 27;
+const HEADER_BYTES: usize = 29;
 const PACKET_OVERHEAD_BYTES: usize = cipher::PREFIX_BYTES + HEADER_BYTES + cipher::TAG_BYTES;
-/// With its parity and packet overhead, a write fits one 64 KiB segmentation offload.
-pub(crate) const MAX_WRITE_BYTES: usize = 52_000;
+/// With its parity, a write has at most 128 packets of `MIN_PACKET_BYTES`.
+pub(crate) const MAX_WRITE_BYTES: usize = 116_000;
 /// A connection with a smaller maximum segment size has no datagram path.
 pub(crate) const MIN_PACKET_BYTES: usize = 1100;
 /// Two such packets fit one segmentation offload.

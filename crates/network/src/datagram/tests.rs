@@ -31,7 +31,7 @@ impl Pair {
         assert!(pair.sender.has_due_packet(now) && pair.sender.compute_capacity(now) == 0);
         pair.transmit(&[], |_| {});
         pair.send_report(STATE);
-        assert_eq!(pair.sender.compute_capacity(now), MAX_WRITE_BYTES);
+        assert_eq!(pair.sender.compute_capacity(now), window::INITIAL_WINDOW_BYTES);
         pair
     }
 
@@ -55,7 +55,7 @@ impl Pair {
 #[test]
 fn write_survives_one_loss_reordering_and_duplication_and_is_delivered_once() {
     let (mut pair, mut rng) = (Pair::open(), StdRng::seed_from_u64(1));
-    for size in [1, 200, 1389, 1390, 2778, 11_112, 11_113, 30_000, MAX_WRITE_BYTES].repeat(50) {
+    for size in [1, 200, 1387, 1388, 2774, 11_096, 11_097, 30_000, MAX_WRITE_BYTES].repeat(50) {
         let write: Vec<u8> = (0..size).map(|_| rng.random()).collect();
         let delivered = pair.transmit(&write, |packets| {
             packets.remove(rng.random_range(0..packets.len()));
@@ -94,7 +94,7 @@ fn unreported_writes_fill_the_window_and_then_close_it_until_a_probe_arrives() {
     pair.transmit(&[], |_| {});
     assert!(pair.receiver.has_due_packet(pair.now));
     pair.send_report(STATE);
-    assert_eq!(pair.sender.compute_capacity(pair.now), MAX_WRITE_BYTES);
+    assert_eq!(pair.sender.compute_capacity(pair.now), window::INITIAL_WINDOW_BYTES);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::fragments::Layout;
 
-const INITIAL_WINDOW_BYTES: usize = 64 << 10;
+pub(super) const INITIAL_WINDOW_BYTES: usize = 64 << 10;
 /// A smaller window closes, which takes about 20% loss.
 const MIN_WINDOW_BYTES: usize = 8 << 10;
 const MAX_WINDOW_BYTES: usize = 512 << 10;
@@ -112,7 +112,7 @@ impl SendWindow {
 
     pub fn record_write(&mut self, end_number: u64, layout: Layout, packet_bytes: usize, now: Instant) {
         if layout.write_bytes > 0 && self.is_open() {
-            let cost_bytes = usize::from(layout.write_bytes).max(MIN_WRITE_COST_BYTES);
+            let cost_bytes = (layout.write_bytes as usize).max(MIN_WRITE_COST_BYTES);
             let packet_count = layout.count_packets() as u64;
             self.in_flight.push_back(Write {
                 end_number,

@@ -37,7 +37,7 @@ fn small_control_and_data_frames_take_udp_also_after_a_restart() {
         open_path(&mut sender, &mut receiver);
         assert!(transmit_frame(&mut sender, &mut receiver, Lane::Control, b"vote"));
         assert!(transmit_frame(&mut sender, &mut receiver, Lane::Data, &[1; 5000]));
-        assert!(!transmit_frame(&mut sender, &mut receiver, Lane::Data, &[2; 60_000]));
+        assert!(!transmit_frame(&mut sender, &mut receiver, Lane::Data, &[2; 120_000]));
         assert!(!transmit_frame(&mut sender, &mut receiver, Lane::Bulk, b"chunk"));
         drop(receiver);
         poll_until([&mut sender], |[sender]| {
