@@ -49,9 +49,11 @@ impl ReplyTimes {
     ) {
         let request_times = &mut self.peers[peer.index()].request_times;
         request_times.retain(|_, time| now.saturating_sub(*time) < self.max_delay);
-        for subject in subjects.take(MAX_TIMED_REQUESTS - request_times.len()) {
+        for subject in subjects {
             // After a repeated request the delay is too short at worst. Timing the first would measure an outage.
-            request_times.insert(subject, now);
+            if request_times.len() < MAX_TIMED_REQUESTS || request_times.contains_key(&subject) {
+                request_times.insert(subject, now);
+            }
         }
     }
 
