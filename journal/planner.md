@@ -4,7 +4,7 @@
 unavailability, so it must ignore noise and must not oscillate. Reports arrive once per second, each shard at its own
 phase, and one bucket's count is small enough that Poisson noise is about a fifth of it.
 
-**Choice.** A shard must exceed 1.25 times the mean in two consecutive reports, and is then brought down to 1.05 in one
+**First choice.** A shard must exceed 1.25 times the mean in two consecutive reports, and is then brought down to 1.05 in one
 plan. The amounts come from the newest report, so the plan passes the control state's check, which sees the same numbers.
 Only the order of the buckets uses a moving average.
 
@@ -23,6 +23,31 @@ Measured in the model of `crates/planner/tests/planner` (real control state, Poi
 | Ramp over 120 s on 128 buckets, 16 shards | 4 plans, 90 moves, all of the promoter's buckets; the peak stays at or below 1.31 |
 
 On real processes, `on-sale-small.toml` caused 19 moves.
+
+## Small plans for ramps
+
+In the on-sale each plan moved about 30 buckets to 15 shards at once, and those windows had the worst latency. A ramp needs no such
+plan. The planner now compares a shard with its own last 5 s: a step gets one large plan, and a slow rise gets one plan at a time
+that removes 5% of the load, to one destination. The trigger fell from 1.25 to 1.1, because small plans need an earlier start.
+
+| In the model | Before | After |
+|---|---|---|
+| Ramp over 120 s | 4 plans, 90 moves, peak 1.31 | 15 plans of at most 10 buckets, 94 moves, peak 1.33 |
+| Step, 16 shards | Peak 1.08 after 5 s, 97 moves | 1.04, 99 moves |
+| Step, 4 shards | 1.11, 19 moves | 1.03, 22 moves |
+
+The price is one snapshot of the source per plan. The effect on the on-sale was not measured apart from other changes.
+
+A wrong guess: confirming a step by counting reports instead of time was expected to save 0.5 s. On `rebalance-step.toml` the plan
+was accepted 3.6 s after the step before (one run), and 3.4 to 3.6 s after it with the change. The first report after the step
+probably covers too little of it, so that the excess of 1.5 s needs a third. The rule stayed because it is simpler.
+
+## What a planner can gain
+
+On `rebalance-gain.toml` the hot shard has 2.0 times the mean load, in the cost model and in entries (2.0 to 2.2). That bounds the gain
+at saturation; the highest rate with a p99 under 3 s rose 1.3x to 1.6x. The rate with a p99 under 1 s gains less: at 10,000/s the p99 is
+already 680 ms and rounds take 7 of the 24 CPUs. Ten validators that share three CPUs use up the rest of the second at about 55% CPU,
+whether their shard is hot or not. [The figures](../docs/performance.md#rebalancing) are a miss of the 2x target.
 
 ## Cases that shaped the control state
 
