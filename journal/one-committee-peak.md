@@ -34,4 +34,6 @@ Only the first gain is clearly above the noise: three later runs without pacing 
 - **Bytes per request were not cut.** The device writes about 4,000 per transfer. From the encodings, the ten logs take 1,700, the
   state 1,100, four archives 800 and the recorded history 650. The first two are mostly signatures, keys and digests. Compressing
   the archive could save a tenth of the total, but on the protocol thread. At 250,000/s this is 1,000 MB/s, about all that the disk has.
-- A second compute thread could use the 4 idle CPUs, for at most a quarter more. It was not built.
+- On the Zen 5 machine, a run of `8e0fcaa` reached 186,000/s with validators on 14 cores, compute threads 55% busy and the disk at
+  830 MB/s. So the limit is the disk again, and the 229,000/s was not reproduced.
+- A second compute thread could use the 4 idle CPUs of the Zen 3 machine, for at most a quarter more. It was not built.
