@@ -92,3 +92,9 @@ their monitor were removed. Commit `9cf2a4f` is the first without them. A networ
 
 Proposals of a validator that has sent an invalid message are now ignored, instead of being verified and voted for late. Together with the
 above, a round has 1.07 bundles and 2.06 syncs, and fetches fell from 0.3 to 0.01 per validator and round.
+
+## An unexplained regression
+
+`one-committee-latency.toml` had a commit p99 of 168 ms in one early run, and 221 ms on `8e0fcaa`. In runs of 10 s on the same machine it was
+218 ms on `f4bcfe8`, which precedes abstentions, 225 ms on `8e0fcaa`, and 226 ms there without datagrams. That leaves `75dd2a7`, after which a
+client's turn goes to one validator, or a slower host. The commit before it was not run again.
