@@ -1,6 +1,7 @@
 """A test network of real processes on loopback, driven only through the `mojave` command."""
 
 import contextlib
+import json
 import os
 import random
 import signal
@@ -71,6 +72,11 @@ class Cluster:
 
     def get_url(self, name: str) -> str:
         return f"http://127.0.0.1:{self._http_ports[name]}"
+
+    def get_validator_port(self, name: str) -> int:
+        shard, index = map(int, name.split("-"))
+        committees = json.loads((self.directory / "genesis.json").read_text())["committees"]
+        return int(committees[shard]["validators"][index]["address"].rpartition(":")[2])
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "validators" / name / "data"

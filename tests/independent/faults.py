@@ -1,5 +1,6 @@
 """The fault schedule. At most one validator per committee has a lost disk, an old disk or a Byzantine behavior."""
 
+import contextlib
 import random
 import resource
 import shutil
@@ -7,8 +8,9 @@ import signal
 import time
 from collections.abc import Iterable
 
-from cluster import COMMITTEE_SIZE, HANG_TIMEOUT_S, SERVERS, SHARD_COUNT, VALIDATORS, Cluster
+from cluster import COMMITTEE_SIZE, HANG_TIMEOUT_S, SERVERS, SHARD_COUNT, VALIDATORS, Cluster, find_free_ports
 from recorder import Recorder
+from relay import LOOPBACK, Mode, Relay
 
 EXIT_CODE_IO_ERROR = 74
 BLOCKS_PER_STEP = 8
@@ -29,6 +31,8 @@ class FaultInjector:
     def inject_all_faults(self) -> None:
         for inject_fault in (
             self.pause_validators,
+            self.interrupt_leaders,
+            self.disturb_datagrams,
             self.kill_everything,
             self.restore_old_disks,
             self.stop_shards,
@@ -77,6 +81,52 @@ class FaultInjector:
         self._cluster.send_signal(names, signal.SIGCONT)
         self._wait_for_progress()
         self._cluster.send_signal(peers, signal.SIGCONT)
+
+    def _pause_briefly(self, excluded: list[str]) -> None:
+        """Each pause is about as long as the wait for a leader, so some peers vote for it and others abstain."""
+        for _ in range(20):
+            names = self._pick_one_per_committee(excluded)
+            self._cluster.send_signal(names, signal.SIGSTOP)
+            time.sleep(self._random.uniform(0.01, 0.12))
+            self._cluster.send_signal(names, signal.SIGCONT)
+            time.sleep(self._random.uniform(0.01, 0.08))
+
+    def interrupt_leaders(self) -> None:
+        """A restart must keep the abstentions, and a bare quorum must not abstain itself into a halt."""
+        self._pause_briefly(excluded=[])
+        faulty = self._pick_one_per_committee()
+        for behavior in ("withhold", "equivocate"):
+            self._cluster.kill_processes(faulty)
+            self._cluster.start_processes(faulty, "--behavior", behavior)
+            self._pause_briefly(excluded=faulty)
+            names = self._pick_one_per_committee(excluded=faulty)
+            self._cluster.kill_processes(names)
+            self._cluster.start_processes(names)
+            self._wait_for_progress()
+        self._cluster.kill_processes(faulty)
+        self._cluster.start_processes(faulty)
+
+    def disturb_datagrams(self) -> None:
+        """Every quorum needs one validator behind a `Relay` and one without UDP."""
+        relayed = self._pick_one_per_committee()
+        tcp_only = self._pick_one_per_committee(excluded=relayed)
+        stopped = self._pick_one_per_committee(excluded=relayed + tcp_only)
+        self._cluster.kill_processes(relayed + tcp_only + stopped)
+        self._cluster.start_processes(tcp_only, "--no-datagrams")
+        modes: list[Mode] = ["pass", "garble", "drop_large", "pass", "drop_all"]
+        with contextlib.ExitStack() as stack:
+            relays = []
+            for name, port in zip(relayed, find_free_ports(len(relayed)), strict=True):
+                relay = Relay(self._cluster.get_validator_port(name), port, self._random.getrandbits(32))
+                relays.append(stack.enter_context(contextlib.closing(relay)))
+                self._cluster.start_processes([name], "--listen", f"{LOOPBACK}:{port}")
+            for mode in modes:
+                for relay in relays:
+                    relay.mode = mode
+                self._wait_for_progress()
+                self._cluster.wait_until(lambda: all(r.packet_counts[r.mode] for r in relays), f"packets in {mode}")
+            self._cluster.kill_processes(relayed + tcp_only)
+        self._cluster.start_processes(relayed + tcp_only + stopped)
 
     def kill_everything(self) -> None:
         for names in (VALIDATORS + SERVERS, VALIDATORS):
