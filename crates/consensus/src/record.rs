@@ -80,3 +80,13 @@ pub(crate) fn read_batch(log: &dyn Log, position: LogPosition, digest: Digest) -
         Batch::from_parts(digest, bytes)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use mojave_fixtures::{assert_fixture, generate_samples};
+
+    #[test]
+    fn log_record_format_is_pinned() {
+        assert_fixture("log-record", generate_samples::<super::Record>());
+    }
+}

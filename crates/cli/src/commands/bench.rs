@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Keep the logs and data even if the check passes
     #[arg(long)]
     keep_data: bool,
-    /// Load generator threads [default: one per 15,000 requests/s]
+    /// Load generator threads [default: one per 20,000 requests/s]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     generator_threads: Option<u16>,
 }

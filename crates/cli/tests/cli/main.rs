@@ -5,6 +5,7 @@
 mod bench;
 mod cluster_bench;
 mod deployment;
+mod format;
 mod localnet;
 mod replay;
 mod support;

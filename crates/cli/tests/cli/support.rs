@@ -7,6 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal};
+use serde_json::Value;
 
 /// It only ends a test that would otherwise hang.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,6 +43,38 @@ pub fn expect_failure(directory: &Path, arguments: &[&str], expected_message: &s
     let output = create_command(directory, arguments).output().unwrap();
     let text = describe_output(&output);
     assert!(!output.status.success() && text.contains(expected_message), "mojave {arguments:?}:\n{text}");
+}
+
+/// Runs commands in a directory, and returns their JSON output.
+pub struct Shell<'a>(pub &'a Path);
+
+pub fn split_words(command: &str) -> Vec<&str> {
+    command.split_whitespace().collect()
+}
+
+impl Shell<'_> {
+    #[track_caller]
+    pub fn run(&self, command: &str) -> Value {
+        serde_json::from_str(&expect_success(self.0, &split_words(&format!("{command} --json")))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn expect_error(&self, command: &str, expected_message: &str) {
+        expect_failure(self.0, &split_words(command), expected_message);
+    }
+
+    #[track_caller]
+    pub fn get_balance(&self, account: &str) -> u64 {
+        self.run(&format!("account show {account}"))["balance"].as_str().unwrap().parse().unwrap()
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        std::fs::read_to_string(self.0.join(name)).unwrap()
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        std::fs::write(self.0.join(name), text).unwrap();
+    }
 }
 
 #[track_caller]

@@ -1,41 +1,8 @@
 //! The commands of users, operators and auditors, on a network with one lying validator per committee.
 
-use std::path::Path;
-
 use serde_json::Value;
 
-use crate::support::{Background, expect_failure, expect_success, lock_machine, wait_until};
-
-struct Shell<'a>(&'a Path);
-
-fn split_words(command: &str) -> Vec<&str> {
-    command.split_whitespace().collect()
-}
-
-impl Shell<'_> {
-    #[track_caller]
-    fn run(&self, command: &str) -> Value {
-        serde_json::from_str(&expect_success(self.0, &split_words(&format!("{command} --json")))).unwrap()
-    }
-
-    #[track_caller]
-    fn expect_error(&self, command: &str, expected_message: &str) {
-        expect_failure(self.0, &split_words(command), expected_message);
-    }
-
-    #[track_caller]
-    fn get_balance(&self, account: &str) -> u64 {
-        self.run(&format!("account show {account}"))["balance"].as_str().unwrap().parse().unwrap()
-    }
-
-    fn read(&self, name: &str) -> String {
-        std::fs::read_to_string(self.0.join(name)).unwrap()
-    }
-
-    fn write(&self, name: &str, text: &str) {
-        std::fs::write(self.0.join(name), text).unwrap();
-    }
-}
+use crate::support::{Background, Shell, lock_machine, split_words, wait_until};
 
 #[test]
 fn commands_cover_a_show_from_opening_accounts_to_the_audit() {

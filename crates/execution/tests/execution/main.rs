@@ -4,6 +4,7 @@
 
 mod accounts;
 mod channels;
+mod format;
 mod genesis;
 mod harness;
 mod moves;

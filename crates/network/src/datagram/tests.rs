@@ -123,3 +123,16 @@ fn window_closes_when_the_mtu_shrinks_although_small_writes_arrive() {
     }
     assert!(!pair.sender.window.is_open());
 }
+
+#[test]
+fn frame_and_datagram_format_is_pinned() {
+    let (mut pair, mut frames) = (Pair::open(), Vec::new());
+    [&b"vote"[..], &[7; 1400]].iter().for_each(|frame| crate::framing::append_frame(&mut frames, frame));
+    let mut lines = vec![format!("frames {}", hex::encode(&frames))];
+    pair.transmit(&frames, |packets| {
+        lines.extend(packets.iter().map(|packet| format!("packet {}", hex::encode(packet))));
+    });
+    let reports = seal_packets(&mut pair.receiver, &[], STATE, pair.now);
+    lines.push(format!("report {}", hex::encode(reports.concat())));
+    mojave_fixtures::assert_fixture("frames-and-datagrams", lines);
+}

@@ -1,0 +1,60 @@
+//! The stored rows and the header hashes of a fixed history. Replicas that differ in either would fork.
+
+use mojave_fixtures::assert_fixture;
+use mojave_types::Status::Settled;
+use mojave_types::*;
+
+use crate::harness::*;
+
+/// Flushes every shard without relaying, and lists its header hash and its rows.
+fn describe_shards(test: &mut TestNetwork, phase: &str, lines: &mut Vec<String>) {
+    for shard in 0..test.shards.len() as u16 {
+        // The interval counts from the first commit after a snapshot.
+        test.commit(shard, vec![Item::Tick]);
+        test.now_ms += test.network.genesis.parameters.snapshot_interval_ms;
+        let header_hash = test.commit(shard, vec![Item::Tick]).last().unwrap().header.compute_hash();
+        lines.push(format!("{phase}: shard {shard}, header {header_hash}"));
+        let replica = &test.shards[usize::from(shard)].primary;
+        for (key, value) in replica.read_partitions(&replica.live_partitions).0 {
+            // The control state and the ownership map have entries for all buckets.
+            let line = match value.len() {
+                ..=1024 => format!("{} {}", hex::encode(key), hex::encode(value)),
+                length => {
+                    format!("{} {length} bytes, {}", hex::encode(key), mojave_crypto::hash_bulk(&value))
+                }
+            };
+            lines.push(line);
+        }
+    }
+}
+
+#[test]
+fn state_row_format_is_pinned() {
+    let mut test = TestNetwork::from_genesis(build_test_genesis(3, 3));
+    let ([sender, holder, recipient], mut lines) = (test.get_wallets(), Vec::new());
+    let [listed, redeemed] = [0, 5].map(|seat| test.buy_ticket(holder, seat));
+    assert_eq!(test.run(holder, Operation::ListTicket { ticket: listed, price: 10 }), Settled);
+    assert_eq!(test.run(holder, Operation::RedeemTicket { ticket: redeemed }), Settled);
+    assert_eq!(test.run(recipient, Operation::FreezeAccount), Settled);
+    assert_ne!(test.run(sender, Operation::Transfer { to: get_unknown_account(2), amount: 1 }), Settled);
+
+    let transfer = |test: &mut TestNetwork, account, to| {
+        let signed = test.sign(account, Operation::Transfer { to, amount: 5 });
+        test.submit(&signed).unwrap();
+    };
+    test.start_move(holder.bucket(), 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    transfer(&mut test, holder, recipient);
+    describe_shards(&mut test, "copy", &mut lines);
+
+    assert!(test.attest(2) && test.relay(2, 1) && test.relay(1, 0));
+    transfer(&mut test, sender, holder);
+    assert!(test.relay(0, 2));
+    describe_shards(&mut test, "switch", &mut lines);
+
+    test.drain();
+    assert_eq!(test.find_active_shard(holder.bucket()), Some(2));
+    describe_shards(&mut test, "moved", &mut lines);
+    assert_fixture("state-rows", lines);
+    test.verify_history();
+}
