@@ -81,7 +81,7 @@ per request within an hour.
 | | 1,743 | Moves | 1,000 to 1,100 | 356 |
 | [Abstentions](absent-leaders.md), [fewer vote bundles](consensus-latency.md#fewer-vote-bundles-and-the-end-of-the-copies), datagrams, [a cheaper client](load-generator.md), [smaller plans](planner.md) | 1,085 | A disk stall | 850 | 305 |
 | Waits that depend on a leader's votes | 1,409 | A disk stall; then the first second, 1,103 | 900 | 335 |
-ROWS
+| Histories synced steadily, no flush on waking, the heap prefaulted after loading, verification in parts, cheaper moves and clients; three runs | 2,296, 921, 953 | 70 to 110 s in the first | 860 | 310 to 325 |
 
 Measured by themselves:
 
@@ -101,7 +101,16 @@ More wrong guesses:
 - **The prefaulted heap was spent before the load began**, on the account cache. A quarter of the first second went to page faults.
 - **`perf report --comms` with `--sort sym` merges samples across threads.** Some earlier profiles were distorted by that.
 
+On a machine without IFMA, a 40 s version ran three times, alternating with `94f95fd`. The worst-window p99 was 37,385, 27,197 and 30,815 ms
+before, and 2,049, 1,067 and 919 ms at `4ab24e9`. CPU per request fell from 457 to 550 µs to 367 to 380.
+
 ## What is left
+
+**A slow stretch from about 72 s, in three of the last five full runs.** It lasts 17 to 45 s, doubles the latency, and validators use *less* CPU in
+it. It starts at about the same time in each. We suspect that the virtual disk slows after some 35 GB of writes, but have no trace of it.
+
+**With 3 withholding, a lost datagram write stalls its round for about 170 ms**, since the vertex and its batch are fetched one after the other.
+A reply that carries both, or a request for the missing fragments, would save a round trip.
 
 | Share of the protocol threads' 17 cores | Work | Distance from the limit |
 |---|---|---|
