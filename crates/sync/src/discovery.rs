@@ -67,6 +67,11 @@ impl Discovery {
         Some(Offer { certificate: self.certificates.get(height)?.clone(), manifest: *manifest })
     }
 
+    /// Returns whether peers have replied, and none of them is still computing a manifest.
+    pub fn are_offers_complete(&self) -> bool {
+        !self.replies.is_empty() && self.replies.values().all(|reply| !reply.has_pending)
+    }
+
     /// Returns whether so many peers have no newer snapshot that the rest cannot vouch for one.
     pub fn is_futile(&self, network: &Network) -> bool {
         let empty_count =

@@ -32,6 +32,8 @@ pub enum Message {
     /// Asks for snapshots above a height, and leases them.
     GetOffers {
         above: Height,
+        /// The earlier offers are complete and none has f+1 peers, so the recipient should offer its newest snapshots.
+        is_renewal: bool,
     },
     /// `has_pending` holds while the manifest of a further snapshot is being computed.
     Offers {

@@ -144,7 +144,10 @@ impl SyncService {
         let is_from_committee = from.shard == self.config.id.shard && from != self.config.id;
         match message {
             Message::GetOffers { .. } | Message::Offers { .. } if !is_from_committee => return,
-            Message::GetOffers { above } => {
+            Message::GetOffers { above, is_renewal } => {
+                if is_renewal {
+                    self.server.end_offered_lease(from);
+                }
                 self.server.handle_get_offers(from, above, &self.catalog, now, &mut self.outbox)
             }
             Message::Offers { offers, has_pending } => self.handle_offers(from, offers, has_pending, now),

@@ -95,8 +95,9 @@ impl SyncService {
         {
             self.next_discovery_at = compute_deadline(now, self.config.tuning.request_timeout, 0);
             discovery.deadline = self.next_discovery_at;
+            let is_renewal = discovery.are_offers_complete();
             for peer in self.list_other_members(self.config.id.shard) {
-                self.outbox.send(peer, Message::GetOffers { above: self.executed_height });
+                self.outbox.send(peer, Message::GetOffers { above: self.executed_height, is_renewal });
             }
         }
     }

@@ -18,6 +18,9 @@ const MAX_BORROWED_COUNT: i64 = 1024;
 /// This many submissions per interval are released without answers, which restarts a shard that answered none.
 const PROBE_COUNT: i64 = 32;
 const PROBE_INTERVAL: Micros = 20_000;
+/// While a shard answers nothing, the interval grows to the duration of that outage divided by this.
+const OUTAGE_DIVISOR: Micros = 16;
+const MAX_PROBE_INTERVAL: Micros = 2_000_000;
 /// A submission older than this is part of the backlog, which is released oldest first.
 const MAX_NEW_AGE: Micros = 1_000_000;
 /// The base latency may rise by the elapsed time divided by this, so that it follows a route that became longer.
@@ -29,6 +32,8 @@ pub struct SendQueue {
     calls: BTreeMap<CallId, Micros>,
     credit: i64,
     next_probe_at: Micros,
+    /// The time of the first probe since the last answer.
+    unanswered_since: Option<Micros>,
     /// The lowest mean latency, and when it was measured.
     base_latency: Option<(Micros, Micros)>,
     /// Until this time, new submissions alone exceed the capacity.
@@ -42,7 +47,7 @@ impl SendQueue {
 
     pub fn push(&mut self, call: CallId, started_at: Micros, now: Micros) {
         if self.calls.is_empty() {
-            (self.credit, self.next_probe_at) = (0, now.saturating_add(PROBE_INTERVAL));
+            (self.credit, self.next_probe_at) = (0, self.compute_probe_time(now));
         }
         self.calls.insert(call, started_at);
     }
@@ -64,6 +69,11 @@ impl SendQueue {
         has_credit
     }
 
+    fn compute_probe_time(&self, now: Micros) -> Micros {
+        let outage = self.unanswered_since.map_or(0, |since| now.saturating_sub(since));
+        now.saturating_add((outage / OUTAGE_DIVISOR).clamp(PROBE_INTERVAL, MAX_PROBE_INTERVAL))
+    }
+
     fn get_base_latency(&self, now: Micros) -> Micros {
         self.base_latency
             .map_or(Micros::MAX, |(base, time)| base + now.saturating_sub(time) / BASE_DRIFT_DIVISOR)
@@ -71,6 +81,7 @@ impl SendQueue {
 
     /// Notes that the shard has saved a submission after `latency`, which makes the moving average `mean_latency`.
     pub fn record_answer(&mut self, latency: Micros, mean_latency: Micros, now: Micros) {
+        self.unanswered_since = None;
         if mean_latency < self.get_base_latency(now) {
             self.base_latency = Some((mean_latency, now));
         }
@@ -97,7 +108,8 @@ impl SendQueue {
         self.next_deadline().filter(|deadline| *deadline <= now)?;
         if self.credit < RELEASE_COST {
             self.credit += PROBE_COUNT * RELEASE_COST;
-            self.next_probe_at = now.saturating_add(PROBE_INTERVAL);
+            self.next_probe_at = self.compute_probe_time(now);
+            self.unanswered_since.get_or_insert(now);
         }
         if self.credit < RELEASE_COST {
             return None;
@@ -170,5 +182,19 @@ mod tests {
         let mut queue = create_backlog();
         assert_eq!(queue.next_deadline(), Some(NOW + PROBE_INTERVAL));
         assert_eq!(std::iter::from_fn(|| queue.release(NOW + PROBE_INTERVAL)).count(), PROBE_COUNT as usize);
+    }
+
+    #[test]
+    fn probes_back_off_until_the_shard_answers() {
+        let mut queue = create_backlog();
+        let (mut now, mut probe_count) = (NOW, 0);
+        while now < NOW + 60_000_000 {
+            now = queue.next_deadline().expect("probes must not exhaust the backlog");
+            probe_count += std::iter::from_fn(|| queue.release(now)).count();
+        }
+        assert!(probe_count < 4000, "{probe_count} probes in 60 s");
+        assert_eq!(queue.compute_probe_time(now), now + MAX_PROBE_INTERVAL);
+        queue.record_answer(NORMAL_LATENCY, NORMAL_LATENCY, now);
+        assert_eq!(queue.compute_probe_time(now), now + PROBE_INTERVAL);
     }
 }

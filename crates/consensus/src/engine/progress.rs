@@ -182,8 +182,11 @@ impl Consensus {
         let complete_round = self.dag.complete_round();
         let undecided_round =
             self.committer.position().round.max(complete_round.saturating_sub(MAX_REFETCHED_ROUNDS));
-        let first_round =
-            if is_catching_up { complete_round + 1 } else { undecided_round.min(complete_round + 1) };
+        let first_round = if is_catching_up {
+            self.dag.find_first_missing_round()
+        } else {
+            undecided_round.min(complete_round + 1)
+        };
         let tracker = &mut self.tracker;
         let preferred = if is_catching_up || tracker.peers_ahead.is_empty() {
             tracker.list_holders(first_round)

@@ -176,7 +176,10 @@ impl Downloader {
                 .delay_source(from, compute_deadline(now, self.tuning.retry_delay, 0).min(Micros::MAX - 1));
         };
         match transfer.accept_part(part, bytes, now) {
-            Verdict::Accepted => (peer.miss_count, peer.avoided_until) = (0, 0),
+            Verdict::Accepted => {
+                (peer.miss_count, peer.avoided_until) = (0, 0);
+                transfer.sources.insert(from, 0);
+            }
             Verdict::Unneeded => {}
             Verdict::Corrupt => {
                 tracing::warn!(source = %from, ?subject, ?part, "a downloaded part does not match its digest");
@@ -247,13 +250,16 @@ impl Downloader {
 
     /// A source with one overdue request loses all of them, because it answers in order.
     fn expire_requests(&mut self, now: Micros) {
-        for peer in self
+        for (source, peer) in self
             .peers
-            .values_mut()
-            .filter(|peer| peer.requests.values().any(|request| request.deadline <= now))
+            .iter_mut()
+            .filter(|(_, peer)| peer.requests.values().any(|request| request.deadline <= now))
         {
             for (subject, part) in std::mem::take(&mut peer.requests).into_keys() {
-                self.transfers.entry(subject).and_modify(|transfer| transfer.retry_part(part));
+                self.transfers.entry(subject).and_modify(|transfer| {
+                    transfer.retry_part(part);
+                    transfer.delay_source(*source, now);
+                });
             }
             peer.avoided_until = compute_deadline(
                 now,
@@ -285,7 +291,8 @@ impl Downloader {
         }
     }
 
-    /// Requests the next part of `subject` from the least busy source, and returns its size.
+    /// Requests the next part of `subject` from the least busy source, and returns its size. Sources that failed this
+    /// download come last, the least recent failure first, so that every source is asked whatever the timers are.
     fn send_request(&mut self, subject: Subject, now: Micros, outbox: &mut Outbox) -> Option<usize> {
         let transfer = self.transfers.get_mut(&subject)?;
         if transfer.unrequested.is_empty() || (!transfer.is_urgent && self.limiter.get_ready_time() > now) {
@@ -303,9 +310,9 @@ impl Downloader {
             // Small buckets all come from the source with this validator's index, so a plan opens few connections.
             let chunk_count = requested_bytes / self.tuning.chunk_bytes.max(1);
             let distance = source.index.0.wrapping_sub(self.own_index.0);
-            is_usable.then_some((peer.miss_count, chunk_count, distance, requested_bytes, *source))
+            is_usable.then_some((*ready_at, peer.miss_count, chunk_count, distance, requested_bytes, *source))
         };
-        let (miss_count, _, _, requested_bytes, source) =
+        let (_, miss_count, _, _, requested_bytes, source) =
             transfer.sources.iter().filter_map(rank_source).min()?;
         let part = transfer.unrequested.pop_first()?;
         let size_bytes = transfer.get_size_bytes(part);

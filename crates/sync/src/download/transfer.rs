@@ -52,7 +52,8 @@ pub struct Transfer {
     manifest_id: ManifestId,
     manifest: Option<Arc<Manifest>>,
     is_probed: bool,
-    /// Each source, and the time from which it may be asked. A corrupt source stays at the maximum.
+    /// Each source, and the time from which it may be asked: zero unless its last request failed, and the
+    /// maximum for a corrupt source.
     pub sources: BTreeMap<ValidatorId, Micros>,
     /// Whether execution waits for it, which lifts the rate limit.
     pub is_urgent: bool,

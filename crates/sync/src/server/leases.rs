@@ -27,6 +27,10 @@ impl Leases {
         });
     }
 
+    pub fn remove(&mut self, peer: ValidatorId) {
+        self.0.remove(&peer);
+    }
+
     /// Leases snapshots above a height. A peer keeps its earlier ones for a while, because its committee must
     /// offer the same snapshot although each member finishes its manifest at another time.
     pub fn lease_offers(

@@ -162,6 +162,18 @@ impl Server {
         sources.get(&Subject::Snapshot(height)).is_none_or(Source::is_pending)
     }
 
+    /// Ends the lease of `peer` unless one of its manifests is still being computed.
+    pub fn end_offered_lease(&mut self, peer: ValidatorId) {
+        if !self
+            .leases
+            .get_heights(peer)
+            .iter()
+            .any(|height| Self::is_snapshot_pending(&self.sources, *height))
+        {
+            self.leases.remove(peer);
+        }
+    }
+
     pub fn handle_get_offers(
         &mut self,
         from: ValidatorId,

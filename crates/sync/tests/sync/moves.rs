@@ -275,3 +275,22 @@ fn a_bucket_that_nobody_serves_does_not_keep_the_download_budget_from_a_required
     assert_eq!(cluster.get_node(id).attestations, [Attestation::Staged { id: MoveId(1) }]);
     assert!(!cluster.get_node(id).service.is_execution_blocked());
 }
+
+#[test]
+fn a_required_bucket_comes_from_its_last_holder_while_other_sources_refuse_it_in_turn() {
+    // With the default `retry_delay`, the first source that refused may be asked again after four further round trips.
+    for tuning in [create_tuning(), Tuning { retry_delay: 0, ..create_tuning() }] {
+        let mut cluster = Cluster::new(10, tuning, 1);
+        let exports = Exports::new(&mut cluster, &[200]);
+        let (laggard, holder) = (get_id(DESTINATION, 0), get_id(DESTINATION, 9));
+        exports.stage(&mut cluster, &[holder]);
+        for id in cluster.list_members(SOURCE) {
+            cluster.nodes.get_mut(&id).unwrap().disk.wipe();
+            cluster.restart_node(id);
+        }
+        cluster.set_tasks(&[laggard], 5, &exports.list_stage_tasks(true));
+        assert!(cluster.get_node(laggard).service.is_execution_blocked());
+        cluster.run_for(30 * SECOND);
+        assert!(!cluster.get_node(laggard).service.is_execution_blocked());
+    }
+}

@@ -30,7 +30,7 @@ fn requests_of_the_wrong_shard_or_for_unknown_parts_are_answered_without_a_job()
             matches!(&service.take_outputs()[..], [Output::Send { message, .. }] if *message == expected)
         );
         service.handle_message(from, Message::Data { subject, part, bytes: vec![1] }, now);
-        service.handle_message(stranger, Message::GetOffers { above: 0 }, now);
+        service.handle_message(stranger, Message::GetOffers { above: 0, is_renewal: false }, now);
         assert!(service.take_outputs().is_empty());
     }
 }

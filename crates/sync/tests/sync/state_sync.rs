@@ -198,3 +198,17 @@ fn a_bucket_that_was_staged_before_a_state_sync_is_staged_again() {
     cluster.nodes.get_mut(&laggard).unwrap().attestations.clear();
     exports.stage(&mut cluster, &[laggard]);
 }
+
+#[test]
+fn peers_that_leased_different_snapshots_offer_their_newest_without_waiting_for_the_stall_timeout() {
+    let (mut cluster, laggard) = create_cluster(4, Tuning { stall_timeout: u64::MAX, ..create_tuning() }, 1);
+    let (early_peer, late_peer) = (get_id(DESTINATION, 1), get_id(DESTINATION, 2));
+    cluster.silent_ids.insert(get_id(DESTINATION, 3));
+    (4..6).for_each(|height| cluster.flush_all(&[early_peer], &Flush::new(height, &PARTITIONS, 20)));
+    start_sync(&mut cluster, laggard);
+    cluster.run_for(SECOND / 4);
+    (4..6).for_each(|height| cluster.flush_all(&[late_peer], &Flush::new(height, &PARTITIONS, 20)));
+    assert!(!cluster.get_node(laggard).service.is_execution_blocked());
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_node(laggard).flushed_height, 5);
+}
