@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use mojave_execution::CacheConfig;
 use mojave_network::{Limits, LinkEmulation};
 use mojave_node::{
     Behavior, HALT_EXIT_CODE, ProcessOptions, StandardInput, StopReason, Tuning, load_network, run_validator,
@@ -74,11 +73,12 @@ pub struct Settings {
     // See journal/one-machine-on-sale.md.
     #[arg(long, value_name = "MIB", default_value_t = 0)]
     preallocate_log_mib: u16,
-    /// The memory for cached accounts. An uncached one costs two reads of the store, so allow 100 MiB per million
-    /// active accounts of the shard.
+    /// The most memory for cached accounts. An uncached one costs two reads of the store, so allow 100 MiB per
+    /// million active accounts of the shard [default: a quarter of the memory, divided by the host's validators in
+    /// genesis, from 256 to 4096].
     // See journal/large-state.md.
-    #[arg(long, value_name = "MIB", default_value_t = (Tuning::default().cache.account_bytes >> 20) as u32)]
-    account_cache_mib: u32,
+    #[arg(long, value_name = "MIB")]
+    account_cache_mib: Option<u32>,
     /// The most client connections.
     #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
     max_clients: usize,
@@ -103,10 +103,10 @@ impl Settings {
             format!("--archive-retention-s={}", self.archive_retention_s),
             format!("--prefault-heap-mib={}", self.prefault_heap_mib),
             format!("--preallocate-log-mib={}", self.preallocate_log_mib),
-            format!("--account-cache-mib={}", self.account_cache_mib),
             format!("--max-clients={}", self.max_clients),
             format!("--min-turn-interval-us={}", self.min_turn_interval_us),
         ];
+        arguments.extend(self.account_cache_mib.map(|size_mib| format!("--account-cache-mib={size_mib}")));
         arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
         arguments.extend(self.archive_certificates_only.then(|| "--archive-certificates-only".to_owned()));
         arguments.extend(self.no_datagrams.then(|| "--no-datagrams".to_owned()));
@@ -154,12 +154,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tuning: Tuning {
             archive_retention_ms: settings.archive_retention_s.saturating_mul(1000),
             archives_entries: !settings.archive_certificates_only,
-            cache: CacheConfig {
-                account_bytes: (settings.account_cache_mib as usize) << 20,
-                ..CacheConfig::default()
-            },
             ..Tuning::default()
         },
+        account_cache_bytes: settings.account_cache_mib.map(|size_mib| (size_mib as usize) << 20),
         preallocated_log_bytes: u64::from(settings.preallocate_log_mib) << 20,
         prefaulted_heap_bytes: usize::from(settings.prefault_heap_mib) << 20,
         limits: Limits {

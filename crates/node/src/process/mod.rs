@@ -3,6 +3,7 @@
 mod event_loop;
 mod input;
 mod jobs;
+mod memory;
 mod metrics;
 mod monitor;
 
@@ -42,6 +43,8 @@ pub struct ProcessOptions {
     /// Test networks only.
     pub behavior: Option<Behavior>,
     pub tuning: Tuning,
+    /// It replaces the value in `tuning`. The default is a share of the host's memory.
+    pub account_cache_bytes: Option<usize>,
     pub preallocated_log_bytes: u64,
     /// Beyond the memory of the loaded state.
     pub prefaulted_heap_bytes: usize,
@@ -98,8 +101,10 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let condition = disk.condition;
     let storage =
         Storage { condition, log: Box::new(disk.log), store: disk.store, archive: Box::new(disk.archive) };
-    let config =
-        Config { network, id, secret_key, coin_secret, tuning: options.tuning, seed: rand::random() };
+    let mut tuning = options.tuning;
+    tuning.cache.account_bytes =
+        options.account_cache_bytes.unwrap_or_else(|| memory::choose_account_cache_bytes(&network, id));
+    let config = Config { network, id, secret_key, coin_secret, tuning, seed: rand::random() };
     let clock = Clock::new();
     let validator = Validator::open(config.clone(), storage, clock.now());
     prefault_heap(options.prefaulted_heap_bytes);
@@ -112,7 +117,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     inputs.forward_signals()?;
     inputs.forward_standard_input(options.standard_input)?;
     let jobs = JobThreads::spawn(&inputs)?;
-    tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition, "started");
+    tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition,
+        account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
     let reason = EventLoop::new(config, validator, endpoint, clock, jobs, monitor).run(&input_receiver)?;
     tracing::info!("stopped");

@@ -19,9 +19,6 @@ const PREFAULTED_MEMORY_SHARE: f64 = 0.25;
 /// The log that a validator writes before it recycles segments, per request per second on its shard.
 const LOG_MIB_PER_REQUEST_RATE: f64 = 0.012;
 const MAX_PREALLOCATED_LOG_MIB: f64 = 256.0;
-/// The account cache holds all wallets of a shard, within the same share of the memory, and is never below the default.
-const CACHE_MIB_PER_WALLET: f64 = 100.0 / 1e6;
-const MIN_ACCOUNT_CACHE_MIB: f64 = 256.0;
 
 impl Workload {
     pub(super) fn choose_tuning(&self) -> ValidatorTuning {
@@ -36,9 +33,7 @@ impl Workload {
         let memory_mib =
             (host::get_memory_bytes() >> 20) as f64 * PREFAULTED_MEMORY_SHARE / validator_count as f64;
         let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let cache_mib = self.population.wallets as f64 / self.network.shards as f64 * CACHE_MIB_PER_WALLET;
         ValidatorTuning {
-            account_cache_mib: cache_mib.min(memory_mib).max(MIN_ACCOUNT_CACHE_MIB) as u32,
             archive_retention_s: retention_s as u64,
             // Faults take the lowest and the highest f indexes first.
             archivers: size.members().iter().skip(size.max_faulty()).take(size.weak_quorum()).collect(),

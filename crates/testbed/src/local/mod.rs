@@ -46,7 +46,6 @@ pub struct ValidatorTuning {
     /// The validators of each committee that archive whole blocks.
     pub archivers: ValidatorSet,
     pub min_turn_interval_us: u32,
-    pub account_cache_mib: u32,
     /// These two apply to a validator's first start only.
     pub prefault_heap_mib: u16,
     pub preallocate_log_mib: u16,
@@ -201,7 +200,6 @@ impl LocalNetwork {
         if let Some(tuning) = self.options.tuning {
             arguments.push(format!("--archive-retention-s={}", tuning.archive_retention_s).into());
             arguments.push(format!("--min-turn-interval-us={}", tuning.min_turn_interval_us).into());
-            arguments.push(format!("--account-cache-mib={}", tuning.account_cache_mib).into());
             if !std::mem::replace(&mut self.validators.entry(id).or_default().has_started, true) {
                 arguments.push(format!("--prefault-heap-mib={}", tuning.prefault_heap_mib).into());
                 arguments.push(format!("--preallocate-log-mib={}", tuning.preallocate_log_mib).into());
