@@ -127,7 +127,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
 
 /// Writes to `size_bytes` of heap and frees them, which leaves their pages with the allocator.
 fn prefault_heap(size_bytes: usize) {
-    const PIECE_BYTES: usize = 16 << 20;
+    // mimalloc places only one piece of 16 MiB in each chunk of 32 MiB, which leaves half of the heap untouched.
+    const PIECE_BYTES: usize = 32 << 10;
     std::hint::black_box(vec![vec![1_u8; PIECE_BYTES.min(size_bytes)]; size_bytes.div_ceil(PIECE_BYTES)]);
 }
 
