@@ -70,9 +70,8 @@ impl Shard {
             MerkleTree::new(entries.iter().map(|entry| hash_leaf(&encode(entry))).collect()).root();
         self.header.events_hash = hash_events(&[]);
         for (index, entry) in (0..).zip(&entries) {
-            let path = mojave_crypto::MerklePath { index, siblings: Vec::new() };
             let tag = RequestTag { key: entry.key, digest: entry.digest };
-            self.history.record_outcome(now, tag, &self.header, &ProvenEntry { entry: entry.clone(), path });
+            self.history.record_outcome(now, tag, &self.header, index, entry);
         }
         let (certificate, hash) = (certify_header(network, self.header.clone()), self.header.compute_hash());
         self.log.push(&CertifiedBlock { certificate, events: Vec::new(), entries });

@@ -6,7 +6,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, hash_parts};
 use mojave_types::{
-    Answer, BlockHeader, Height, Micros, ProvenEntry, Query, RequestKey, ShardId, SignedRequest, encode,
+    Answer, BlockHeader, Entry, Height, Micros, Query, RequestKey, ShardId, SignedRequest, encode,
     encode_into,
 };
 
@@ -91,9 +91,10 @@ impl History {
         received_at: Micros,
         tag: RequestTag,
         header: &BlockHeader,
-        proven: &ProvenEntry,
+        entry_index: u32,
+        entry: &Entry,
     ) {
-        self.append_outcome(received_at, tag, header, proven, false);
+        self.append_outcome(received_at, tag, header, (entry_index, entry), false);
     }
 
     /// Records an entry that the client accepted as proof that another body was executed under the key of `tag`.
@@ -102,9 +103,10 @@ impl History {
         received_at: Micros,
         tag: RequestTag,
         header: &BlockHeader,
-        proven: &ProvenEntry,
+        entry_index: u32,
+        entry: &Entry,
     ) {
-        self.append_outcome(received_at, tag, header, proven, true);
+        self.append_outcome(received_at, tag, header, (entry_index, entry), true);
     }
 
     /// Records a linearizable read.
@@ -145,7 +147,7 @@ impl History {
         received_at: Micros,
         tag: RequestTag,
         header: &BlockHeader,
-        proven: &ProvenEntry,
+        (entry_index, entry): (u32, &Entry),
         is_conflict: bool,
     ) {
         let BlockHeader { shard, height, .. } = *header;
@@ -160,8 +162,8 @@ impl History {
             is_conflict,
             shard,
             height,
-            entry_index: proven.path.index,
-            entry_hash: hash_entry(&encode(&proven.entry)),
+            entry_index,
+            entry_hash: hash_entry(&encode(entry)),
         }));
     }
 

@@ -1,42 +1,14 @@
 //! The results of calls.
 
-use std::sync::Arc;
-
 use mojave_types::{
-    AccountId, Answer, BlockHeader, Certificate, CertifiedBlock, Entry, Height, OutcomeProof, PlanVerdict,
-    ProvenEntry, Record, ShardId, Status, ValidatorStatus,
+    AccountId, Answer, CertifiedBlock, Height, PlanVerdict, Record, ShardId, ValidatorStatus,
 };
 
-use crate::ClientError;
+use crate::{ClientError, Outcome};
 
 /// Identifies one call of one core. Ids are consecutive from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
-
-/// An entry whose Merkle path and certificate were verified.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outcome {
-    pub certificate: Arc<Certificate>,
-    pub proven: ProvenEntry,
-}
-
-impl Outcome {
-    pub fn status(&self) -> Status {
-        self.proven.entry.status
-    }
-
-    pub fn entry(&self) -> &Entry {
-        &self.proven.entry
-    }
-
-    pub fn header(&self) -> &BlockHeader {
-        &self.certificate.header
-    }
-
-    pub fn to_proof(&self) -> OutcomeProof {
-        OutcomeProof { certificate: Certificate::clone(&self.certificate), proven: self.proven.clone() }
-    }
-}
 
 /// What f+1 validators answered at one height. It is never `Answer::Refused`.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,22 +4,26 @@
 //! [`Client`] runs a driver on a background thread.
 
 mod audit;
+mod call_table;
 mod client;
 mod config;
 mod driver;
 mod error;
 mod event;
 mod key_file;
+mod outcome;
 mod pending;
 mod protocol;
 
 pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, InFlightRequest, ShardBalance, audit};
+pub use call_table::CallTable;
 pub use client::Client;
 pub use config::ClientConfig;
 pub use driver::Driver;
 pub use error::ClientError;
-pub use event::{CallId, ClientCounters, ClientEvent, Outcome, ReadResult, RequestRecord};
+pub use event::{CallId, ClientCounters, ClientEvent, ReadResult, RequestRecord};
 pub use key_file::KeyFile;
 pub use mojave_network::LinkEmulation;
+pub use outcome::Outcome;
 pub use pending::Pending;
 pub use protocol::{CertificateCache, ClientCore};

@@ -9,6 +9,8 @@ use crate::{Digest, hash_parts};
 
 /// The number of leaves or nodes that are hashed together. Their bytes fit in the first-level cache.
 const HASH_BATCH_SIZE: usize = 256;
+/// Fewer nodes are hashed one by one, which allocates nothing.
+const MIN_HASH_BATCH_SIZE: usize = 8;
 
 /// Returns the leaf hash of `bytes`.
 pub fn hash_leaf(bytes: &[u8]) -> Digest {
@@ -48,13 +50,18 @@ fn hash_node(left: &Digest, right: &Digest) -> Digest {
     hash_parts(&[&encode_node(left, right)])
 }
 
-pub(crate) fn hash_parents(level: &[Digest]) -> Vec<Digest> {
-    let mut parents = Vec::with_capacity(level.len().div_ceil(2));
+/// Appends the level above `level` to `parents`.
+pub(crate) fn append_parents(level: &[Digest], parents: &mut Vec<Digest>) {
+    let encode_pair = |pair: &[Digest]| encode_node(&pair[0], pair.get(1).unwrap_or(&Digest::default()));
+    parents.reserve(level.len().div_ceil(2));
     for children in level.chunks(2 * HASH_BATCH_SIZE) {
-        let encode_pair = |pair: &[Digest]| encode_node(&pair[0], pair.get(1).unwrap_or(&Digest::default()));
-        parents.extend(hash_each(&children.chunks(2).map(encode_pair).collect::<Vec<_>>()));
+        let pairs = children.chunks(2).map(encode_pair);
+        if pairs.len() < MIN_HASH_BATCH_SIZE {
+            parents.extend(pairs.map(|bytes| hash_parts(&[&bytes])));
+        } else {
+            parents.extend(hash_each(&pairs.collect::<Vec<_>>()));
+        }
     }
-    parents
 }
 
 /// All levels of a tree, leaves first.
@@ -68,7 +75,9 @@ impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(hash_parents(level));
+            let mut parents = Vec::new();
+            append_parents(level, &mut parents);
+            levels.push(parents);
         }
         Self { levels }
     }

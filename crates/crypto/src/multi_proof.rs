@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::merkle::hash_parents;
+use crate::merkle::append_parents;
 use crate::{Digest, MerklePath, MerkleTree};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,18 +40,14 @@ impl MerkleTree {
     }
 }
 
-/// The nodes of one level that are on the paths, with their siblings.
-struct Level {
-    /// The left and the right child of each known node of the next level.
-    pairs: Vec<Digest>,
-    /// The offset in `pairs` of each known node of this level.
-    offsets: Vec<u32>,
-}
-
 /// The part of a tree that a [`MultiProof`] has proved.
 pub struct PartialTree {
     indexes: Vec<u32>,
-    levels: Vec<Level>,
+    /// The left and the right child of each inner node on the paths, by level and then by index.
+    pairs: Vec<Digest>,
+    /// The offset in `pairs` of each node on the paths but the root, in the same order. The leaves come first, so the
+    /// parent of pair `i` is element `indexes.len() + i`.
+    offsets: Vec<u32>,
 }
 
 impl MultiProof {
@@ -61,41 +57,46 @@ impl MultiProof {
         if depth > 32 || leaves.len() != indexes.len() || !indexes.is_sorted_by(|left, right| left < right) {
             return None;
         }
+        // Each pair joins two subtrees, so a valid proof has one pair less than it has leaves and siblings.
+        let pair_count = (leaves.len() + siblings.len()).checked_sub(1)?;
+        let mut pairs = Vec::with_capacity(2 * pair_count);
+        let mut offsets = Vec::with_capacity(leaves.len() + pair_count);
         let (mut nodes, mut level_indexes, mut siblings) = (leaves, indexes.clone(), siblings.into_iter());
-        let mut levels = Vec::with_capacity(depth.into());
         for _ in 0..depth {
-            let mut level = Level {
-                pairs: Vec::with_capacity(2 * nodes.len()),
-                offsets: Vec::with_capacity(nodes.len()),
-            };
-            let mut known = nodes.into_iter();
+            let level_start = pairs.len();
+            let mut known = nodes.drain(..);
             for group in level_indexes.chunk_by(are_siblings) {
-                level.offsets.extend(group.iter().map(|index| level.pairs.len() as u32 + (index & 1)));
-                level.pairs.extend(match group {
+                offsets.extend(group.iter().map(|index| pairs.len() as u32 + (index & 1)));
+                pairs.extend(match group {
                     [index] if index & 1 == 0 => [known.next()?, siblings.next()?],
                     [_] => [siblings.next()?, known.next()?],
                     _ => [known.next()?, known.next()?],
                 });
             }
-            nodes = hash_parents(&level.pairs);
-            levels.push(level);
+            drop(known);
+            append_parents(&pairs[level_start..], &mut nodes);
             ascend(&mut level_indexes);
         }
-        (level_indexes == [0] && nodes == [*root] && siblings.len() == 0)
-            .then_some(PartialTree { indexes, levels })
+        (level_indexes == [0] && nodes == [*root] && siblings.len() == 0).then_some(PartialTree {
+            indexes,
+            pairs,
+            offsets,
+        })
     }
 }
 
 impl PartialTree {
+    /// Returns the index in the whole tree of the leaf that was `leaves[leaf_offset]` in [`MultiProof::verify`].
+    pub fn get_index(&self, leaf_offset: usize) -> u32 {
+        self.indexes[leaf_offset]
+    }
+
     /// Returns the path of the leaf that was `leaves[leaf_offset]` in [`MultiProof::verify`].
     pub fn build_path(&self, leaf_offset: usize) -> MerklePath {
-        let mut node_offset = leaf_offset;
-        let siblings = self.levels.iter().map(|level| {
-            let offset = level.offsets[node_offset] as usize;
-            node_offset = offset / 2;
-            level.pairs[offset ^ 1]
-        });
-        MerklePath { index: self.indexes[leaf_offset], siblings: siblings.collect() }
+        let find_parent = |offset: &&u32| self.offsets.get(self.indexes.len() + **offset as usize / 2);
+        let offsets = std::iter::successors(self.offsets.get(leaf_offset), find_parent);
+        let siblings = offsets.map(|offset| self.pairs[*offset as usize ^ 1]).collect();
+        MerklePath { index: self.get_index(leaf_offset), siblings }
     }
 }
 

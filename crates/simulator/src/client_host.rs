@@ -172,7 +172,13 @@ impl ClientHost {
         match event {
             ClientEvent::Saved { call, outcome } => {
                 if let Some(Call::Submit(tag, _)) = self.calls.get(&call) {
-                    history.record_outcome(now, *tag, outcome.header(), &outcome.proven);
+                    history.record_outcome(
+                        now,
+                        *tag,
+                        outcome.header(),
+                        outcome.entry_index(),
+                        outcome.entry(),
+                    );
                 }
             }
             ClientEvent::Finished { call, result } => {
@@ -182,12 +188,22 @@ impl ClientHost {
                 records.results.insert(signed.request.key, result.clone());
                 match result {
                     Ok(outcome) => {
-                        history.record_outcome(now, tag, outcome.header(), &outcome.proven);
+                        history.record_outcome(
+                            now,
+                            tag,
+                            outcome.header(),
+                            outcome.entry_index(),
+                            outcome.entry(),
+                        );
                         traffic.observe_outcome(&signed.request, outcome.entry());
                     }
-                    Err(ClientError::IdConflict(outcome)) => {
-                        history.record_conflict(now, tag, outcome.header(), &outcome.proven)
-                    }
+                    Err(ClientError::IdConflict(outcome)) => history.record_conflict(
+                        now,
+                        tag,
+                        outcome.header(),
+                        outcome.entry_index(),
+                        outcome.entry(),
+                    ),
                     Err(ClientError::Refused(refusal))
                         if let Some(counter) = self.justify_refusal(&signed, refusal, now) =>
                     {

@@ -18,7 +18,13 @@ fn resends_conflicts_and_unexecuted_requests_pass() {
     let first = script.commit(0, [debit, create_replay_entry(&request, sender, Saved)]);
     script.observe_outcome(&request, first, 0);
     let (header, proven) = script.prove_entry(first, 1);
-    script.history.record_conflict(script.now, get_tag(&conflicting), &header, &proven);
+    script.history.record_conflict(
+        script.now,
+        get_tag(&conflicting),
+        &header,
+        proven.path.index,
+        &proven.entry,
+    );
     let second = script.commit(1, [credit, create_replay_entry(&request, recipient, Settled)]);
     script.observe_outcome(&request, second, 1);
 
@@ -181,6 +187,6 @@ fn outcome_that_differs_from_the_log_is_rejected() {
     let block = script.commit(0, [create_request_entry(&request, Settled, 0)]);
     let (header, mut proven) = script.prove_entry(block, 0);
     proven.entry.status = Rejected(RejectCode::Expired);
-    script.history.record_outcome(script.now, get_tag(&request), &header, &proven);
+    script.history.record_outcome(script.now, get_tag(&request), &header, proven.path.index, &proven.entry);
     script.assert_violations(&[WrongOutcome]);
 }

@@ -269,7 +269,7 @@ impl Script {
     /// Records that a client accepted entry `index` of `block` as the outcome of `request`.
     pub fn observe_outcome(&mut self, request: &Request, block: BlockHandle, index: usize) {
         let (now, (header, proven)) = (self.advance_clock(), self.prove_entry(block, index));
-        self.history.record_outcome(now, get_tag(request), &header, &proven);
+        self.history.record_outcome(now, get_tag(request), &header, proven.path.index, &proven.entry);
     }
 
     /// Records a linearizable read at the height of `block`.

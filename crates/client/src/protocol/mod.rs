@@ -33,6 +33,9 @@ use timers::Timer;
 
 use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, ReadResult};
 
+/// The submissions of this many timers fit in the first-level cache.
+const TIMER_BATCH_SIZE: usize = 32;
+
 /// A client of all shards. It is deterministic, given its seed.
 ///
 /// One turn of its caller's loop is: `handle_frame` and `handle_disconnect` for each input, new calls, `poll`,
@@ -159,8 +162,9 @@ impl ClientCore {
     pub fn poll(&mut self, now: Micros) {
         self.set_time(now);
         self.submissions.verify_replies(&mut self.context);
-        for timer in self.context.timers.take_due(self.context.now) {
-            self.handle_timer(timer);
+        for timers in self.context.timers.take_due(self.context.now).chunks(TIMER_BATCH_SIZE) {
+            self.submissions.load_into_cache(timers.iter().filter_map(Timer::get_submission));
+            timers.iter().for_each(|timer| self.handle_timer(*timer));
         }
         self.reads.expire(&self.context);
         for (call, result) in std::mem::take(&mut self.reads.finished) {

@@ -19,6 +19,12 @@ pub enum Timer {
     Follower(CallId),
 }
 
+impl Timer {
+    pub fn get_submission(&self) -> Option<CallId> {
+        if let Self::Submission(call) = self { Some(*call) } else { None }
+    }
+}
+
 #[derive(Default)]
 pub struct Timers(BTreeMap<Micros, Vec<Timer>>);
 

@@ -152,7 +152,7 @@ impl CertificateTable {
     fn convert_outcome(&mut self, outcome: &mojave_client::Outcome) -> Outcome {
         let (header, entry) = (outcome.header(), outcome.entry());
         let certificate_index = *self.indexes.entry((header.shard, header.height)).or_insert_with(|| {
-            self.certificates.push(Encoded::new(&*outcome.certificate));
+            self.certificates.push(Encoded::new(&**outcome.certificate()));
             self.certificates.len() - 1
         });
         Outcome {
@@ -161,7 +161,7 @@ impl CertificateTable {
             state: entry.status.into(),
             seats: entry.seats.clone(),
             certificate_index,
-            proven_entry: Encoded::new(&outcome.proven),
+            proven_entry: Encoded::new(&outcome.to_proven_entry()),
         }
     }
 }

@@ -4,20 +4,18 @@ mod leg;
 mod replies;
 mod submission;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use mojave_crypto::{MultiProof, Signature, hash_leaf};
-use mojave_types::{
-    AccountId, Certificate, Entry, Micros, ProvenEntry, Refusal, RequestKey, ValidatorId, encode_into,
-};
+use mojave_crypto::{MultiProof, Signature};
+use mojave_types::{AccountId, Certificate, Entry, Micros, Refusal, RequestKey, ValidatorId};
 pub use submission::Submission;
 use submission::get_test_token;
 
 use super::certificates::verify_certificates;
 use super::context::Context;
-use crate::{CallId, ClientError, ClientEvent, Outcome};
+use crate::outcome::VerifiedEntries;
+use crate::{CallId, CallTable, ClientError, ClientEvent, Outcome};
 
 /// The most bytes of `Entries` messages that wait for the next poll to verify their certificates together.
 const MAX_UNVERIFIED_BYTES: usize = 4 << 20;
@@ -35,14 +33,13 @@ pub struct Reply {
 #[derive(Default)]
 pub struct Submissions {
     /// Deadlines ascend with the id.
-    calls: BTreeMap<CallId, Box<Submission>>,
+    calls: CallTable<Box<Submission>>,
     /// The newest call of each key. It is never iterated.
     by_key: HashMap<RequestKey, CallId>,
     unverified_replies: Vec<Reply>,
     unverified_bytes: usize,
     have_routes_changed: bool,
     next_reroute_at: Micros,
-    entry_bytes: Vec<u8>,
 }
 
 impl Submissions {
@@ -56,10 +53,10 @@ impl Submissions {
     }
 
     pub fn remove(&mut self, call: CallId) {
-        let Some(removed) = self.calls.remove(&call) else { return };
+        let Some(removed) = self.calls.remove(call) else { return };
         let Some(newest) = self.by_key.remove(&removed.key) else { return };
         let mut cursor = Some(newest);
-        while let Some(newer) = cursor.and_then(|newer| self.calls.get_mut(&newer)) {
+        while let Some(newer) = cursor.and_then(|newer| self.calls.get_mut(newer)) {
             cursor = newer.next_with_key;
             if cursor == Some(call) {
                 newer.next_with_key = removed.next_with_key;
@@ -77,7 +74,7 @@ impl Submissions {
 
     /// Returns the validator to which the newest call of `key` last sent it.
     pub fn find_validator(&self, key: &RequestKey) -> Option<ValidatorId> {
-        Some(self.calls.get(self.by_key.get(key)?)?.get_sender_validator())
+        Some(self.calls.get(*self.by_key.get(key)?)?.get_sender_validator())
     }
 
     pub fn handle_entries(&mut self, reply: Reply, frame_bytes: usize, context: &mut Context) {
@@ -106,52 +103,49 @@ impl Submissions {
         let certificates = verify_certificates(&certificates, context);
         for (reply, certificate) in replies.into_iter().zip(certificates) {
             match certificate {
-                Some(certificate) => self.apply_reply(reply, &certificate, context),
+                Some(certificate) => self.apply_reply(reply, certificate, context),
                 None => context.report_invalid_reply(reply.from),
             }
         }
     }
 
+    /// Short loops of independent reads overlap their cache misses, which cost more than handling the calls does.
+    pub fn load_into_cache(&self, calls: impl Iterator<Item = CallId>) {
+        let submissions: Vec<_> = calls.filter_map(|call| self.calls.get(call)).collect();
+        submissions.into_iter().for_each(|submission| submission.load_into_cache());
+    }
+
     /// `certificate` is the verified one for the header of `reply`.
-    fn apply_reply(&mut self, reply: Reply, certificate: &Arc<Certificate>, context: &mut Context) {
+    fn apply_reply(&mut self, reply: Reply, certificate: Arc<Certificate>, context: &mut Context) {
         let Reply { from, entries, proof, .. } = reply;
         context.observe_header(&certificate.header);
-        let leaves = entries.iter().map(|entry| {
-            self.entry_bytes.clear();
-            encode_into(entry, &mut self.entry_bytes);
-            hash_leaf(&self.entry_bytes)
-        });
-        let Some(tree) = proof.verify(leaves.collect(), &certificate.header.entries_root) else {
+        let Some(verified) = VerifiedEntries::verify(certificate, entries, proof) else {
             return context.report_invalid_reply(from);
         };
-        // A short loop of independent look-ups overlaps their cache misses, which cost more than the work below.
-        let calls: Vec<_> = entries.iter().filter_map(|entry| self.by_key.get(&entry.key)).collect();
-        let submissions: Vec<_> = calls.into_iter().filter_map(|call| self.calls.get(call)).collect();
-        submissions.into_iter().for_each(|submission| submission.load_into_cache());
-        let mut saved_calls = Vec::new();
+        let calls: Vec<_> = verified.entries.iter().filter_map(|entry| self.by_key.get(&entry.key)).collect();
+        self.load_into_cache(calls.into_iter().copied());
+        let mut saved_calls = Vec::with_capacity(verified.entries.len());
         // A request's later entry comes first, so a final one ends the call without a `Saved` event.
-        for (offset, entry) in entries.into_iter().enumerate().rev() {
-            let Some(&call) = self.by_key.get(&entry.key) else { continue };
-            let proven = ProvenEntry { entry, path: tree.build_path(offset) };
-            let mut next = Some((call, Outcome { certificate: certificate.clone(), proven }));
-            while let Some((call, outcome)) = next.take() {
-                let Some(submission) = self.calls.get_mut(&call) else { break };
-                next = submission.next_with_key.map(|older| (older, outcome.clone()));
+        for (offset, entry) in verified.entries.iter().enumerate().rev() {
+            let mut next = self.by_key.get(&entry.key).copied();
+            while let Some(submission) = next.and_then(|call| self.calls.get_mut(call)) {
+                let (call, outcome) = (submission.call, verified.create_outcome(offset));
+                next = submission.next_with_key;
                 submission.record_answer(from, &outcome, context);
-                if outcome.entry().digest != submission.digest {
+                if entry.digest != submission.digest {
                     self.finish(call, Err(ClientError::IdConflict(Box::new(outcome))), context);
-                } else if outcome.status().is_final() {
+                } else if entry.status.is_final() {
                     self.finish(call, Ok(outcome), context);
                 } else {
                     saved_calls.push(call);
-                    if submission.handle_saved(outcome.entry().account, context) {
+                    if submission.handle_saved(entry.account, context) {
                         context.events.push_back(ClientEvent::Saved { call, outcome });
                     }
                 }
             }
         }
         for call in saved_calls {
-            if let Some(submission) = self.calls.get_mut(&call) {
+            if let Some(submission) = self.calls.get_mut(call) {
                 submission.resume_watching(context);
             }
         }
@@ -167,7 +161,7 @@ impl Submissions {
         context: &mut Context,
     ) {
         let mut next = self.by_key.get(&key).copied();
-        while let Some(submission) = next.and_then(|call| self.calls.get_mut(&call)) {
+        while let Some(submission) = next.and_then(|call| self.calls.get_mut(call)) {
             let call = submission.call;
             next = submission.next_with_key;
             let is_other_body = (submission.request.as_ref().zip(signature))
@@ -179,7 +173,7 @@ impl Submissions {
     }
 
     pub fn handle_timer(&mut self, call: CallId, context: &mut Context) {
-        if let Some(submission) = self.calls.get_mut(&call) {
+        if let Some(submission) = self.calls.get_mut(call) {
             submission.handle_timer(context);
         }
     }
@@ -194,14 +188,14 @@ impl Submissions {
 
     /// Fails the calls that have reached their deadline, releases queued ones, and reroutes after failures and moves.
     pub fn poll(&mut self, context: &mut Context) {
-        while let Some(oldest) = self.calls.values().next().filter(|oldest| oldest.deadline <= context.now) {
+        while let Some(oldest) = self.calls.get_first().filter(|oldest| oldest.deadline <= context.now) {
             let error = context.build_timeout_error(oldest.get_awaited_shard(context), oldest.last_refusal);
             self.finish(oldest.call, Err(error), context);
         }
         for shard_index in 0..context.shards.len() {
             context.shards[shard_index].send_queue.remove_expiring(context.config.timeout, context.now);
             while let Some(call) = context.shards[shard_index].send_queue.release(context.now) {
-                self.calls.get_mut(&call).into_iter().for_each(|submission| submission.release(context));
+                self.calls.get_mut(call).into_iter().for_each(|submission| submission.release(context));
             }
         }
         if self.get_reroute_deadline(context).is_some_and(|deadline| deadline <= context.now) {
@@ -216,7 +210,7 @@ impl Submissions {
 
     pub fn next_deadline(&self, context: &Context) -> Option<Micros> {
         let verify_at = (!self.unverified_replies.is_empty()).then_some(0);
-        let expire_at = self.calls.values().next().map(|oldest| oldest.deadline);
+        let expire_at = self.calls.get_first().map(|oldest| oldest.deadline);
         let release_at = context.shards.iter().filter_map(|shard| shard.send_queue.next_deadline()).min();
         [verify_at, expire_at, release_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
     }

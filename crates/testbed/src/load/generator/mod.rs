@@ -1,0 +1,165 @@
+//! One thread of the open-loop load generator: its state, and the loop that keeps the schedule of arrivals.
+
+mod outcomes;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use mojave_checker::{History, RequestTag};
+use mojave_client::{CallTable, Driver};
+use mojave_types::{AccountId, Micros, RejectCode, Request, SignedRequest};
+
+use self::requests::Purpose;
+use super::sample::LoadResult;
+use super::sampling::{Arrival, ArrivalProcess};
+use super::traffic::{Actor, TicketEffect, Traffic};
+use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
+use crate::background_file::BackgroundFile;
+
+/// A thread that is behind handles replies after this many arrivals per millisecond of its turn interval.
+const MAX_ARRIVALS_PER_MS: Micros = 128;
+/// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
+const MAX_CALLS_IN_FLIGHT: usize = 400_000;
+const HISTORY_WRITE_INTERVAL: Micros = 100_000;
+const MAX_REPORTED_HOLDERS: usize = 1000;
+
+enum Call {
+    Write { sample_index: usize, scheduled_at: Micros, tag: RequestTag, effect: TicketEffect },
+    Read { sample_index: usize, scheduled_at: Micros, started_at: Micros, account: AccountId },
+    Duplicate { tag: RequestTag },
+}
+
+pub(super) struct Generator<'a> {
+    shared: &'a SharedLoad,
+    driver: Driver,
+    traffic: Traffic<'a>,
+    history: History,
+    history_file: &'a mut BackgroundFile,
+    started_at: Micros,
+    /// The time of the current step on the clock that all threads share.
+    now: Micros,
+    /// The time of the current step on the driver's clock.
+    core_now: Micros,
+    calls: CallTable<Call>,
+    /// This turn's requests, which are signed together, and the scheduled time and the purpose of each.
+    unsigned: Vec<(Actor, Request)>,
+    purposes: Vec<(Micros, Purpose)>,
+    /// Keyed by the time to send and a unique number.
+    delayed_duplicates: BTreeMap<(Micros, u64), (SignedRequest, RequestTag)>,
+    /// Duplicates drawn for arrivals that were not writes. The next writes take them.
+    deferred_duplicate_count: u64,
+    rejection_counts: BTreeMap<RejectCode, u64>,
+    live: LiveCounts,
+    result: LoadResult,
+}
+
+impl<'a> Generator<'a> {
+    pub fn new(
+        shared: &'a SharedLoad,
+        driver: Driver,
+        history_file: &'a mut BackgroundFile,
+        seed: u64,
+        started_at: Micros,
+    ) -> Self {
+        Self {
+            shared,
+            driver,
+            traffic: Traffic::new(&shared.model, seed),
+            history: History::default(),
+            history_file,
+            started_at,
+            now: 0,
+            core_now: 0,
+            calls: CallTable::default(),
+            unsigned: Vec::new(),
+            purposes: Vec::new(),
+            delayed_duplicates: BTreeMap::new(),
+            deferred_duplicate_count: 0,
+            rejection_counts: BTreeMap::new(),
+            live: LiveCounts::default(),
+            result: LoadResult { thread_count: 1, ..LoadResult::default() },
+        }
+    }
+
+    /// Generates `share` of the workload's traffic, and returns when every call has ended.
+    pub fn run(mut self, share: f64) -> Result<LoadResult> {
+        let mut arrivals = ArrivalProcess::new(&self.shared.model.workload.phases, share);
+        let mut next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
+        let mut history_written_at = 0;
+        let max_arrival_count = MAX_ARRIVALS_PER_MS * self.shared.turn_interval.div_ceil(1000);
+        // Growing the vector would stall the thread for as long as copying it takes.
+        let expected_count = self.shared.model.workload.estimate_request_count() * share;
+        self.result.samples.reserve((expected_count * 1.05) as usize);
+        while next_arrival.is_some() || !self.calls.is_empty() || !self.delayed_duplicates.is_empty() {
+            self.shared.require_active()?;
+            self.read_clocks();
+            let turn_started_at = self.now;
+            let mut arrival_count = 0;
+            while let Some(arrival) = next_arrival.filter(|arrival| self.is_due(*arrival))
+                && arrival_count < max_arrival_count
+            {
+                self.handle_arrival(arrival)?;
+                next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
+                arrival_count += 1;
+            }
+            self.sign_and_send()?;
+            self.send_delayed_duplicates()?;
+            self.driver.run_once(Duration::ZERO)?;
+            self.read_clocks();
+            while let Some(event) = self.driver.core.next_event() {
+                self.handle_event(event);
+            }
+            self.shared.add_live_counts(&mut self.live);
+            if self.now - history_written_at > HISTORY_WRITE_INTERVAL {
+                self.write_history()?;
+                history_written_at = self.now;
+            }
+            if arrival_count < max_arrival_count {
+                let remaining =
+                    (turn_started_at + self.shared.turn_interval).saturating_sub(self.shared.clock.now());
+                std::thread::sleep(Duration::from_micros(remaining));
+            }
+        }
+        self.finish()
+    }
+
+    fn read_clocks(&mut self) {
+        (self.now, self.core_now) = (self.shared.clock.now(), self.driver.now());
+    }
+
+    /// Returns a time that is not after the present on any generator's clock.
+    fn get_call_start(&self) -> Micros {
+        self.now.saturating_sub(self.shared.clock_error)
+    }
+
+    fn write_history(&mut self) -> Result<()> {
+        self.history.drain_to(self.history_file).context("cannot write the history")
+    }
+
+    fn finish(mut self) -> Result<LoadResult> {
+        self.write_history()?;
+        let client = self.driver.core.get_counters();
+        let mut result = self.result;
+        result.counters.substitutions = self.traffic.substitution_count;
+        result.counters.client_resends = client.resends;
+        result.counters.client_refusals = client.refusals;
+        result.counters.client_invalid_replies = client.invalid_replies;
+        result.ticket_holders = self.traffic.list_holders().take(MAX_REPORTED_HOLDERS).collect();
+        for (code, count) in self.rejection_counts {
+            result.reasons.insert(crate::report::get_variant_name(code), count);
+        }
+        Ok(result)
+    }
+
+    fn get_scheduled_time(&self, arrival: Arrival) -> Micros {
+        self.started_at + (arrival.time_s * 1e6) as Micros
+    }
+
+    fn is_due(&self, arrival: Arrival) -> bool {
+        let scheduled_at = self.get_scheduled_time(arrival);
+        let has_room = self.calls.len() < MAX_CALLS_IN_FLIGHT;
+        scheduled_at <= self.now && (has_room || self.now - scheduled_at > CLIENT_TIMEOUT)
+    }
+}

@@ -1,0 +1,203 @@
+//! Turns arrivals into requests, duplicates and invalid frames, and sends them.
+
+use anyhow::Result;
+use mojave_checker::RequestTag;
+use mojave_types::{
+    AccountId, ClientMessage, EventId, Micros, Operation, Query, Request, RequestId, RequestKey, SeatChoice,
+    SignedRequest, encode,
+};
+use rand::RngExt;
+
+use super::{Call, Generator};
+use crate::load::sample::{INFINITE_LATENCY_US, RequestKind, Resolution, Sample};
+use crate::load::sampling::Arrival;
+use crate::load::traffic::{Action, TicketEffect, Write};
+use crate::load::{CLIENT_TIMEOUT, SharedLoad};
+
+const LATE_THRESHOLD: Micros = 50_000;
+const MIN_DUPLICATE_DELAY: Micros = 1_000_000;
+const MAX_DUPLICATE_DELAY: Micros = 20_000_000;
+
+/// What becomes of a request once it is signed.
+pub(super) enum Purpose {
+    Submit(TicketEffect),
+    Invalid(Defect),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Defect {
+    AlteredAfterSigning,
+    NoSeats,
+    Truncated,
+}
+
+impl Generator<'_> {
+    pub(super) fn handle_arrival(&mut self, arrival: Arrival) -> Result<()> {
+        let phase = &self.shared.model.workload.phases[arrival.phase_index];
+        let scheduled_at = self.get_scheduled_time(arrival);
+        if self.now - scheduled_at > CLIENT_TIMEOUT {
+            self.result.counters.never_sent += 1;
+            let account = self.shared.model.get_account(self.traffic.draw_transfer().sender);
+            self.add_sample(scheduled_at, RequestKind::Transfer, account, None);
+            self.live.unresolved += 1;
+            return Ok(());
+        }
+        self.deferred_duplicate_count += u64::from(self.traffic.rng.random_bool(phase.duplicate_fraction));
+        if self.traffic.rng.random_bool(phase.double_spend_fraction) {
+            self.result.counters.conflicting_pairs += 1;
+            let shared_id = self.traffic.rng.random_bool(0.5).then(|| self.create_request_id());
+            for write in self.traffic.draw_conflicting_pair() {
+                let id = shared_id.unwrap_or_else(|| self.create_request_id());
+                self.queue_write(scheduled_at, write, id, None);
+            }
+        }
+        if self.traffic.rng.random_bool(phase.invalid_fraction) {
+            self.queue_invalid(scheduled_at);
+            return Ok(());
+        }
+        match self.traffic.draw_action(arrival) {
+            Action::Write(write) => {
+                let id = self.create_request_id();
+                self.queue_write(scheduled_at, write, id, None);
+                Ok(())
+            }
+            Action::Read(account) => {
+                let sample_index = self.add_sample(scheduled_at, RequestKind::Read, account, None);
+                let call = self.driver.core.read(Query::Account(account), self.core_now)?;
+                // The history needs the real start: a read that was sent late must reflect more.
+                self.calls.insert(
+                    call,
+                    Call::Read { sample_index, scheduled_at, started_at: self.get_call_start(), account },
+                );
+                Ok(())
+            }
+        }
+    }
+
+    fn create_request_id(&mut self) -> RequestId {
+        self.driver.core.create_request_id(self.core_now)
+    }
+
+    fn add_sample(
+        &mut self,
+        scheduled_at: Micros,
+        kind: RequestKind,
+        sender: AccountId,
+        counterparty: Option<AccountId>,
+    ) -> usize {
+        self.result.counters.sent_late += u64::from(self.now - scheduled_at > LATE_THRESHOLD);
+        self.live.offered += 1;
+        self.result.samples.push(Sample {
+            scheduled_ms: ((scheduled_at - self.started_at) / 1000) as u32,
+            saved_us: INFINITE_LATENCY_US,
+            final_us: INFINITE_LATENCY_US,
+            buckets: [sender.bucket(), counterparty.unwrap_or(sender).bucket()],
+            kind,
+            resolution: if kind == RequestKind::Invalid {
+                Resolution::Completed
+            } else {
+                Resolution::Unresolved
+            },
+        });
+        self.result.samples.len() - 1
+    }
+
+    fn queue_write(&mut self, scheduled_at: Micros, write: Write, id: RequestId, defect: Option<Defect>) {
+        let key = RequestKey { account: self.shared.model.get_account(write.sender), id };
+        self.unsigned.push((write.sender, Request { key, expires_at_ms: None, operation: write.operation }));
+        self.purposes.push((scheduled_at, defect.map_or(Purpose::Submit(write.effect), Purpose::Invalid)));
+    }
+
+    pub(super) fn sign_and_send(&mut self) -> Result<()> {
+        let SharedLoad { wallets, model, network, .. } = self.shared;
+        let requests = wallets.sign_requests(model, network, std::mem::take(&mut self.unsigned));
+        self.read_clocks();
+        for (request, (scheduled_at, purpose)) in requests.into_iter().zip(std::mem::take(&mut self.purposes))
+        {
+            match purpose {
+                Purpose::Submit(effect) => self.send_write(scheduled_at, request, effect)?,
+                Purpose::Invalid(defect) => self.send_invalid(scheduled_at, request, defect),
+            }
+        }
+        Ok(())
+    }
+
+    fn send_write(
+        &mut self,
+        scheduled_at: Micros,
+        request: SignedRequest,
+        effect: TicketEffect,
+    ) -> Result<()> {
+        let kind = match request.request.operation {
+            Operation::Transfer { .. } => RequestKind::Transfer,
+            Operation::Purchase { .. } => RequestKind::Purchase,
+            _ => RequestKind::TicketOperation,
+        };
+        let counterparty = request.request.operation.get_counterparty();
+        let sample_index = self.add_sample(scheduled_at, kind, request.request.key.account, counterparty);
+        let tag = self.history.record_request(self.get_call_start(), &request);
+        let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());
+        let call = self.driver.core.submit(request, self.core_now)?;
+        self.calls.insert(call, Call::Write { sample_index, scheduled_at, tag, effect });
+        if let Some(request) = duplicate {
+            self.send_duplicate(request, tag);
+        }
+        Ok(())
+    }
+
+    fn send_duplicate(&mut self, request: SignedRequest, tag: RequestTag) {
+        self.deferred_duplicate_count -= 1;
+        self.result.counters.duplicates += 1;
+        if self.traffic.rng.random_bool(0.5) {
+            self.driver.core.send_duplicate(&request, self.core_now);
+            return;
+        }
+        // The delay shrinks towards the end, so that duplicates prolong the run by the minimum delay only.
+        let ends_at = self.started_at + (self.shared.model.workload.get_duration_s() * 1e6) as Micros;
+        let max_delay = (ends_at.saturating_sub(self.now) + MIN_DUPLICATE_DELAY).min(MAX_DUPLICATE_DELAY);
+        let due_at = self.now + self.traffic.rng.random_range(MIN_DUPLICATE_DELAY..=max_delay);
+        self.delayed_duplicates.insert((due_at, self.result.counters.duplicates), (request, tag));
+    }
+
+    pub(super) fn send_delayed_duplicates(&mut self) -> Result<()> {
+        while let Some(entry) =
+            self.delayed_duplicates.first_entry().filter(|entry| entry.key().0 <= self.now)
+        {
+            let (request, tag) = entry.remove();
+            let call = self.driver.core.submit(request, self.core_now)?;
+            self.calls.insert(call, Call::Duplicate { tag });
+        }
+        Ok(())
+    }
+
+    fn queue_invalid(&mut self, scheduled_at: Micros) {
+        let defects =
+            [Defect::AlteredAfterSigning, Defect::AlteredAfterSigning, Defect::NoSeats, Defect::Truncated];
+        let defect = defects[self.traffic.rng.random_range(0..defects.len())];
+        let mut write = self.traffic.draw_transfer();
+        if defect == Defect::NoSeats {
+            let seller = self.shared.model.get_account(write.sender);
+            let (event, seats) = (EventId { issuer: seller, number: 0 }, SeatChoice::Named(Vec::new()));
+            write.operation = Operation::Purchase { seller, event, seats, max_total: 1 };
+        }
+        let id = self.create_request_id();
+        self.queue_write(scheduled_at, write, id, Some(defect));
+    }
+
+    fn send_invalid(&mut self, scheduled_at: Micros, mut request: SignedRequest, defect: Defect) {
+        let account = request.request.key.account;
+        if defect == Defect::AlteredAfterSigning {
+            request.request.expires_at_ms = Some(u64::MAX);
+        }
+        if defect != Defect::Truncated {
+            self.history.record_request(self.get_call_start(), &request);
+        }
+        let mut frame = encode(&ClientMessage::Submit(request));
+        if defect == Defect::Truncated {
+            frame.truncate(frame.len() / 2);
+        }
+        self.add_sample(scheduled_at, RequestKind::Invalid, account, None);
+        let validator = self.driver.core.choose_validator(account, self.core_now);
+        self.driver.core.send_raw(validator, &frame);
+    }
+}
