@@ -17,6 +17,7 @@ use mojave_types::{
     CertifiedBlock, ClientMessage, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId,
     ValidatorIndex, ValidatorSet, decode, encode,
 };
+use rayon::prelude::*;
 
 use super::chain::{BlockPrefix, Chain};
 use crate::background_file::BackgroundFile;
@@ -133,6 +134,28 @@ fn is_valid_block(network: &Network, shard: ShardId, bytes: &[u8]) -> bool {
     })
 }
 
+/// Waits for pages of blocks. With `should_verify`, each page ends before its first invalid block.
+fn receive_blocks(
+    endpoint: &mut Endpoint,
+    network: &Network,
+    should_verify: bool,
+) -> Result<Vec<(ValidatorId, Vec<Vec<u8>>)>> {
+    let mut pages = Vec::new();
+    for (from, message) in receive_messages(endpoint, POLL_TIMEOUT)? {
+        if let ServerMessage::Blocks { blocks, .. } = message {
+            pages.push((from, blocks));
+        }
+    }
+    if should_verify {
+        pages.par_iter_mut().for_each(|(from, blocks)| {
+            let first_invalid =
+                blocks.par_iter().position_first(|block| !is_valid_block(network, from.shard, block));
+            blocks.truncate(first_invalid.unwrap_or(usize::MAX));
+        });
+    }
+    Ok(pages)
+}
+
 fn follow_blocks(
     network: &Arc<Network>,
     shared: &Shared,
@@ -165,16 +188,12 @@ fn follow_blocks(
             }
         }
         log.drain_to(file).context("cannot write the blocks")?;
-        for (from, message) in receive_messages(&mut endpoint, POLL_TIMEOUT)? {
-            let ServerMessage::Blocks { blocks, .. } = message else { continue };
+        for (from, blocks) in receive_blocks(&mut endpoint, network, shared.should_verify)? {
             if !lock(&shared.sources)[from.shard.index()].contains(from.index) {
                 continue;
             }
             let mut chain = lock(&shared.chain);
             for block in blocks {
-                if shared.should_verify && !is_valid_block(network, from.shard, &block) {
-                    break;
-                }
                 let prefix = BlockPrefix::deserialize(&mut block.as_slice())
                     .with_context(|| format!("validator {from} sent a block that does not decode"))?;
                 if prefix.certificate.header.height == chain.shards[from.shard.index()].get_height() + 1 {
