@@ -94,6 +94,8 @@ impl Scenario {
             &mut tuning.stall_timeout,
             &mut tuning.attestation_timeout,
             &mut tuning.attestation_delay,
+            &mut tuning.verification_delay,
+            &mut tuning.max_pipeline_delay,
             &mut tuning.congestion_delay,
         ] {
             *timer = self.timers.scale(*timer);

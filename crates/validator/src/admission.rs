@@ -30,6 +30,8 @@ const ACCOUNT_SHARE_DIVISOR: usize = 8;
 const BAD_SIGNATURE_PENALTY: Micros = 2000;
 /// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
 const MAX_JOB_SIGNATURES: usize = 1024;
+/// Fewer signatures are cheaper to verify together with later ones.
+const MIN_EARLY_SIGNATURES: usize = 62;
 const RETRY_AFTER_MS: u32 = 250;
 
 pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS };
@@ -168,7 +170,10 @@ impl Admission {
 
     /// Starts a verification job if enough requests are waiting. At most one is in flight, so that jobs grow, and
     /// signatures get cheaper, with the load.
-    pub fn poll(&mut self, outbox: &mut Outbox) {
+    pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
+        if self.next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.verify_remainder(outbox, now);
+        }
         if self.job_started_with.is_none() && self.has_enough_for_job() {
             let submissions: Vec<_> =
                 self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
@@ -178,6 +183,14 @@ impl Admission {
                 JobResult::Submissions(check_submissions(submissions, &config, &mut rng))
             });
         }
+    }
+
+    /// Returns when to verify the requests that are too few for a job. Left until the proposal, they would miss it
+    /// whenever a burst completes a job just before.
+    pub fn next_deadline(&self) -> Option<Micros> {
+        let is_batch = self.unverified.len() >= MIN_EARLY_SIGNATURES && !self.has_enough_for_job();
+        let (oldest, _) = self.unverified.front().filter(|_| is_batch)?;
+        Some(oldest.arrived_at.saturating_add(self.config.tuning.verification_delay))
     }
 
     pub fn handle_job_result(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {

@@ -36,6 +36,10 @@ pub struct Tuning {
     pub attestation_timeout: Micros,
     /// How long an attestation waits for another message to share a write with.
     pub attestation_delay: Micros,
+    /// How long requests wait for enough others to fill a job before the protocol thread verifies them.
+    pub verification_delay: Micros,
+    /// The longest that verification, execution and certification wait for a proposal or vote to become durable.
+    pub max_pipeline_delay: Micros,
     /// The age of the oldest uncommitted request above which admission sheds load.
     pub congestion_delay: Micros,
     /// Work on at least this many items runs on a job thread. Less work costs less than waking that thread.
@@ -57,6 +61,8 @@ impl Default for Tuning {
             stall_timeout: 10_000_000,
             attestation_timeout: 150_000,
             attestation_delay: 30_000,
+            verification_delay: 5_000,
+            max_pipeline_delay: 10_000,
             congestion_delay: 600_000,
             min_offloaded_item_count: 192,
             archive_retention_ms: 24 * 3_600_000,

@@ -60,14 +60,22 @@ impl Outbox {
         }
     }
 
-    /// Releases the held messages whose records are durable, and requests a sync for the others.
-    pub fn release_durable(&mut self, log: &mut dyn Log) {
+    /// Releases the held messages whose records are durable, and requests a sync for the others. Returns whether
+    /// it released one.
+    pub fn release_durable(&mut self, log: &mut dyn Log) -> bool {
         if let Some(position) = self.held.iter().map(|(after, ..)| *after).max() {
             self.require_durable(position, log);
         }
         let (durable_end, shard) = (log.get_durable_end(), self.id.shard);
+        let held_count = self.held.len();
         let released = self.held.extract_if(.., |(after, ..)| *after <= durable_end);
         self.effects.extend(released.map(|(_, to, message)| Effect::SendPeer { shard, to, message }));
+        self.held.len() < held_count
+    }
+
+    /// Returns whether a message waits for the log.
+    pub fn has_held(&self) -> bool {
+        !self.held.is_empty()
     }
 
     /// Returns whether a write to every peer is due anyway.

@@ -57,6 +57,22 @@ impl Validator {
         self.adopt_snapshot(now);
     }
 
+    /// Returns whether to leave the pipeline for a later turn. A proposal or vote that waits for its log sync would
+    /// otherwise wait for that work too, and the whole committee with it. See `journal/consensus-latency.md`.
+    pub(crate) fn postpone_pipeline(&mut self, now: Micros) -> bool {
+        let backlog = self.consensus.get_status().pending_commit_count + usize::from(self.commit.is_some());
+        let until = self.postponed_until.unwrap_or(now.saturating_add(self.config.tuning.max_pipeline_delay));
+        self.postponed_until = (self.outbox.has_held() && backlog <= 1 && now < until).then_some(until);
+        self.postponed_until.is_some()
+    }
+
+    pub(crate) fn verify_received_batches(&mut self, now: Micros) {
+        for (author, batch) in self.received_batches.drain(..) {
+            let eligible = self.consensus.get_status().eligible;
+            self.verification.handle_batch(author, &batch, eligible, &mut self.outbox, now);
+        }
+    }
+
     /// Tells the relay which segments are proposed, and loads the accounts of large batches ahead of their commit.
     pub(crate) fn inspect_decoded_batches(&mut self) {
         for items in self.verification.take_decoded() {

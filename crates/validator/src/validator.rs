@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use mojave_consensus::{Commit, Consensus};
+use mojave_consensus::{Batch, Commit, Consensus};
 use mojave_execution::Executor;
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::Log;
-use mojave_types::{ClientId, Height, Micros, ShardId, ValidatorId};
+use mojave_types::{ClientId, Height, Micros, ShardId, ValidatorId, ValidatorIndex};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -44,6 +44,10 @@ pub struct Validator {
     pub(crate) admission: Admission,
     pub(crate) protocol_queue: ProtocolQueue,
     pub(crate) consensus: Consensus,
+    /// Peers' batches that verification has not seen yet.
+    pub(crate) received_batches: Vec<(ValidatorIndex, Batch)>,
+    /// While verification, execution and certification wait for a proposal or vote to leave: the end of that wait.
+    pub(crate) postponed_until: Option<Micros>,
     pub(crate) verification: Verification,
     /// The next commit to execute, while it waits for verification.
     pub(crate) commit: Option<Commit>,
@@ -109,6 +113,8 @@ impl Validator {
             admission: Admission::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             protocol_queue: ProtocolQueue::default(),
             verification: Verification::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
+            received_batches: Vec::new(),
+            postponed_until: None,
             commit: None,
             execute_at: None,
             executor_generation: 0,
@@ -212,21 +218,31 @@ impl Validator {
 
     pub fn poll(&mut self, now: Micros) {
         self.last_polled_at = now;
+        if self.outbox.release_durable(&mut *self.log) {
+            // Effects leave only after the turn, so any further work in this one would lengthen the round.
+            self.verification.poll(&mut self.outbox, now);
+            self.has_more_work = true;
+            return;
+        }
         self.sync.poll(now);
         self.process_sync_outputs(now);
         let was_behind = self.is_behind;
         self.poll_consensus(now);
         let had_protocol_items = !self.protocol_queue.is_empty();
-        self.execute_commits(now);
+        let is_postponed = self.postpone_pipeline(now);
+        if !is_postponed {
+            self.verify_received_batches(now);
+            self.execute_commits(now);
+        }
         let was_execution_paused = self.certification.is_full();
-        let has_certified = self.certify_blocks(now);
+        let has_certified = !is_postponed && self.certify_blocks(now);
         self.update_readiness();
         self.poll_stall(now);
         self.process_consensus_outputs(now);
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
 
-        self.admission.poll(&mut self.outbox);
+        self.admission.poll(&mut self.outbox, now);
         if self.is_ready {
             self.outbound.poll(&self.executor, &mut self.outbox, now);
         }
@@ -238,8 +254,12 @@ impl Validator {
         self.statistics.record_progress(has_certified, is_waiting, now);
         let has_new_payload =
             was_behind && !self.is_behind || !had_protocol_items && !self.protocol_queue.is_empty();
-        self.has_more_work =
-            has_new_payload || self.queries.has_ready() || was_execution_paused && has_certified;
+        let can_resume =
+            if is_postponed { !self.outbox.has_held() } else { !self.received_batches.is_empty() };
+        self.has_more_work = has_new_payload
+            || can_resume
+            || self.queries.has_ready()
+            || was_execution_paused && has_certified;
     }
 
     fn update_readiness(&mut self) {
@@ -305,24 +325,20 @@ impl Validator {
     }
 
     fn process_consensus_outputs(&mut self, now: Micros) {
-        let mut received = Vec::new();
         for output in self.consensus.take_outputs() {
             match output {
                 mojave_consensus::Output::Send { to, message, after } => {
                     self.outbox.send_when_durable(to, PeerMessage::Consensus(message), after);
                 }
-                mojave_consensus::Output::BatchReceived { author, batch } => received.push((author, batch)),
+                mojave_consensus::Output::BatchReceived { author, batch } => {
+                    self.received_batches.push((author, batch))
+                }
                 mojave_consensus::Output::SnapshotNeeded => {
                     self.sync.start_state_sync(self.executor.get_height(), now)
                 }
             }
         }
-        // The sync starts first, so that the disk works while this thread verifies.
         self.outbox.release_durable(&mut *self.log);
-        for (author, batch) in received {
-            let eligible = self.consensus.get_status().eligible;
-            self.verification.handle_batch(author, &batch, eligible, &mut self.outbox, now);
-        }
     }
 
     fn process_sync_outputs(&mut self, now: Micros) {
@@ -361,11 +377,12 @@ impl Validator {
         let now = self.last_polled_at;
         [
             self.has_more_work.then_some(now),
-            self.execute_at,
+            self.admission.next_deadline(),
             self.stall.map(|(_, due_at)| due_at),
             self.consensus.next_deadline(),
             self.verification.next_deadline(),
-            self.certification.next_deadline(),
+            self.postponed_until
+                .or_else(|| self.execute_at.into_iter().chain(self.certification.next_deadline()).min()),
             // A bundle that is already due has been offered to consensus, which takes it with its next proposal.
             self.inbound.find_due_time().filter(|due_at| *due_at > now),
             self.outbound.next_deadline().filter(|_| self.is_ready),
