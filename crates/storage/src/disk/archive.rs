@@ -16,7 +16,8 @@ use super::records::{Profile, Record, RecordSequence};
 const PROFILE: Profile = Profile {
     thread_name: "archive-writer",
     segment_bytes: 8 << 20,
-    max_spare_count: 4,
+    // A flush releases many segments at once, and a deletion costs the disk a discard and a new allocation.
+    max_spare_count: 48,
     prewrites_zeros: false,
     rejects_damage: false,
 };
