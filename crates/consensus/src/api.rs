@@ -109,6 +109,8 @@ pub struct Status {
     pub dag_bytes: u64,
     /// Decided blocks that `next_commit` has not returned yet.
     pub pending_commit_count: usize,
+    /// Whether f+1 peers have reported a commit that this validator has not decided.
+    pub lacks_commits: bool,
     /// The validator may sign, its DAG has caught up with the committee, and it stores the uncommitted
     /// vertices and batches that it may have voted for in a lost log.
     pub is_ready: bool,

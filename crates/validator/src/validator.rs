@@ -278,10 +278,12 @@ impl Validator {
     }
 
     /// Seeks a snapshot when execution has work but makes no progress, whatever the cause. Peers that have synced
-    /// their own state lack older batches and certificates without having deleted them.
+    /// their own state lack older vertices, batches and certificates without having deleted them.
     fn poll_stall(&mut self, now: Micros) {
         let height = self.executor.get_height();
-        let has_work = self.consensus.get_status().pending_commit_count > 0 || self.certification.is_full();
+        let status = self.consensus.get_status();
+        let has_work =
+            status.pending_commit_count > 0 || status.lacks_commits || self.certification.is_full();
         let deadline = now.saturating_add(self.config.tuning.stall_timeout.max(1));
         self.stall = match self.stall {
             _ if !has_work => None,

@@ -359,3 +359,26 @@ fn duplicate_goes_to_another_validator() {
         assert!(world.sent[0].0 != validator && world.sent[1] == (validator, ClientMessage::Submit(request)));
     }
 }
+
+#[test]
+fn refusals_that_arrive_after_a_resend_end_a_request() {
+    let mut world = World::new();
+    world.set_behavior(10, Behavior::OnlyProbe);
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 0));
+    let (key, signature) = (request.request.key, Some(request.signature));
+    let call = world.core.submit(request, world.now).unwrap();
+    let mut recipients = Vec::new();
+    while recipients.len() < 5 {
+        world.run_for(100_000);
+        for (to, message) in &world.sent {
+            if matches!(message, ClientMessage::Submit(_)) && !recipients.contains(to) {
+                recipients.push(*to);
+            }
+        }
+    }
+    let refusal = Refusal::OutcomeUnknown;
+    let frame = encode(&ServerMessage::Refused { key, account: key.account, signature, refusal });
+    recipients[..4].iter().for_each(|from| world.core.handle_frame(*from, &frame, world.now));
+    world.run_for(1000);
+    assert_eq!(world.wait_for_outcome(call), Err(ClientError::Refused(refusal)));
+}

@@ -158,6 +158,7 @@ impl Consensus {
             misbehaving: self.reputation.list_offenders(),
             dag_bytes: (self.dag.estimate_bytes() + self.batches.get_memory_bytes()) as u64,
             pending_commit_count: self.commits.count_pending(),
+            lacks_commits: self.tracker.has_commit_above(self.commits.get_commit_round()),
             is_ready: self.fence.can_sign(self.dag.quorum_round() + 1)
                 && !self.is_catching_up()
                 && !self.has_open_lost_votes(),

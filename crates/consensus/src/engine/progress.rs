@@ -73,6 +73,11 @@ impl Tracker {
         self.size.members().iter().filter(|peer| predicate(&self.claims[peer.index()])).collect()
     }
 
+    /// Returns whether an honest peer has a commit above `round`.
+    pub fn has_commit_above(&self, round: Round) -> bool {
+        self.claims.iter().filter(|claim| claim.commit_round > round).count() >= self.size.weak_quorum()
+    }
+
     /// Returns the peers that keep up with the committee and have not deleted `round`.
     pub fn list_holders(&self, round: Round) -> ValidatorSet {
         self.filter_peers(|claim| {

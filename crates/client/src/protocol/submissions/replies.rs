@@ -7,6 +7,11 @@ use super::leg::{LegState, ROLES, Role, increment};
 use crate::protocol::context::Context;
 use crate::{ClientError, Outcome};
 
+/// Returns whether `refusal` ends a submission once f+1 validators have sent it.
+fn is_permanent(refusal: Refusal) -> bool {
+    matches!(refusal, Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown)
+}
+
 impl Submission {
     /// Returns an error if the refusal ends the call.
     pub fn handle_refusal(
@@ -20,7 +25,14 @@ impl Submission {
             let leg = &self.legs[*role as usize];
             leg.account == account && leg.is_waiting_for(from)
         };
-        let Some(role) = ROLES.into_iter().find(is_refused) else { return Ok(()) };
+        let Some(role) = ROLES.into_iter().find(is_refused) else {
+            // Execution refuses only after a commit, by which time the call may have been sent to another validator.
+            let is_confirmed = account == self.key.account
+                && !self.is_saved()
+                && is_permanent(refusal)
+                && self.add_permanent_refusal(from, refusal, context);
+            return if is_confirmed { Err(ClientError::Refused(refusal)) } else { Ok(()) };
+        };
         context.counters.refusals += 1;
         if self.is_refusal_confirmed(role, from, refusal, context) {
             return Err(ClientError::Refused(refusal));
@@ -59,9 +71,7 @@ impl Submission {
         match (refusal, request) {
             (Refusal::BadSignature, Some(request)) => !request.verify(&context.network),
             (Refusal::Malformed, Some(request)) => !request.request.operation.is_well_formed(),
-            (Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown, Some(_)) => {
-                self.add_permanent_refusal(from, refusal, context)
-            }
+            (_, Some(_)) if is_permanent(refusal) => self.add_permanent_refusal(from, refusal, context),
             (Refusal::OutcomeUnknown, None) if self.is_saved() => {
                 self.add_permanent_refusal(from, refusal, context)
             }
