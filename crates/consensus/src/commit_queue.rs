@@ -107,7 +107,7 @@ impl CommitQueue {
 
     /// Returns the lowest round from which a log that begins at `start` is complete.
     pub fn find_oldest_round(&self, start: LogPosition) -> Round {
-        let is_covered = |entry: &&Entry| entry.replay_from >= start || entry.round == 1;
+        let is_covered = |entry: &&Entry| entry.replay_from >= start;
         self.entries.iter().find(is_covered).unwrap_or(&self.entries[self.entries.len() - 1]).floor
     }
 

@@ -156,3 +156,22 @@ fn released_log_stays_bounded() {
     cluster.run_load(&ALL, 20 * MILLISECOND, 20 * SECOND);
     assert!(cluster.get_process(0).log.get_size_bytes() < size_bytes * 5 / 4);
 }
+
+#[test]
+fn restarted_peers_report_deleted_rounds_while_their_logs_still_have_the_first_commit() {
+    let mut cluster = Cluster::create(4, 10);
+    let peers = [1, 2, 3];
+    cluster.snapshot_interval = 1;
+    cluster.crash_validator(0);
+    while !peers.iter().all(|index| cluster.replicas[*index].is_execution_paused) {
+        cluster.run_load(&peers, 20 * MILLISECOND, 20 * MILLISECOND);
+        for index in peers {
+            let log = &cluster.get_process(index).log;
+            cluster.replicas[index].is_execution_paused = log.get_size_bytes() < log.get_end().0;
+        }
+    }
+    cluster.run_for(SECOND);
+    peers.iter().for_each(|index| cluster.crash_validator(*index));
+    cluster.start_all();
+    cluster.wait_until(5 * SECOND, |cluster| cluster.replicas[0].state_sync_count > 0);
+}

@@ -211,8 +211,7 @@ fn validator_that_gets_no_vertex_of_an_old_round_and_no_report_of_its_deletion_s
     scenario.parameters.snapshot_interval_entries = 1;
     let mut script = Script::start(scenario)?;
     script.inject_fault(Fault::SetStopped(3, true))?;
-    script.advance_rounds(10)?;
-    // Peers that have synced to a snapshot whose floor is round 1 lack that round without having deleted it.
+    script.advance_rounds(GC_DEPTH + 10)?;
     script.set_filter(|_, to, message| match message {
         PeerMessage::Consensus(Message::Vertices(evidence) | Message::Rounds { evidence, .. }) => {
             to.index.0 != 3 || evidence.proposals.iter().all(|proposal| proposal.vertex.id.round > 1)
@@ -222,6 +221,5 @@ fn validator_that_gets_no_vertex_of_an_old_round_and_no_report_of_its_deletion_s
     script.inject_fault(Fault::SetStopped(3, false))?;
     script.wait_until_caught_up(3, 0)?;
     assert_eq!(script.get_count(Counter::StateSyncs), 1);
-    assert!(script.get_round(ShardId(0)) < GC_DEPTH, "the peers may have deleted round 1");
     script.finish()
 }
