@@ -20,10 +20,12 @@ fn expect_violation(bug: PlantedBug, focus: Focus, committee_size: u8, expected_
         let result = std::panic::catch_unwind(|| simulate_with_bug(*seed, bug));
         result.is_ok_and(|result| result.is_err_and(|violation| violation.contains(expected_text)))
     };
-    assert!(
-        seeds.chunks(SEEDS_PER_ATTEMPT).any(|seeds| seeds.par_iter().any(is_found)),
-        "none of {MAX_SEED_COUNT} seeds reports {expected_text:?} with {bug:?}"
-    );
+    let seed =
+        seeds.chunks(SEEDS_PER_ATTEMPT).find_map(|seeds| seeds.par_iter().copied().find_first(is_found));
+    let seed = seed
+        .unwrap_or_else(|| panic!("none of {MAX_SEED_COUNT} seeds reports {expected_text:?} with {bug:?}"));
+    let seed_count = seeds.partition_point(|earlier| *earlier <= seed);
+    println!("{bug:?} is found by seed {seed}, after {seed_count} seeds of its focus and committee size");
 }
 
 #[test]
