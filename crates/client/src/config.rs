@@ -8,6 +8,10 @@ use crate::CertificateCache;
 pub struct ClientConfig {
     /// The most unfinished calls of all kinds.
     pub max_in_flight: usize,
+    /// How long after an overload the waiting submissions may raise the latency of new ones by half. A backlog that needs
+    /// over twice as long then yields to them, and more of it times out. `Micros::MAX` suits a client that prefers few
+    /// timeouts to a normal latency. See `journal/overload.md`.
+    pub backlog_drain_time: Micros,
     /// The time after which a call fails with an unknown outcome.
     pub timeout: Micros,
     /// The time after which a silent validator is replaced, until latency has been measured.
@@ -22,6 +26,7 @@ impl Default for ClientConfig {
     fn default() -> Self {
         Self {
             max_in_flight: 1_000_000,
+            backlog_drain_time: 5_000_000,
             timeout: 60_000_000,
             initial_retry_timeout: 1_000_000,
             min_retry_timeout: 50_000,

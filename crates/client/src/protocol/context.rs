@@ -83,7 +83,7 @@ impl Context {
             probe_latency: LatencyEstimate::default(),
             read_latency: LatencyEstimate::default(),
             stalled_resend_at: 0,
-            send_queue: SendQueue::default(),
+            send_queue: SendQueue::new(config.backlog_drain_time),
         });
         Self {
             shards: shards.collect(),

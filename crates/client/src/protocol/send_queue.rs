@@ -24,7 +24,10 @@ const MAX_PROBE_INTERVAL: Micros = 2_000_000;
 /// A submission older than this is part of the backlog, which is released oldest first.
 const MAX_NEW_AGE: Micros = 1_000_000;
 /// The base latency may rise by the elapsed time divided by this, so that it follows a route that became longer.
-const BASE_DRIFT_DIVISOR: Micros = 1000;
+const BASE_DRIFT_DIVISOR: Micros = 4000;
+/// The median latency, relative to the base, up to which the backlog grows its rate: at first, and once it yields.
+const DRAINING_LATENCY_PERCENT: Micros = 150;
+const YIELDING_LATENCY_PERCENT: Micros = 110;
 
 #[derive(Default)]
 pub struct SendQueue {
@@ -38,9 +41,18 @@ pub struct SendQueue {
     base_latency: Option<(Micros, Micros)>,
     /// Until this time, new submissions alone exceed the capacity.
     saturated_until: Micros,
+    /// `ClientConfig::backlog_drain_time`.
+    drain_time: Micros,
+    /// `drain_time` after the newest push, and the releases between the two.
+    draining_until: Micros,
+    drained_count: usize,
 }
 
 impl SendQueue {
+    pub fn new(drain_time: Micros) -> Self {
+        Self { drain_time, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
     }
@@ -50,6 +62,12 @@ impl SendQueue {
             (self.credit, self.next_probe_at) = (0, self.compute_probe_time(now));
         }
         self.calls.insert(call, started_at);
+        (self.draining_until, self.drained_count) = (now.saturating_add(self.drain_time), 0);
+    }
+
+    /// Returns whether the backlog has had its `drain_time`, and would need more than as long again.
+    fn is_yielding(&self, now: Micros) -> bool {
+        now >= self.draining_until && self.calls.len() > self.drained_count
     }
 
     /// Returns whether a submission may be sent without waiting in the queue.
@@ -62,7 +80,8 @@ impl SendQueue {
         }
         let has_credit = self.credit > -MAX_BORROWED_COUNT * RELEASE_COST;
         if has_credit {
-            self.credit -= RELEASE_COST;
+            // A slow answer repays this much, so that new submissions alone do not run out of credit.
+            self.credit -= RELEASE_COST - i64::from(self.is_yielding(now));
         } else {
             self.saturated_until = now.saturating_add(MAX_NEW_AGE);
         }
@@ -87,7 +106,10 @@ impl SendQueue {
         }
         if !self.is_empty() {
             // Under saturation only refusals limit the rate, since large batches give the most goodput.
-            let may_grow = now < self.saturated_until || latency <= self.get_base_latency(now) * 3 / 2;
+            let percent =
+                if self.is_yielding(now) { YIELDING_LATENCY_PERCENT } else { DRAINING_LATENCY_PERCENT };
+            let may_grow =
+                now < self.saturated_until || latency <= self.get_base_latency(now) * percent / 100;
             self.credit += RELEASE_COST + if may_grow { 1 } else { -1 };
             if !may_grow {
                 self.next_probe_at = now.saturating_add(mean_latency);
@@ -115,6 +137,7 @@ impl SendQueue {
             return None;
         }
         self.credit -= RELEASE_COST;
+        self.drained_count += usize::from(now < self.draining_until);
         let newest =
             self.calls.last_entry().filter(|newest| now.saturating_sub(*newest.get()) <= MAX_NEW_AGE);
         newest.map(|newest| newest.remove_entry()).or_else(|| self.calls.pop_first()).map(|(call, _)| call)
@@ -130,11 +153,12 @@ mod tests {
     use super::*;
 
     const NORMAL_LATENCY: Micros = 200_000;
+    const DRAIN_TIME: Micros = 5_000_000;
     const NOW: Micros = 10_000_000;
 
     /// Returns a queue whose calls 0 to 9,999 are old.
     fn create_backlog() -> SendQueue {
-        let mut queue = SendQueue::default();
+        let mut queue = SendQueue::new(DRAIN_TIME);
         queue.record_answer(NORMAL_LATENCY, NORMAL_LATENCY, 0);
         (0..10_000).for_each(|call| queue.push(CallId(call), 0, NOW));
         queue
@@ -175,6 +199,18 @@ mod tests {
             release_after_answers(&mut queue, bypass_count, 4 * NORMAL_LATENCY).len(),
             bypass_count / 8
         );
+    }
+
+    #[test]
+    fn backlog_yields_after_its_drain_time_unless_most_of_it_is_gone() {
+        for (drained_count, expected_count) in [(80, 70), (4800, 90)] {
+            let mut queue = create_backlog();
+            release_after_answers(&mut queue, drained_count, NORMAL_LATENCY);
+            let (latency, now) = (NORMAL_LATENCY * 5 / 4, NOW + DRAIN_TIME);
+            queue.next_probe_at = Micros::MAX;
+            (0..80).for_each(|_| queue.record_answer(latency, latency, now));
+            assert_eq!(std::iter::from_fn(|| queue.release(now)).count(), expected_count);
+        }
     }
 
     #[test]
