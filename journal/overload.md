@@ -76,3 +76,42 @@ Two runs at the same time, with the backlog 40 to 57 s old:
 |---|---|---|---|
 | Off | 21% | 12,592, 8,361 | 260,728 |
 | On | 3.6% | 19,887, 18,443 | 143,913 |
+
+## Letting a large backlog yield
+
+At the target of 1.5, the p99 of new requests was still twice its normal value for the 50 s in which the backlog drained. We expected
+refusals and their decoding to be the cost. A profile under overload has neither among its first 30 symbols: the queue keeps them rare.
+
+| Share of the validators' CPU | Under overload | While the backlog drains |
+|---|---|---|
+| Compute thread, mostly signatures | 41% | 21% |
+| Flush thread | 0 | 25%, in a sample that included a flush |
+| Zeroing new pages, on any thread | 12.5% | 6% |
+
+The page faults were a prefault that covered only half of the heap, which was fixed separately. The rest is useful work. At 5,000/s
+the ten validators already use 1.1 of their 2 CPUs, and every further request lengthens the rounds. So only the backlog's rate is left to trade.
+
+One run per row unless stated, each alone on an 8-core Zen 5 machine. The last three columns cover 10 to 50 s after the overload.
+The p99 before it was 298 to 348 ms. The drift is how fast the base latency may rise.
+
+| Target | A slow answer releases | Drift | Timed out, of 1.67 million | Settled/s | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 1.5, three runs | 7/8 | 1 ms/s | 32,450 to 186,713 | 16,200 to 20,400 | 405 to 462 | 638 to 783 |
+| 1.5 | 4/8 | 1 ms/s | 219,431 | 15,100 to 18,700 | 384 to 409 | 593 to 609 |
+| 1.5 | 0 | 1 ms/s | 356,995 | 12,300 to 16,200 | 364 to 381 | 531 to 566 |
+| 1.5 | -1 | 1 ms/s | 0 | 16,100 to 19,400 | 318 to 326 | 463 to 516 |
+| 1.3 | 7/8 | 1 ms/s | 20,872 | 15,400 to 20,200 | 375 to 387 | 571 to 778 |
+| 1.3, two runs | -1 | 0.1 ms/s | 676,936, 679,254 | 6,100 to 6,900 | 287 to 310 | 347 to 458 |
+| 1.15 | 7/8 | 1 ms/s | 124,222 | 10,900 to 16,500 | 327 to 343 | 424 to 474 |
+| 1.15, two runs | 7/8 | 0.1 ms/s | 546,970, 625,752 | 6,500 to 10,600 | 289 to 307 | 363 to 473 |
+| 1.05 | 7/8 | 0.1 ms/s | 873,912 | 5,000 to 6,200 | 281 to 298 | 341 to 406 |
+| **1.5 for 5 s, then 1.1**, four runs | 7/8 | 0.25 ms/s | 248,797 to 331,357 | 9,900 to 17,800 | 272 to 367 | 347 to 534 |
+
+The committee's capacity varied from 24,000 to 37,000/s between these runs, and the row without timeouts had one of the fastest. Punishing
+slow answers harder aims at the tail instead of the median, but it starves the backlog of a client whose latency merely jitters, so we kept 7/8.
+
+The chosen row also charges a new call only 7/8 while the backlog yields, so slow answers to new calls do not take the backlog's credit.
+A backlog that is mostly gone after the 5 s never yields, which keeps the outages of `fault-storm` and `shard-outage` at 0 unresolved.
+
+The price is real: about 300,000 of the 1.1 million excess requests time out, against about 100,000. A client that prefers the latter sets
+`ClientConfig::backlog_drain_time` to its maximum.

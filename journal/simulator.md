@@ -105,7 +105,38 @@ turn, `Ready` can require a copy that nobody has, and the shard stops. An attest
 With these fixes, seeds 1,400 to 17,399 passed on commit `dbb844f`. At the earlier rate, about four of them would have failed to finish.
 A seed still costs 1.26 CPU-seconds.
 
-Seeds 0 to 100,579 then ran on commit `9eebb34`. No move was stuck on a lost export, but 14861, 36170 and 81153 did not finish. They are not
-traced. In 14861, two correct validators have executed 64 blocks past their certified height 14, where execution pauses. The third stays at
-14, and the Byzantine one, which skips signatures, has certified 78. So the third must sign, and only one validator can have a newer snapshot
-to offer it. Why it does not execute from the logs is the open question; the guess is a state sync that blocks execution and cannot finish.
+## Three committees that stopped certifying
+
+Seeds 0 to 100,579 ran on commit `9eebb34`. No move was stuck on a lost export, but 14861, 36170 and 81153 did not finish. Our guess was a
+cycle: a state sync that blocks execution and needs a snapshot that only this validator's signature can certify. It was wrong. Printing
+each validator's state on every change, and then its messages, showed two other causes within minutes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 14861, 36170 | A laggard needed a bucket that only its own committee still had. The download ranked sources by their timeouts and index, so two former owners that answered `Unavailable` took turns for ever. With ten validators and a 50 ms round trip, the default timers do the same. | A source that failed a download comes last, the least recent failure first |
+| 81153 | Two peers had leased disjoint pairs of snapshots, and a lease is kept for the stall timeout, here 5,000 s. Meanwhile the clients sent 1,600 probes per second, which used up the run's events. | A question can ask for a new lease once all manifests are computed. Probes back off. |
+
+In 81153 a validator also stayed at round 5 because one vertex was lost four times, while its requests for whole rounds began at round 6.
+They now begin at the first missing vertex.
+
+Any fix changes what a seed does, so a seed that passes afterwards proves little. We switched each fix on only at a simulated time at which
+the run was already stuck: all three then finish, and without it all three fail after the same number of events as before.
+
+We also went through every wait of an honest validator that needs certification: a required bucket, a deleted round or batch, a missing
+certificate, and a download. Each is released by one argument. A peer deletes something only after a certified snapshot is past it, f+1
+honest validators have executed that snapshot's block, and they get its certificate without a new signature. So f+1 peers can vouch for it.
+What can still fail is noticing the need and finding those peers, which is what all of these seeds, and 74727 below, were.
+
+## The next 100,000 seeds
+
+Seeds 0 to 99,999 ran on `62c7663`, in 13 to 17 minutes on twenty 8-core machines. Two did not finish.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 74727 | After a restart, a validator whose log still had the first commit reported that it retained round 1. A wiped peer so saw fewer than f+1 reports of deletion. It had no commit waiting either, so the stall timer did not run. | The report is right now. The stall timer also runs while f+1 peers report newer commits. |
+| 21372 | With 10 s rounds, `outcome_unknown` from execution arrived after the client had moved to the next validator, and was ignored. The rotation was in step with the rounds, so only two validators ever counted, and three were needed. | Such refusals count from any validator |
+
+For 74727 our first explanation was that the peers had synced past round 1. The regression test written for it failed with the fix too,
+which led to the real cause.
+
+On `7a3e510`, each planted bug was found by the first seed of its focus and committee size, except the vote before fsync, which took two.
