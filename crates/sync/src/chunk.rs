@@ -117,6 +117,10 @@ impl ChangeSet for ChunkRows {
             }
         }
     }
+
+    fn is_bulk(&self) -> bool {
+        true
+    }
 }
 
 #[cfg(test)]

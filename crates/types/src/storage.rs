@@ -88,6 +88,11 @@ pub type ChangeVisitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) + 'a;
 pub trait ChangeSet: Send {
     /// Visits each changed key once, in ascending order.
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>);
+
+    /// Returns whether these rows are part of a large download, which the disk limits rather than the CPU.
+    fn is_bulk(&self) -> bool {
+        false
+    }
 }
 
 /// Everything that changed between the previous flush and the end of block `height`.

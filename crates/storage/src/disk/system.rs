@@ -1,4 +1,4 @@
-//! The system calls that the standard library lacks. The two hints do nothing outside Linux.
+//! The system calls that the standard library lacks. The hints do nothing outside Linux.
 
 #![allow(unsafe_code)]
 #![cfg_attr(not(target_os = "linux"), allow(unused))]
@@ -18,6 +18,23 @@ pub fn start_writeback(file: &File) {
     #[cfg(target_os = "linux")]
     unsafe {
         libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
+
+/// Writes the dirty pages of `file` and waits for them, without making them durable. The next sync on another
+/// descriptor reports any error.
+pub fn wait_for_writeback(file: &File) {
+    // SAFETY: the descriptor is open, and the call takes no pointer.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::sync_file_range(
+            file.as_raw_fd(),
+            0,
+            0,
+            libc::SYNC_FILE_RANGE_WAIT_BEFORE
+                | libc::SYNC_FILE_RANGE_WRITE
+                | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        );
     }
 }
 

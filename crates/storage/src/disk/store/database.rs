@@ -33,6 +33,7 @@ fn create_read_options(fills_cache: bool) -> ReadOptions {
 pub struct Database {
     database: DB,
     table_options: Options,
+    bulk_table_options: Options,
     expiry: SharedExpiry,
     next_table_number: AtomicU64,
     failure: Failure,
@@ -53,6 +54,7 @@ impl Database {
         Self {
             database,
             table_options: options::create_table_options(),
+            bulk_table_options: options::create_bulk_table_options(),
             expiry,
             next_table_number: AtomicU64::new(0),
             failure,
@@ -125,8 +127,9 @@ impl Database {
     fn write_and_ingest(&self, runs: Vec<Box<dyn ChangeSet>>) -> Result<()> {
         let mut paths = Vec::new();
         for mut run in runs {
+            let options = if run.is_bulk() { &self.bulk_table_options } else { &self.table_options };
             paths.extend(tables::write_tables(
-                &self.table_options,
+                options,
                 &self.allocate_table_path(),
                 run.as_mut(),
                 None,

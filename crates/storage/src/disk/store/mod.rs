@@ -2,6 +2,7 @@
 
 mod database;
 mod options;
+mod table_writer;
 mod tables;
 
 use std::path::{Path, PathBuf};

@@ -8,9 +8,10 @@ use mojave_crypto::Digest;
 use mojave_types::ShardId;
 use mojave_types::storage::{ChangeSet, Partition};
 use rayon::prelude::*;
-use rocksdb::{Options, SstFileWriter};
+use rocksdb::Options;
 
 use super::options::create_table_options;
+use super::table_writer::TableWriter;
 use crate::disk::error::{Context, Result, StorageError};
 use crate::disk::files;
 
@@ -34,26 +35,22 @@ pub fn write_tables(
 ) -> Result<Vec<PathBuf>> {
     let paths = [".sst", "-2.sst"].map(|suffix| PathBuf::from(format!("{}{suffix}", stem.display())));
     let mut writers = [None, None];
+    let mut write_row = |key: &[u8], value: Option<&[u8]>| {
+        let index = usize::from(split_key.is_some_and(|split_key| key >= split_key));
+        match &mut writers[index] {
+            Some(writer) => writer,
+            vacant => vacant.insert(TableWriter::create(options, &paths[index])?),
+        }
+        .write_row(key, value)
+    };
     let mut result = Ok(());
     rows.visit_sorted(&mut |key, value| {
-        let index = usize::from(split_key.is_some_and(|split_key| key >= split_key));
-        let writer = writers[index].get_or_insert_with(|| {
-            let writer = SstFileWriter::create(options);
-            if result.is_ok() {
-                result = writer.open(&paths[index]);
-            }
-            writer
-        });
         if result.is_ok() {
-            result = match value {
-                Some(value) => writer.put(key, value),
-                None => writer.delete(key),
-            };
+            result = write_row(key, value);
         }
     });
-    result.context("write table", stem)?;
-    let written = paths.into_iter().zip(writers).filter_map(|(path, writer)| Some((path, writer?)));
-    written.map(|(path, mut writer)| writer.finish().context("write table", &path).map(|()| path)).collect()
+    result?;
+    writers.into_iter().flatten().map(TableWriter::finish).collect()
 }
 
 /// Reads a new table into the page cache, from which `SstFileWriter` evicts it.
