@@ -116,7 +116,7 @@ each validator's state on every change, and then its messages, showed two other 
 | 14861, 36170 | A laggard needed a bucket that only its own committee still had. The download ranked sources by their timeouts and index, so two former owners that answered `Unavailable` took turns for ever. With ten validators and a 50 ms round trip, the default timers do the same. | A source that failed a download comes last, the least recent failure first |
 | 81153 | Two peers had leased disjoint pairs of snapshots, and a lease is kept for the stall timeout, here 5,000 s. Meanwhile the clients sent 1,600 probes per second, which used up the run's events. | A question can ask for a new lease once all manifests are computed. Probes back off. |
 
-In 81153 a validator also stayed at round 5 because one vertex was lost four times, while its requests for whole rounds began at round 6.
+In 81153 a validator also stayed at round 5 because four requests for one vertex got no reply, while its requests for whole rounds began at round 6.
 They now begin at the first missing vertex.
 
 Any fix changes what a seed does, so a seed that passes afterwards proves little. We switched each fix on only at a simulated time at which
