@@ -32,7 +32,8 @@ pub struct Tuning {
     pub certificate_timeout: Micros,
     /// How long execution may wait for batches or certificates before it seeks a snapshot.
     pub stall_timeout: Micros,
-    /// How long after its arrival a large batch waits for attestations before it is verified locally.
+    /// How long after its arrival a large batch waits for attestations before it is verified locally. A small one waits
+    /// a third of it.
     pub attestation_timeout: Micros,
     /// How long an attestation waits for another message to share a write with.
     pub attestation_delay: Micros,

@@ -33,6 +33,8 @@ const BYTES_PER_ITEM_OF_WORK: usize = 1024;
 const MAX_EARLY_JOBS: usize = 64;
 /// How much longer a large batch waits for attestations while jobs are in flight.
 const BUSY_TIMEOUT_FACTOR: u64 = 6;
+/// How much shorter a small batch waits. Over a wide-area network its commit takes longer than that anyway.
+const SMALL_BATCH_TIMEOUT_DIVISOR: u64 = 3;
 
 struct Slot {
     received_at: Micros,
@@ -142,10 +144,10 @@ impl Verification {
         }
     }
 
-    fn decode_batch(&mut self, batch: &Batch, now: Micros) {
+    fn decode_batch(&mut self, batch: &Batch, received_at: Micros) {
         let prepared = PreparedBatch::decode(batch);
         self.decoded.push(prepared.items.clone());
-        self.slots.insert(batch.digest(), Slot { received_at: now, prepared: Some(prepared) });
+        self.slots.insert(batch.digest(), Slot { received_at, prepared: Some(prepared) });
     }
 
     fn start_job(&mut self, batch: &Batch, should_verify: bool, outbox: &mut Outbox, now: Micros) {
@@ -222,24 +224,29 @@ impl Verification {
             let is_attested = self.is_attested(*author, &digest);
             match self.slots.get(&digest) {
                 None if is_large => self.start_job(batch, !is_attested, outbox, now),
-                None => self.decode_batch(batch, now),
+                // Attestations of a batch that is replayed or fetched late will not come.
+                None => self.decode_batch(batch, 0),
                 Some(_) => {}
             }
             let Some(slot) = self.slots.get(&digest).filter(|slot| !is_attested && slot.is_unchecked())
             else {
                 continue;
             };
-            // Verifying a large batch at once would make a busy committee busier: each late attestation would add
-            // 2f verifiers. While this validator's own jobs are queued, the attesters' probably are too.
-            let factor = if self.job_count == 0 { 1 } else { BUSY_TIMEOUT_FACTOR };
-            let timeout = self.config.tuning.attestation_timeout.saturating_mul(factor);
+            // Verifying at once would make a busy committee busier: each late attestation would add 2f verifiers.
+            // While this validator's own jobs are queued, the attesters' probably are too.
+            let timeout = self.config.tuning.attestation_timeout;
+            let timeout = match (is_large, self.job_count) {
+                (false, _) => timeout / SMALL_BATCH_TIMEOUT_DIVISOR,
+                (true, 0) => timeout,
+                (true, _) => timeout.saturating_mul(BUSY_TIMEOUT_FACTOR),
+            };
             let until = slot.received_at.saturating_add(timeout);
-            if !is_large {
-                unverified.push(digest);
-            } else if now < until {
+            if now < until {
                 retry_at = Some(retry_at.map_or(until, |earlier: Micros| earlier.min(until)));
-            } else {
+            } else if is_large {
                 self.start_job(batch, true, outbox, now);
+            } else {
+                unverified.push(digest);
             }
         }
         self.verify_inline(&unverified, now);

@@ -128,12 +128,7 @@ impl Database {
         let mut paths = Vec::new();
         for mut run in runs {
             let options = if run.is_bulk() { &self.bulk_table_options } else { &self.table_options };
-            paths.extend(tables::write_tables(
-                options,
-                &self.allocate_table_path(),
-                run.as_mut(),
-                None,
-            )?);
+            paths.extend(tables::write_tables(options, &self.allocate_table_path(), run.as_mut(), None)?);
         }
         self.ingest_tables(paths)
     }
