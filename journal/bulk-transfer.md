@@ -69,10 +69,9 @@ about 0.5 s here, so it was not built. The duration of a small move is its seven
 
 Afterwards `large-bucket.toml`, shortened to 75 s, moved 3 GB in 66.7 and 54.0 s, unavailable for 243 and 221 ms. The first run misses the
 60 s, and its phases were not recorded. The second downloaded at the rate limit for 20 s, until the shared disk fell from 1,180 to 410 to
-780 MB/s. The earlier version was not run beside them.
+780 MB/s. The earlier version was not run beside them. [disk-contention.md](disk-contention.md) continues from there.
 
 ## Not tried
 
-- Lowering the rate while ingestion is slow. It should protect the latency, and would lengthen the move.
 - A parallel scan. The bucket is 46M rows of 63 bytes, and RocksDB's iterator takes 0.12 to 0.2 us for each.
 - A larger window for the catch-up, which grows with the time that the copy took.

@@ -93,8 +93,48 @@ their monitor were removed. Commit `9cf2a4f` is the first without them. A networ
 Proposals of a validator that has sent an invalid message are now ignored, instead of being verified and voted for late. Together with the
 above, a round has 1.07 bundles and 2.06 syncs, and fetches fell from 0.3 to 0.01 per validator and round.
 
-## An unexplained regression
+## Requests that missed their proposal
 
-`one-committee-latency.toml` had a commit p99 of 168 ms in one early run, and 221 ms on `8e0fcaa`. In runs of 10 s on the same machine it was
-218 ms on `f4bcfe8`, which precedes abstentions, 225 ms on `8e0fcaa`, and 226 ms there without datagrams. That leaves `75dd2a7`, after which a
-client's turn goes to one validator, or a slower host. The commit before it was not run again.
+`one-committee-latency.toml` had a commit p99 of 168 ms in one early run, and 213 to 228 ms from `75dd2a7` on, with which a client sends each
+turn's requests to one validator. We suspected the host. A trace showed regular rounds of 64 ms and no skipped slot, so the tail had to be
+requests that waited a second round. Admission left up to 191 requests unverified until the proposal. When a burst of 150 arrived just before
+it, all of them became a job, and the oldest, which had already waited a round, missed the proposal with it.
+
+From 62 requests on they are now verified after 5 ms. A lower threshold for jobs was rejected without a measurement: on a loaded machine a job
+waits several milliseconds for a CPU, and would miss more proposals.
+
+## Votes that waited for execution
+
+The same trace showed a vote that was durable after 1.5 ms and left after 5.9. The turn that votes also decides a block, and effects leave only
+when the turn ends, after execution. In the on-sale that took 6.1 ms on average and 12 ms at the 90th percentile, and a round waits for the
+slowest of eight validators.
+
+The settings below were switched every 8 s in one run of 160 validators at 60,000 requests/s with a promoter share of 25%. Each row includes
+those above it. The figures are means over seconds.
+
+| Setting | Busy cores | p50 / p99 of all writes, ms |
+|---|---|---|
+| Before: first, middle and last in the run | 20.5, 18.7, 18.7 | 496 / 793, 515 / 839, 498 / 816 |
+| A turn that releases a durable message ends at once | 20.0 | 509 / 818 |
+| Execution waits up to 10 ms for that message; twice | 21.2, 19.5 | 467 / 752, 474 / 761 |
+| Verification of peers' batches waits too | 20.5 | 460 / 736 |
+| **Certification waits too** | 20.5 | 457 / 733 |
+| Rejected: execution alone waits, up to 4 ms | 18.9 | 496 / 797 |
+| Rejected: execution alone waits, with 1 or 0 ms between turns instead of 3 | 20.2, 20.2 | 477 / 768, 452 / 726 |
+
+The first step gains nothing alone, but the second needs it. The cost is about 0.8 cores: a block's signature no longer shares a write with the
+votes, and shorter rounds are more rounds. Turns stay 3 ms apart, since a slower host has no CPU to spare. Nothing waits while a second commit is
+pending. With both changes, the commit latency of one committee fell from 130 / 213 to 119 / 150 ms.
+
+**It made a network without delay dearer.** Attestations now left later and rounds were shorter, so commits overtook them, and each validator
+verified small batches itself. Those now wait up to 50 ms from their arrival, which a wide-area commit takes anyway. One run each, 4 shards
+on 20 CPUs, offered 135,000 transfers/s; the first row includes a backlog that it was working off:
+
+| Version | Settled/s | CPU µs per transfer | p50 / p99, ms |
+|---|---|---|---|
+| Before either change | 142,600 | 133 | 554 / 3,734 |
+| Votes first | 125,500 | 155 | 420 / 1,817 |
+| **And the wait for attestations** | 134,700 | 140 | 156 / 443 |
+
+**Not built: sending a proposal before its sync.** A restarted validator could skip the round after its last durable one. But if a whole
+committee restarts, everyone skips the same round, and it never gets a quorum.

@@ -1,0 +1,37 @@
+# Log syncs on a disk that copies and flushes share
+
+## Problem
+
+A round has two log syncs, and waits for the slowest validator's. On one machine all validators share a virtual disk with one queue. While a 3 GB
+bucket moved, other wallets' p99 rose from 540 to 1,785 ms, and the on-sale had slow stretches in which validators used less CPU.
+
+Samples of the device's counters showed two causes.
+
+1. **The disk has a burst allowance.** It takes 1,150 MB/s for about 26 GB, or 900 MB/s for about 31 GB, and then 340 to 590 MB/s. That fits a
+   host cache of some 17 GB that drains at about 400 MB/s. The on-sale wrote 480 MB/s, so whether it slows depends on the host's other tenants.
+2. **Table writers had no limit on what they queue.** `SstFileWriter` ignores `bytes_per_sync`, since the C API gives it default environment
+   options. Each of ten destinations could queue 64 MiB ahead of a log sync.
+
+## Options
+
+`large-bucket.toml`, one run each. The last two were shortened to 80 s. Other wallets' p99 is about 550 ms before the move.
+
+| Version | Disk, MB/s | Mean wait per write, ms | Move, s | Other wallets' worst p99, ms |
+|---|---|---|---|---|
+| Before | 1,150, then 340 to 590 | 3, then 19 | 57 | 1,785 |
+| A writer waits for each piece, then pauses as long; 85 MB/s | 880, then 420 to 590 | 1.3, then 6 | 63 | 1,040 |
+| **That at 100 MB/s, and LZ4 for downloaded tables** | 780 | 1.0 | 55 | 638 |
+
+Ids and keys are random, but LZ4 removes RocksDB's 8-byte sequence number and most of each balance. The run wrote 30.1 GiB instead of 36.5. Test
+wallets start with equal balances, so real ones would save up to 4 bytes less of the 66 per row. The move now ends before the allowance does.
+
+| Other change | Gain |
+|---|---|
+| The benchmark holds its history in memory, up to a twelfth of it | 600 bytes per request less during the run: 36 MB/s of the on-sale, 122 MB/s at 200,000/s |
+| 48 spare archive segments instead of 4 | No discards of 60 to 145 MB/s at that rate. With the row above, the mean wait per write fell from 1.2 to 2.9 ms to 0.7 to 1.6. |
+| `bytes_per_sync` of 256 KiB | None measured. We took it for the flushes' limit, but it applies only to compaction. |
+
+## Not built
+
+- **Compressed flushes:** an estimated fifth of their bytes, for 5 µs of CPU per transfer over ten validators.
+- **A parallel scan.** The manifest takes 15 s of the move while the disk idles, and that time would allow a lower rate.
