@@ -55,6 +55,51 @@ fewer siblings and certificates.
 - **The first two changes looked like the large ones** and gained almost nothing alone. With 20 requests per turn and system calls between
   them, the code ran from cold caches. Fewer, larger turns made everything cheaper, not only the kernel.
 
-## What is left
+## What was left
 
 Of the 26 µs, about 4.7 are the kernel, 3.3 the curve, 3.3 hashing, and most of the rest cache misses on calls, spread over many functions.
+
+## Many shards
+
+At 94 shards the generators' machines spent about 150 µs per request. We suspected certificates and Merkle paths, since a client then has
+few entries in each block. 940 validators do not fit on one machine, so `crates/testbed/examples/mock_shards.rs` stands in for them: real
+TLS, certificates and proofs, a block per 70 ms padded to 2,800 entries (500 at 16 shards), and no consensus. All figures are for Zen 5.
+
+| Before any change | Process, µs per request | Kernel part | TCP segments per request |
+|---|---|---|---|
+| 16 shards, 60,000/s on 3 threads, turns of 4 ms | 24 | 4.7 | 0.5 |
+| 94 shards, 28,000/s on 2 threads, 100 ms | 22 | 3.2 | 0.6 |
+| The same with 4 ms | 56 | 17 | 3.3 |
+
+**The guess was wrong.** At an equal number of segments, 94 shards cost what 16 do.
+
+| Share of the profile, summed over the main symbols | 16 shards, 4 ms | 94 shards, 100 ms |
+|---|---|---|
+| Kernel | 20% | 14% |
+| Signing and key derivation: curve, SHA-512 | 13%, 5% | 12%, 5% |
+| SHA-256: Merkle proofs, digests, the history | 7% | 9% |
+| Certificates | 2% | 5% |
+| Allocation and copying | 9% | 12% |
+| Finding and updating calls, and building paths | 14% | 13% |
+
+Between two virtual machines, at 48 shards and 30,000/s, the process took 21, 27 and 38 µs with turns of 50, 20 and 4 ms, and the whole machine 38, 43
+and 63. Against 480 real validators with 50 ms, the process took 25 µs and the machine 59, of which the tunnel was 16. We never reproduced 150 µs.
+
+What the library could save without holding requests back was the last two rows of the profile. 16 shards as above, on an 8-core machine, alternating:
+
+| Change, added to the rows above | µs per request, three runs | Mean |
+|---|---|---|
+| None | 28.1, 24.1, 23.9 | 25.4 |
+| A multi-proof is verified in two buffers, not five allocations per level | 25.2, 25.1, 21.7 | 24.0 |
+| An `Outcome` shares its reply, and builds its path only on request | 26.4, 22.0, 25.3 | 24.6 |
+| Calls in pages indexed by id, in the client and the generator; the calls of due timers are loaded together | 22.8, 20.5, 20.9 | 21.4 |
+
+The first two steps are within the noise, and only the sum is established. On another machine it was 24.3, 24.5 and 23.3 against 21.8, 21.0 and 21.0,
+which is 11%. At 48 shards and 50 ms it was 19.9, 19.7 and 20.7 against 19.1, 17.7 and 19.4. Single runs at 94 shards fell from 22.4 to 20.6, and with
+4 ms from 56 to 50.
+
+| Not built | Why |
+|---|---|
+| Staying with one validator across turns | It would merge replies but not writes, and the detection of silent validators relies on rotation |
+| SHA-512 in eight lanes; signed 5-bit digits; hashing a request once instead of three times | By the profile 2 to 4% each, or under 0.1 core of the on-sale's 32 |
+| Deriving all 30 million public keys before the load | It only moves the work out of the measured time, and needs 1 GB |

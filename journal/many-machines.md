@@ -4,7 +4,7 @@
 
 Every latency figure came from one machine with an emulated link, and no test had ever discarded unsynced writes on a
 real file system. We ran on 40 to 520 virtual machines; [scaling.md](../docs/scaling.md) has the hardware and the
-current results. This file begins with the first series, on TCP alone, and ends with [the second](#the-second-series).
+current results. This file begins with the first series, on TCP alone, followed by [the second](#the-second-series) and [the third](#the-third-series).
 All runs took place within 50 minutes, often two at once on different machines, and most settings ran once. Three
 on-sale runs used a newer build than the rest.
 
@@ -134,3 +134,42 @@ The first series had 500,000 wallets per shard and the second 250,000. The 3 GB 
 - **No stricter emulation was added.** With datagrams, the emulated link is no faster than the real one for this traffic.
 
 Seeds 0 to 100,579 ran on 9eebb34. Three failed to finish (14861, 36170 and 81153), and none gave a wrong answer.
+
+## The third series
+
+On c2d4fa0. The question was whether the generators had limited the rate per shard. [client-cost.md](client-cost.md#many-shards) has
+the client's part: it costs no more at 94 shards than at 16 unless it sends more packets, and is now 7 to 11% cheaper.
+
+| 48 shards | Second series | Third |
+|---|---|---|
+| Generators | 27 with 2 threads | 30 of 4 cores with 3 threads |
+| p99 at about 18,500/s per shard | 2,674 ms | 794 ms |
+| Best settled/s at a p99 under 2 s | 702,845 | 1,085,633 at 996 ms, the last step |
+| The same at 16 shards | 409,020 | 503,526 at 1,311 ms, the last step |
+| Rate per shard, 48 against 16 | 57% | 72%, and 88% at a p99 of 1 s |
+
+- **The generators were not the limit this time.** In the last step their threads used 0.29 of a core (0.37 at most), and their p99s lay
+  between 975 and 1,009 ms in a sample of one request in 32. Their tunnels used 0.6 of a core at every rate, because the send interval fixes
+  the number of writes. The tunnel is one thread, so we took 30 machines of 4 cores rather than 15 of 8.
+- **That supports the hypothesis and does not isolate it.** The validators' code had changed too, every machine was a Zen 5, and 16 shards
+  also gained at least 23%. We did not repeat the run with fewer generators.
+- **Two validators shared a 2-core machine**, each pinned to one core, because starting 480 machines would have used most of the budget. They
+  share one tunnel, which is free to use either core, so this is somewhat easier than a machine each. We therefore repeated 16 shards on the
+  same machines.
+- **We chose the steps too low, twice.** We expected 2 s near 20,000/s per shard at 48 shards, and near 28,000 at 16. Neither run came close, so
+  72% is the ratio of two lower bounds. The better evidence is at equal rates: three times the shards cost a validator's machine 6 to 12% more
+  CPU time. 94 shards were not repeated.
+- **The observer now verifies blocks in parallel.** It used 2.5 cores in the last step, and the run had ended 27 s after its last
+  request. We have no run without this change.
+- The longest unavailability of a small bucket was 1,422 ms at 48 shards and 1,006 ms at 16. We did not look for the cause.
+
+### The copy of a large bucket fills the link
+
+The 3 GB move took 57.9 s and was unavailable for 211 ms, on 2 cores per validator instead of 4. But other wallets' p99 went from 560 ms to
+between 1.9 and 2.9 s for 40 s, mostly for senders on the source shard. The machines were up to 88% busy, so CPU time and the link were both
+candidates.
+
+We repeated the run and lifted the cap of 1 Gbit/s in the middle of the copy. The p99 fell from 1,689 and 1,395 ms to 646 and 741, while the
+destinations went on downloading 800 Mbit/s each. The busiest sources had been sending at the cap, and then sent up to 1,250 Mbit/s. So it is the
+sources' link. **Not fixed.** The mean source needs 800 Mbit/s for the 60 s target, so a fix must spread the downloads evenly and keep each
+source below its link's rate, or send fewer bytes.
