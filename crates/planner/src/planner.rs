@@ -25,6 +25,8 @@ struct ShardHistory {
     has_reported: bool,
     /// The load in the previous view. A change means that a new report has arrived.
     load: u64,
+    /// The ledger time of the view in which `load` changed.
+    changed_at_ms: u64,
     trend: LoadTrend,
     ignored_until_ms: u64,
 }
@@ -62,6 +64,11 @@ impl Planner {
         }
         let action = self.find_stuck_move(view).or_else(|| self.plan_moves(network, view))?;
         Some(build_plan(view, action)).filter(|plan| check_plan(network, view, plan, false).is_ok())
+    }
+
+    /// Returns whether a shard's load has stepped up, so that its next report may need a plan at once.
+    pub fn is_step_suspected(&self) -> bool {
+        self.shards.iter().any(|history| history.trend.has_step())
     }
 
     fn find_stuck_move(&mut self, view: &ControlView) -> Option<PlanAction> {
@@ -122,12 +129,13 @@ impl Planner {
         };
         let mean_load = compute_mean(&|index| loads[index] as f64);
         let smoothed_mean_load = compute_mean(&|index| smoothed_loads[index]);
-        let noise = NOISE_DEVIATIONS * (f64::from(REQUEST_COST) * mean_load).sqrt();
+        let report_interval_ms = network.genesis.parameters.load_report_interval_ms.max(1);
+        let variance = f64::from(REQUEST_COST) * mean_load * 1000.0 / report_interval_ms as f64;
+        let noise = NOISE_DEVIATIONS * variance.sqrt();
         let hot_load = (mean_load * self.config.trigger_ratio)
             .max(mean_load + noise)
             .max(self.config.min_hot_cost_per_s as f64);
 
-        let report_interval_ms = network.genesis.parameters.load_report_interval_ms;
         let mut hot_shards = Vec::new();
         for (shard, history) in network.shards().zip(&mut self.shards) {
             if !available.contains(&shard) {
@@ -137,13 +145,15 @@ impl Planner {
             if std::mem::replace(&mut history.load, loads[shard.index()]) == history.load {
                 continue;
             }
+            // A report ends with a commit, so it covers more than its nominal interval.
+            let previous_ms = std::mem::replace(&mut history.changed_at_ms, view.ledger_time_ms);
+            let interval_ms = (view.ledger_time_ms - previous_ms).min(report_interval_ms.saturating_mul(2));
             let sample = LoadSample {
                 ratio: loads[shard.index()] as f64 / mean_load,
                 smoothed_ratio: smoothed_loads[shard.index()] / smoothed_mean_load,
                 hot_ratio: hot_load / mean_load,
             };
-            hot_shards
-                .extend(history.trend.add_report(sample, report_interval_ms).map(|urgency| (shard, urgency)));
+            hot_shards.extend(history.trend.add_report(sample, interval_ms).map(|urgency| (shard, urgency)));
         }
         hot_shards.sort_by_key(|(shard, _)| std::cmp::Reverse(loads[shard.index()]));
         available

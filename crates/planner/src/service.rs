@@ -11,6 +11,8 @@ use crate::{Planner, PlannerConfig};
 
 /// The pause between views while ledger time advances.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// The pause while ledger time advances and a step waits for its confirmation.
+const STEP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The pause once ledger time has stood still for `IDLE_VIEW_COUNT` views. Reads cause no rounds or writes.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_VIEW_COUNT: u32 = 10;
@@ -35,10 +37,12 @@ pub fn run_planner(client: &Client, secret_key: &SecretKey, config: PlannerConfi
             Err(ClientError::Stopped) => return,
             Err(error) => tracing::warn!(%error, "cannot read the control state"),
         }
-        std::thread::sleep(if unchanged_count < IDLE_VIEW_COUNT {
-            BUSY_POLL_INTERVAL
-        } else {
+        std::thread::sleep(if unchanged_count >= IDLE_VIEW_COUNT {
             IDLE_POLL_INTERVAL
+        } else if unchanged_count <= 1 && planner.is_step_suspected() {
+            STEP_POLL_INTERVAL
+        } else {
+            BUSY_POLL_INTERVAL
         });
     }
 }

@@ -9,7 +9,8 @@ const MAX_BASELINE_RATIO: f64 = 1.35;
 /// A shard that catches up after a stall looks hot until it has done the work of that stall. It must therefore do
 /// this much more work than the mean, in milliseconds of the mean load, before it counts as hot.
 const MIN_EXCESS_MS: f64 = 1500.0;
-const MIN_REPORT_COUNT: u32 = 2;
+/// A burst that ends within two reports is over before any move could finish.
+const MIN_REPORT_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -53,9 +54,13 @@ pub struct LoadTrend {
 }
 
 impl LoadTrend {
-    /// Call it once per load report of the shard. Returns `None` unless the shard needs a plan.
-    pub fn add_report(&mut self, sample: LoadSample, report_interval_ms: u64) -> Option<Urgency> {
-        let interval_ms = report_interval_ms as f64;
+    pub fn has_step(&self) -> bool {
+        self.step.is_some()
+    }
+
+    /// Call it once per load report of the shard, with the time that it covers. Returns `None` unless the shard needs a plan.
+    pub fn add_report(&mut self, sample: LoadSample, interval_ms: u64) -> Option<Urgency> {
+        let interval_ms = interval_ms as f64;
         let extend_period = |period: Option<Period>| {
             let Period { report_count, excess_ms } = period.unwrap_or_default();
             Period {

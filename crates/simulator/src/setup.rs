@@ -83,6 +83,7 @@ impl Scenario {
             &mut sync.request_timeout,
             &mut sync.retry_delay,
             &mut sync.max_batch_delay,
+            &mut sync.backup_export_delay,
             &mut sync.stall_timeout,
             &mut sync.lease_timeout,
             &mut sync.max_lease_duration,

@@ -8,6 +8,8 @@ use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, ge
 
 use crate::Subject;
 
+/// A bucket up to this size is served from memory, and shares its ingestion, its table and its checkpoint with others.
+pub const MAX_SMALL_BUCKET_BYTES: u64 = 2 << 20;
 /// A chunk's buffer is allocated once, unless the chunk or its last row is unusually large.
 const MAX_RESERVED_BYTES: usize = 8 << 20;
 const LAST_ROW_RESERVE_BYTES: usize = 1 << 10;

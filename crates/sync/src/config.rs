@@ -25,6 +25,9 @@ pub struct Tuning {
     pub retry_delay: Micros,
     /// How long a small bucket waits for others that are being downloaded, to share one ingestion with them.
     pub max_batch_delay: Micros,
+    /// How long a validator that is not among the first f+1 exporters waits before it flushes an exported snapshot.
+    /// At most a quarter of the snapshot interval applies.
+    pub backup_export_delay: Micros,
     /// How long a download that blocks execution may receive nothing before a newer snapshot is sought.
     pub stall_timeout: Micros,
     /// How long a checkpoint is kept for a peer after its last request.
@@ -46,6 +49,7 @@ impl Default for Tuning {
             request_timeout: 500_000,
             retry_delay: 200_000,
             max_batch_delay: 100_000,
+            backup_export_delay: 2_000_000,
             stall_timeout: 5_000_000,
             lease_timeout: 15_000_000,
             max_lease_duration: 3_600_000_000,

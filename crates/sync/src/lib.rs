@@ -11,6 +11,7 @@ mod chunk;
 mod config;
 mod discovery;
 mod download;
+mod export_order;
 mod message;
 mod output;
 mod server;

@@ -45,6 +45,8 @@ pub(crate) enum JobResult {
 pub(crate) struct ScanStep {
     pub chunk: Option<ChunkInfo>,
     pub next_key: Option<Vec<u8>>,
+    /// The chunk itself, if it is a whole small bucket.
+    pub small_bucket: Option<Box<[u8]>>,
 }
 
 #[derive(Default)]

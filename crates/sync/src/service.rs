@@ -11,6 +11,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::catalog::Catalog;
 use crate::checkpoint::{FlushRecord, Snapshot};
 use crate::download::{Downloader, IngestionResult};
+use crate::export_order::compute_flush_delay;
 use crate::output::{JobResult, Outbox};
 use crate::server::Server;
 use crate::staging::Stage;
@@ -34,6 +35,8 @@ pub struct SyncService {
     /// The height of the store once all queued jobs have run.
     pub(crate) submitted_height: Height,
     pending_flush_count: usize,
+    /// The start time and the job of the newest flush, while this validator waits for its turn to export.
+    delayed_flush: Option<(Micros, Job<JobResult>)>,
 
     pub(crate) phase: Phase,
     pub(crate) next_discovery_at: Micros,
@@ -50,7 +53,7 @@ impl SyncService {
         let flushed_height = catalog.get_flushed().map_or(0, |record| record.scope.height);
         Self {
             server: Server::new(config.id.shard, config.tuning.clone()),
-            downloader: Downloader::new(config.tuning.clone(), config.id.index),
+            downloader: Downloader::new(config.tuning.clone()),
             config,
             store,
             rng,
@@ -62,6 +65,7 @@ impl SyncService {
             stages: BTreeMap::new(),
             submitted_height: flushed_height,
             pending_flush_count: 0,
+            delayed_flush: None,
             phase: Phase::Idle,
             next_discovery_at: 0,
             stall_count: 0,
@@ -108,6 +112,7 @@ impl SyncService {
         replay_from: LogPosition,
         pinned_heights: &[Height],
         before_flush: Job<()>,
+        now: Micros,
     ) {
         let StateChanges { height, rows, live_partitions, dropped_partitions, watermark_ms } = changes;
         if height <= self.submitted_height {
@@ -115,6 +120,16 @@ impl SyncService {
         }
         self.submitted_height = height;
         self.pending_flush_count += 1;
+        self.start_delayed_flush();
+        let Config { network, id, tuning, .. } = &self.config;
+        let eligible = certificate.header.eligible;
+        let delay = if pinned_heights.contains(&height) {
+            let interval = network.genesis.parameters.snapshot_interval_ms.saturating_mul(1000);
+            let backup_delay = tuning.backup_export_delay.min(interval / 4);
+            compute_flush_delay(network.committee_size, id.index, eligible, backup_delay)
+        } else {
+            0
+        };
         let record = Arc::new(FlushRecord {
             scope: SnapshotScope { height, live_partitions, watermark_ms },
             certificate,
@@ -123,11 +138,30 @@ impl SyncService {
             dropped_partitions,
         });
         let (store, checkpoint_id) = (self.store.clone(), self.catalog.allocate_checkpoint_id());
-        self.outbox.run(JobQueue::Flush, move || {
+        let job = move || {
             before_flush();
             writes::ingest_with_record(&*store, rows, &record);
             JobResult::Flushed(writes::finish_flush(&store, record, None, checkpoint_id))
-        });
+        };
+        self.delayed_flush = Some((now.saturating_add(delay), Box::new(job)));
+        self.poll_delayed_flush(now);
+    }
+
+    fn start_delayed_flush(&mut self) {
+        if let Some((_, job)) = self.delayed_flush.take() {
+            self.outbox.run(JobQueue::Flush, job);
+        }
+    }
+
+    /// During a state sync no flush is delayed, so the installation follows all of them on their queue.
+    fn poll_delayed_flush(&mut self, now: Micros) {
+        if self.is_syncing() || self.get_flush_deadline().is_some_and(|deadline| deadline <= now) {
+            self.start_delayed_flush();
+        }
+    }
+
+    fn get_flush_deadline(&self) -> Option<Micros> {
+        self.delayed_flush.as_ref().map(|(start_time, _)| *start_time)
     }
 
     /// Must be called at the start, after each executed commit and after [`Output::StateReplaced`].
@@ -148,6 +182,8 @@ impl SyncService {
                 if is_renewal {
                     self.server.end_offered_lease(from);
                 }
+                // The peer may need the newest snapshot.
+                self.start_delayed_flush();
                 self.server.handle_get_offers(from, above, &self.catalog, now, &mut self.outbox)
             }
             Message::Offers { offers, has_pending } => self.handle_offers(from, offers, has_pending, now),
@@ -185,8 +221,12 @@ impl SyncService {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        let deadlines =
-            [self.server.next_deadline(), self.downloader.next_deadline(), self.get_state_sync_deadline()];
+        let deadlines = [
+            self.server.next_deadline(),
+            self.downloader.next_deadline(),
+            self.get_state_sync_deadline(),
+            self.get_flush_deadline(),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
@@ -224,6 +264,7 @@ impl SyncService {
     /// Starts whatever the last event or the time has made possible.
     pub(crate) fn advance(&mut self, now: Micros) {
         self.poll_state_sync(now);
+        self.poll_delayed_flush(now);
         if std::mem::take(&mut self.needs_task_update) {
             self.server.set_exports(&self.tasks);
             self.update_stages(now);

@@ -29,7 +29,8 @@ impl SyncService {
     pub(crate) fn update_stages(&mut self, now: Micros) {
         let previous_stages = std::mem::take(&mut self.stages);
         for task in self.tasks.clone() {
-            let MoveTask::Stage { id, source, manifest, needs_attestation, is_required } = task else {
+            let MoveTask::Stage { id, source, manifest, exporters, needs_attestation, is_required } = task
+            else {
                 continue;
             };
             let stage = Stage {
@@ -46,10 +47,14 @@ impl SyncService {
             }
             let subject = Subject::Move(id);
             self.catalog.staged_partitions.insert(Partition::for_move(id));
+            // The other sources may not have flushed yet.
+            let own_index = self.config.id.index;
+            let first_index = exporters.iter().cycle().nth(own_index.0.into()).unwrap_or(own_index);
             self.downloader.start(
                 subject,
                 manifest,
                 self.catalog.copies.get(&id).map(|copy| copy.manifest.clone()),
+                first_index,
                 now,
             );
             self.downloader.add_sources(subject, self.list_other_members(source), is_required);

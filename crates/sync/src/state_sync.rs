@@ -118,7 +118,7 @@ impl SyncService {
             // The replacement will not have the staged buckets. Their jobs precede its own on the bulk queue.
             self.downloader.cancel(|_| true);
             let subject = Subject::Snapshot(height);
-            self.downloader.start(subject, offer.manifest, None, now);
+            self.downloader.start(subject, offer.manifest, None, self.config.id.index, now);
             self.downloader.add_sources(subject, self.list_other_members(self.config.id.shard), true);
             self.phase = Phase::Downloading(Box::new(offer));
             self.may_have_replacement = true;

@@ -5,7 +5,7 @@ use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::Partition;
-use crate::{BUCKET_COUNT, BucketId, Epoch, Height, MoveId, Network, ShardId, hash_value};
+use crate::{BUCKET_COUNT, BucketId, Epoch, Height, MoveId, Network, ShardId, ValidatorSet, hash_value};
 
 /// The owner of every bucket in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -152,7 +152,7 @@ pub struct BucketLoad {
 
 /// The load of executing one request, which includes its signature.
 pub const REQUEST_COST: u32 = 3;
-/// The load of applying one receipt.
+/// The load of applying one receipt, and of each further receipt that this emits.
 pub const RECEIPT_COST: u32 = 1;
 
 /// The control state, as the plan check, the planner and the dashboard see it.
@@ -211,7 +211,15 @@ pub enum MoveTask {
     },
     /// Download the bucket into `Partition::for_move(id)`. `needs_attestation` holds while this validator's
     /// `Attestation::Staged` is still useful. Once `is_required`, no further block may be executed without the copy.
-    Stage { id: MoveId, source: ShardId, manifest: ManifestId, needs_attestation: bool, is_required: bool },
+    /// `exporters` are the validators of `source` that attested to `manifest`.
+    Stage {
+        id: MoveId,
+        source: ShardId,
+        manifest: ManifestId,
+        exporters: ValidatorSet,
+        needs_attestation: bool,
+        is_required: bool,
+    },
 }
 
 /// A validator's statement about its own disk. The vertex that carries it authenticates it.

@@ -69,7 +69,7 @@ impl Default for Parameters {
             snapshot_interval_ms: 15_000,
             snapshot_interval_entries: 1_000_000,
             max_channel_backlog_bytes: 16 << 20,
-            load_report_interval_ms: 1000,
+            load_report_interval_ms: 500,
             max_concurrent_moves: 128,
             max_moving_bytes: 4 << 30,
             move_cooldown_ms: 30_000,

@@ -223,7 +223,7 @@ impl Validator {
         let certified = self.certification.take_certified();
         let has_certified = !certified.is_empty();
         for (certificate, pending) in certified {
-            self.publish_block(certificate, pending);
+            self.publish_block(certificate, pending, now);
         }
         if has_certified {
             self.queries.set_certified_height(self.chain.get_height(), now);
@@ -231,7 +231,7 @@ impl Validator {
         has_certified
     }
 
-    fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock) {
+    fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock, now: Micros) {
         let ExecutedBlock {
             entries, entry_tree, events, channel_states, channel_tree, sent, refusals, ..
         } = pending.block;
@@ -259,7 +259,7 @@ impl Validator {
             let oldest_time_ms =
                 certificate.header.ledger_time_ms.saturating_sub(self.config.tuning.archive_retention_ms);
             let sync_archive = self.chain.archive.prepare_sync(oldest_time_ms);
-            self.sync.flush(changes, certificate, replay_from, &pinned_heights, sync_archive);
+            self.sync.flush(changes, certificate, replay_from, &pinned_heights, sync_archive, now);
         }
     }
 

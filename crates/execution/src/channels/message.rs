@@ -1,7 +1,7 @@
 //! The contents of a segment: the sender's epoch, then messages, each after its length as four bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{BucketMove, Epoch, ManifestId, MoveId, Receipt, decode, encode_into};
+use mojave_types::{BucketMove, Epoch, ManifestId, MoveId, Receipt, ValidatorSet, decode, encode_into};
 
 use crate::control::LoadReport;
 use crate::state::BucketSummary;
@@ -30,6 +30,8 @@ pub enum Message {
         id: MoveId,
         route: BucketMove,
         manifest: ManifestId,
+        /// The validators that attested to it.
+        exporters: ValidatorSet,
     },
     /// From the destination to the source.
     Ready {

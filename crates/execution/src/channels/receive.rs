@@ -104,7 +104,9 @@ impl Executor {
             }
             Message::Prepare { id, route } => self.prepare_move(id, route),
             Message::Abort { id, route } => self.abort_move(id, route),
-            Message::Manifest { id, route, manifest } => self.start_staging(id, route, manifest),
+            Message::Manifest { id, route, manifest, exporters } => {
+                self.start_staging(id, route, manifest, exporters)
+            }
             Message::Ready { id } => self.start_catch_up(id),
             Message::Delta { id, suffix, value } => self.apply_delta(id, &suffix, value),
             Message::CaughtUp { id } => self.update_control(|control, _| control.apply_caught_up(id)),

@@ -12,9 +12,9 @@ use super::check_plan;
 use super::verdict_history::VerdictHistory;
 
 /// A shard's loads count as 0 once this many report intervals have passed without a report.
-const REPORT_LIFETIME_INTERVALS: u64 = 4;
+const REPORT_LIFETIME_INTERVALS: u64 = 8;
 /// For this many report intervals after a move, a report may cover time before the bucket's activation.
-const PARTIAL_REPORT_INTERVALS: u64 = 2;
+const PARTIAL_REPORT_INTERVALS: u64 = 4;
 
 /// What the control shard must do after a transition.
 #[derive(Clone, Debug, PartialEq, Eq)]

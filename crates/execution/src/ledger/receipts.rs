@@ -62,9 +62,9 @@ impl Executor {
     }
 
     fn apply_receipt(&mut self, bucket: BucketId, receipt: Receipt) {
-        self.add_cost(bucket, RECEIPT_COST);
         let slot = self.state.load_account(bucket, receipt.account);
         let Hop { status, balance_change, seats, emitted } = self.execute_hop(&receipt, slot);
+        self.add_cost(bucket, RECEIPT_COST * (1 + emitted.len() as u32));
         let Receipt { key, digest, account, body } = receipt;
         match body {
             ReceiptBody::Open { .. } | ReceiptBody::Credit { .. } | ReceiptBody::Ticket { .. } => {

@@ -32,6 +32,7 @@ enum Phase {
 pub struct IncomingMove {
     route: BucketMove,
     manifest: ManifestId,
+    exporters: ValidatorSet,
     phase: Phase,
     attesters: ValidatorSet,
     /// The parked receipts have the indexes `applied_count..parked_count`.
@@ -46,6 +47,7 @@ impl IncomingMove {
             id,
             source: self.route.source,
             manifest: self.manifest,
+            exporters: self.exporters,
             needs_attestation: !is_required && !self.attesters.contains(validator),
             is_required,
         })
@@ -69,7 +71,13 @@ impl IncomingMove {
 }
 
 impl Executor {
-    pub(crate) fn start_staging(&mut self, id: MoveId, route: BucketMove, manifest: ManifestId) {
+    pub(crate) fn start_staging(
+        &mut self,
+        id: MoveId,
+        route: BucketMove,
+        manifest: ManifestId,
+        exporters: ValidatorSet,
+    ) {
         if id < self.state.buckets[route.bucket.index()].min_move_id {
             return;
         }
@@ -77,6 +85,7 @@ impl Executor {
         let state = IncomingMove {
             route,
             manifest,
+            exporters,
             phase: Phase::Staging { deadline_ms: None },
             attesters: ValidatorSet::default(),
             parked_count: 0,

@@ -10,7 +10,17 @@ impl Executor {
     #[inline]
     pub(crate) fn add_cost(&mut self, bucket: BucketId, cost: u32) {
         self.state.buckets[bucket.index()].cost += u64::from(cost);
-        self.shard_state.load_interval_start_ms.get_or_insert(self.shard_state.header.ledger_time_ms);
+        if self.shard_state.load_interval_start_ms.is_none() {
+            self.start_load_interval();
+        }
+    }
+
+    /// The work of a commit arrived since the previous one, unless the shard was idle.
+    #[cold]
+    fn start_load_interval(&mut self) {
+        let max_gap_ms = self.get_parameters().load_report_interval_ms / 2;
+        let min_start_ms = self.get_ledger_time_ms().saturating_sub(max_gap_ms);
+        self.shard_state.load_interval_start_ms = Some(self.get_header().ledger_time_ms.max(min_start_ms));
     }
 
     pub(super) fn estimate_bucket_size(&self, bucket: BucketId) -> u64 {

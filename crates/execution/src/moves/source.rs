@@ -19,6 +19,8 @@ use crate::state::keys::{BALANCE_TABLE, RowKey, get_backlog_partition, parse_par
 const MAX_BACKLOG_BYTES_PER_COMMIT: usize = 512 << 10;
 /// Backlog rows wait while their channel has more unacknowledged bytes, so that they delay receipts little.
 const MAX_CHANNEL_BYTES_FOR_BACKLOG: u64 = 2 << 20;
+/// A channel delivers this much during the two hops from `CaughtUp` to the cut, so waiting for it is not worth a round trip.
+const MAX_UNDRAINED_CHANNEL_BYTES: u64 = 1 << 20;
 /// What a move sends per commit even on a busy channel, so that it ends.
 const MIN_BACKLOG_BYTES_PER_COMMIT: usize = 8 << 10;
 
@@ -49,8 +51,8 @@ pub struct OutgoingMove {
     phase: Phase,
     snapshot_height: Height,
     attesters: ValidatorSet,
-    /// The number of attestations per manifest. It is `None` once a manifest has been sent.
-    manifest_counts: Option<BTreeMap<ManifestId, u8>>,
+    /// The attesters of each manifest. It is `None` once a manifest has been sent.
+    exporters: Option<BTreeMap<ManifestId, ValidatorSet>>,
     /// The validators that have lost the snapshot.
     loss_reporters: ValidatorSet,
     /// The size of the rows added to the backlog in this commit.
@@ -65,7 +67,7 @@ impl OutgoingMove {
             destination: self.route.destination,
             partition: self.partition,
             height: self.snapshot_height,
-            needs_attestation: self.manifest_counts.is_some() && !self.attesters.contains(validator),
+            needs_attestation: self.exporters.is_some() && !self.attesters.contains(validator),
             needs_loss_report: self.phase == Phase::Copying && !self.loss_reporters.contains(validator),
         })
     }
@@ -98,7 +100,7 @@ impl Executor {
             phase: Phase::Prepared,
             snapshot_height: 0,
             attesters: ValidatorSet::default(),
-            manifest_counts: Some(BTreeMap::new()),
+            exporters: Some(BTreeMap::new()),
             loss_reporters: ValidatorSet::default(),
             new_backlog_bytes: 0,
         };
@@ -120,16 +122,16 @@ impl Executor {
 
     pub(super) fn count_export(&mut self, author: ValidatorIndex, id: MoveId, manifest: ManifestId) {
         let Some(state) = self.shard_state.outgoing_moves.get_mut(&id) else { return };
-        let Some(counts) = &mut state.manifest_counts else { return };
+        let Some(exporters) = &mut state.exporters else { return };
         if !state.attesters.insert(author) {
             return;
         }
-        let count = counts.entry(manifest).or_default();
-        *count += 1;
-        if usize::from(*count) >= self.network.committee_size.weak_quorum() {
-            state.manifest_counts = None;
-            let route = state.route;
-            self.send_message(route.destination, Message::Manifest { id, route, manifest });
+        let exporters = exporters.entry(manifest).or_default();
+        exporters.insert(author);
+        if exporters.len() >= self.network.committee_size.weak_quorum() {
+            let (route, exporters) = (state.route, *exporters);
+            state.exporters = None;
+            self.send_message(route.destination, Message::Manifest { id, route, manifest, exporters });
         }
     }
 
@@ -242,9 +244,9 @@ impl Executor {
             Phase::CatchingUp { cursor: rows.last().map(|(suffix, _)| suffix.clone()) }
         } else {
             self.drop_partition(get_backlog_partition(id));
-            // A backlog that fitted in one commit is not worth a round trip.
             let channel = &self.shard_state.channels[route.destination.index()];
-            Phase::Draining { segment_count: cursor.map_or(0, |_| channel.get_closed_count()) }
+            let needs_drain = cursor.is_some() && channel.get_backlog_bytes() > MAX_UNDRAINED_CHANNEL_BYTES;
+            Phase::Draining { segment_count: if needs_drain { channel.get_closed_count() } else { 0 } }
         };
         for (suffix, value) in rows {
             self.send_message(route.destination, Message::Delta { id, suffix, value });

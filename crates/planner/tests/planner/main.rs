@@ -25,7 +25,7 @@ fn even_load_causes_no_plan_at_any_rate() {
 }
 
 #[test]
-fn burst_within_one_report_causes_no_plan() {
+fn burst_of_one_second_causes_no_plan() {
     let mut model = Model::new(4, 8000.0);
     model.run(5000);
     model.add_promoter_cost(32, 8000.0);

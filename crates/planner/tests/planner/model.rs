@@ -78,13 +78,18 @@ impl Model {
         loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / loads.iter().sum::<f64>()
     }
 
+    fn get_report_interval_ms(&self) -> u64 {
+        self.network.genesis.parameters.load_report_interval_ms
+    }
+
     fn sample_cost(&mut self, bucket: usize) -> u32 {
-        let mut remaining = self.costs[bucket] / COST_PER_EVENT;
+        let interval_s = self.get_report_interval_ms() as f64 / 1000.0;
+        let mut remaining = self.costs[bucket] * interval_s / COST_PER_EVENT;
         let mut event_count = 0.0;
         loop {
             remaining += (1.0 - self.rng.random::<f64>()).ln();
             if remaining <= 0.0 {
-                return (event_count * COST_PER_EVENT) as u32;
+                return (event_count * COST_PER_EVENT / interval_s) as u32;
             }
             event_count += 1.0;
         }
@@ -125,11 +130,14 @@ impl Model {
         }
     }
 
-    /// Each shard reports once per second, at its own phase.
+    /// Each shard reports once per interval, at its own phase.
     fn report_loads(&mut self) {
         let owners = self.build_view().ownership.owners;
+        let step_count = self.get_report_interval_ms() / STEP_MS;
         for shard in self.network.shards() {
-            if (self.now_ms / STEP_MS + u64::from(shard.0)) % 4 != 1 || Some(shard) == self.down_shard {
+            if (self.now_ms / STEP_MS + u64::from(shard.0)) % step_count != 1
+                || Some(shard) == self.down_shard
+            {
                 continue;
             }
             let buckets = (0..BUCKET_COUNT).filter(|bucket| owners[*bucket] == shard).map(|bucket| {

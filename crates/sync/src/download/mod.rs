@@ -71,7 +71,6 @@ impl Peer {
 
 pub struct Downloader {
     tuning: Tuning,
-    own_index: ValidatorIndex,
     transfers: BTreeMap<Subject, Transfer>,
     peers: BTreeMap<ValidatorId, Peer>,
     limiter: RateLimiter,
@@ -82,10 +81,9 @@ pub struct Downloader {
 }
 
 impl Downloader {
-    pub fn new(tuning: Tuning, own_index: ValidatorIndex) -> Self {
+    pub fn new(tuning: Tuning) -> Self {
         Self {
             tuning,
-            own_index,
             transfers: BTreeMap::new(),
             peers: BTreeMap::new(),
             limiter: RateLimiter::default(),
@@ -95,18 +93,19 @@ impl Downloader {
         }
     }
 
-    /// Starts a download unless it is running.
+    /// Starts a download unless it is running. It asks the source with `first_index` first.
     pub fn start(
         &mut self,
         subject: Subject,
         manifest_id: ManifestId,
         manifest: Option<Arc<Manifest>>,
+        first_index: ValidatorIndex,
         now: Micros,
     ) {
         self.next_serial += 1;
         self.transfers
             .entry(subject)
-            .or_insert_with(|| Transfer::new(self.next_serial, manifest_id, manifest, now));
+            .or_insert_with(|| Transfer::new(self.next_serial, manifest_id, manifest, first_index, now));
     }
 
     pub fn add_sources(
@@ -307,9 +306,9 @@ impl Downloader {
             let is_usable = peer.avoided_until.max(*ready_at) <= now
                 && peer.requests.len() < max_request_count
                 && requested_bytes < max_source_bytes;
-            // Small buckets all come from the source with this validator's index, so a plan opens few connections.
+            // Small buckets all come from their first source, so a plan opens few connections.
             let chunk_count = requested_bytes / self.tuning.chunk_bytes.max(1);
-            let distance = source.index.0.wrapping_sub(self.own_index.0);
+            let distance = source.index.0.wrapping_sub(transfer.first_index.0);
             is_usable.then_some((*ready_at, peer.miss_count, chunk_count, distance, requested_bytes, *source))
         };
         let (_, miss_count, _, _, requested_bytes, source) =

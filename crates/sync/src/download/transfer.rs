@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mojave_crypto::hash_bulk;
-use mojave_types::{ManifestId, Micros, ValidatorId, decode};
+use mojave_types::{ManifestId, Micros, ValidatorId, ValidatorIndex, decode};
 
+use crate::chunk::MAX_SMALL_BUCKET_BYTES;
 use crate::{Manifest, Part, Subject};
 
 /// The assumed size of a manifest, whose real size is unknown until it arrives.
 const MANIFEST_ESTIMATE_BYTES: usize = 16 << 10;
-/// A bucket up to this size shares its ingestion, its table and its checkpoint with others.
-const MAX_SMALL_BUCKET_BYTES: u64 = 2 << 20;
 
 /// What a job must do to the store for one download.
 pub struct Work {
@@ -55,6 +54,8 @@ pub struct Transfer {
     /// Each source, and the time from which it may be asked: zero unless its last request failed, and the
     /// maximum for a corrupt source.
     pub sources: BTreeMap<ValidatorId, Micros>,
+    /// The index of the source that is asked first.
+    pub first_index: ValidatorIndex,
     /// Whether execution waits for it, which lifts the rate limit.
     pub is_urgent: bool,
     missing: BTreeSet<Part>,
@@ -65,7 +66,13 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(serial: u64, manifest_id: ManifestId, manifest: Option<Arc<Manifest>>, now: Micros) -> Self {
+    pub fn new(
+        serial: u64,
+        manifest_id: ManifestId,
+        manifest: Option<Arc<Manifest>>,
+        first_index: ValidatorIndex,
+        now: Micros,
+    ) -> Self {
         let missing: BTreeSet<Part> = manifest.is_none().then_some(Part::Manifest).into_iter().collect();
         Self {
             serial,
@@ -73,6 +80,7 @@ impl Transfer {
             manifest,
             is_probed: false,
             sources: BTreeMap::new(),
+            first_index,
             is_urgent: false,
             unrequested: missing.clone(),
             missing,

@@ -9,7 +9,7 @@ use mojave_types::storage::Partition;
 use mojave_types::{Attestation, Height, Micros, MoveId, MoveTask, ShardId, ValidatorId};
 
 use self::leases::Leases;
-use self::source::Source;
+use self::source::{Answer, Source};
 use crate::catalog::Catalog;
 use crate::chunk::Selection;
 use crate::config::RateLimiter;
@@ -21,6 +21,8 @@ pub const MAX_QUEUED_REQUEST_COUNT: usize = 64;
 /// Few enough that no job waits long on the bulk queue, and enough that its thread does not idle.
 const MAX_SCAN_JOB_COUNT: usize = 4;
 const MAX_SERVE_JOB_COUNT: usize = 4;
+/// No further small bucket is kept in memory once this much is.
+const MAX_CACHED_BYTES: usize = 32 << 20;
 /// What a request costs besides the bytes of its answer, for the rate limit.
 const REQUEST_COST_BYTES: usize = 16 << 10;
 
@@ -101,6 +103,9 @@ impl Server {
                     },
                 );
             }
+        }
+        for (id, _) in self.exports.iter().filter(|(_, export)| !export.is_listed) {
+            self.sources.entry(Subject::Move(*id)).and_modify(|source| source.cached_chunk = None);
         }
     }
 
@@ -235,8 +240,10 @@ impl Server {
         outbox: &mut Outbox,
     ) {
         self.scan_job_count -= 1;
+        let cached_chunks = self.sources.values().filter_map(|source| source.cached_chunk.as_deref());
+        let may_cache = cached_chunks.map(<[u8]>::len).sum::<usize>() < MAX_CACHED_BYTES;
         let Some(source) = self.sources.get_mut(&subject) else { return };
-        source.apply_scan_step(step);
+        source.apply_scan_step(step, may_cache);
         if let (Subject::Snapshot(height), false) = (subject, source.is_pending()) {
             for peer in
                 self.leases.list_peers().filter(|peer| self.leases.get_heights(*peer).contains(&height))
@@ -325,8 +332,8 @@ impl Server {
             }
             match self.sources.get(&subject).and_then(|source| source.serve_part(peer, subject, part, outbox))
             {
-                Some(size_bytes) => {
-                    self.serve_job_count += 1;
+                Some(Answer { size_bytes, is_job }) => {
+                    self.serve_job_count += usize::from(is_job);
                     client.limiter.spend_bytes(
                         size_bytes + REQUEST_COST_BYTES,
                         self.tuning.max_served_bytes_per_s,

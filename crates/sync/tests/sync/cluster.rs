@@ -34,6 +34,7 @@ pub fn create_uniform_tuning(timer: Micros) -> Tuning {
         request_timeout: timer,
         retry_delay: timer,
         max_batch_delay: timer,
+        backup_export_delay: timer,
         stall_timeout: timer,
         lease_timeout: timer,
         max_lease_duration: timer,
@@ -161,8 +162,15 @@ impl Cluster {
             watermark_ms: WATERMARK_MS,
         };
         let certificate = self.certify(id.shard, height);
-        self.call(id, |service, _| {
-            service.flush(changes, certificate, LogPosition(100 * height), &pinned_heights, Box::new(|| {}))
+        self.call(id, |service, now| {
+            service.flush(
+                changes,
+                certificate,
+                LogPosition(100 * height),
+                &pinned_heights,
+                Box::new(|| {}),
+                now,
+            )
         });
     }
 

@@ -2,7 +2,7 @@
 
 use mojave_sync::Tuning;
 use mojave_types::storage::Partition;
-use mojave_types::{Attestation, ManifestId, MoveId, MoveTask, ValidatorId};
+use mojave_types::{Attestation, ManifestId, MoveId, MoveTask, ValidatorId, ValidatorSet};
 
 use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, create_uniform_tuning, get_id};
 use crate::rows::{Flush, Rows, create_rows, read_partition};
@@ -60,6 +60,7 @@ impl Exports {
             id: MoveId(index),
             source: SOURCE,
             manifest: *manifest,
+            exporters: ValidatorSet::full(4),
             needs_attestation: true,
             is_required,
         };
@@ -293,4 +294,36 @@ fn a_required_bucket_comes_from_its_last_holder_while_other_sources_refuse_it_in
         cluster.run_for(30 * SECOND);
         assert!(!cluster.get_node(laggard).service.is_execution_blocked());
     }
+}
+
+#[test]
+fn backup_exporters_flush_and_attest_only_after_their_delay() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let sources = cluster.list_members(SOURCE);
+    cluster.set_tasks(&sources, 1, &Exports::list_export_tasks(1, true));
+    let flush = Flush { pinned_heights: vec![1], ..Flush::new(1, &[Partition(0)], 5) };
+    sources.iter().for_each(|id| cluster.flush(*id, &flush));
+    let count_attestations = |cluster: &Cluster| -> Vec<usize> {
+        sources.iter().map(|id| cluster.get_node(*id).attestations.len()).collect()
+    };
+    cluster.run_for(SECOND);
+    assert_eq!(count_attestations(&cluster), [1, 1, 0, 0]);
+    cluster.run_for(2 * create_tuning().backup_export_delay);
+    assert_eq!(count_attestations(&cluster), [1; 4]);
+}
+
+#[test]
+fn small_buckets_are_downloaded_from_their_exporters_in_equal_shares() {
+    let mut cluster = Cluster::new(4, Tuning::default(), 1);
+    let exports = Exports::new(&mut cluster, &[20, 30]);
+    let mut tasks = exports.list_stage_tasks(false);
+    for task in &mut tasks {
+        if let MoveTask::Stage { exporters, .. } = task {
+            *exporters = ValidatorSet(0b1010);
+        }
+    }
+    let destinations = cluster.list_members(DESTINATION);
+    cluster.set_tasks(&destinations, 5, &tasks);
+    exports.wait_for_staging(&mut cluster, &destinations);
+    assert!(cluster.sent_parts.iter().all(|(from, to, _)| from.index.0 == [1, 3][to.index.index() % 2]));
 }
