@@ -3,6 +3,8 @@
 //! The messages that one block sends to one shard form one or more numbered *segments*. A hash chain links a
 //! channel's segments, and every header commits to its head, so the newest certificate proves all of them.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, MerklePath, hash_bulk, hash_leaf, hash_parts};
 
@@ -50,6 +52,19 @@ impl SegmentRun {
     /// Returns the sequence number after the last included segment.
     pub fn end_sequence(&self) -> u64 {
         self.first_sequence.saturating_add(self.segments.len() as u64)
+    }
+
+    /// Removes the segments outside `sequences`. The run still leads to the same head.
+    pub fn retain_segments(&mut self, sequences: Range<u64>) {
+        let get_index = |sequence: u64| {
+            sequence.saturating_sub(self.first_sequence).min(self.segments.len() as u64) as usize
+        };
+        let (start, end) = (get_index(sequences.start), get_index(sequences.end.max(sequences.start)));
+        self.later_digests.splice(..0, self.segments.drain(end..).map(|segment| hash_segment(&segment)));
+        for segment in self.segments.drain(..start) {
+            self.previous_head = extend_chain(&self.previous_head, &hash_segment(&segment));
+        }
+        self.first_sequence = self.first_sequence.saturating_add(start as u64);
     }
 }
 

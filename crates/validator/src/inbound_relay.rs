@@ -218,6 +218,22 @@ impl InboundRelay {
         self.find_due_time().is_some_and(|due_at| due_at <= now)
     }
 
+    /// A repair answers a pull that may be old, so it loses the segments that were executed since. If it repeats
+    /// a proposal, it keeps only the first gap. Whole copies made their vertices too slow to be committed.
+    fn trim_repair(&self, held: &mut HeldBundle, executor: &Executor) {
+        if held.purpose == BundlePurpose::Repair {
+            let progress = executor.get_channel_progress(held.bundle.source());
+            let is_repeated = self.is_proposed(&held.bundle, held.purpose, executor);
+            let end = if is_repeated && held.bundle.run.first_sequence < progress.gap_end {
+                progress.gap_end
+            } else {
+                progress.window_end
+            };
+            held.bundle.run.retain_segments(progress.next_missing..end);
+            held.size_bytes = borsh::object_length(&held.bundle).unwrap_or(held.size_bytes);
+        }
+    }
+
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
     /// none can displace another's.
     pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
@@ -231,10 +247,11 @@ impl InboundRelay {
                 senders.push(*sender);
                 held.remove(index)
             });
-            let due: Vec<_> = due.collect();
+            let mut due: Vec<_> = due.collect();
             if due.is_empty() {
                 break;
             }
+            due.iter_mut().for_each(|held| self.trim_repair(held, executor));
             size_bytes += due.iter().map(|held| held.size_bytes).sum::<usize>();
             items.extend(due.into_iter().map(|held| attach_digest(Item::Bundle(held.bundle))));
         }

@@ -101,6 +101,8 @@ pub struct ChannelProgress {
     pub window_end: u64,
     /// The early window holds a segment after `next_missing`.
     pub has_gap: bool,
+    /// The first such segment, or else `window_end`.
+    pub gap_end: u64,
 }
 
 impl Executor {
@@ -118,6 +120,12 @@ impl Executor {
             next_missing: channel.received_count + consecutive_count as u64,
             window_end: channel.get_window_end(),
             has_gap: consecutive_count < channel.early_sequences.len(),
+            gap_end: channel
+                .early_sequences
+                .iter()
+                .nth(consecutive_count)
+                .copied()
+                .unwrap_or(channel.get_window_end()),
         }
     }
 
