@@ -38,6 +38,16 @@ Timeouts in rounds need no estimate, and slow down exactly as much as the shard 
 - **A higher cap on the commit time.** It reacts only after a commit, and one outage would slow repairs for 20 rounds.
 - **Dropping duplicates in the transport.** The copies come from different validators, and each is sent only once.
 
+## Copies in repairs
+
+An unrelated change of timing made the uplink test fail: the shard ran 14 rounds in the 20 s after its links were back. A log of every proposed
+bundle showed why. One short run of segments was in a vertex that had not been committed, and all later ones were in the early window.
+Each pull for that gap brought 200 kB, from a sequence number that was long outdated. A vertex with it took 3 s to reach nine peers, missed
+its round, and so made the next validator repeat it: 1,525 kB of copies in 10 s, and no new segment among them.
+
+A repair is now trimmed when it is proposed. In the same run the copies fell to 35 kB, and the shard was back at 14 rounds per 2 s from
+second 24. Copies from backups, 500 kB in that run, are left as they are.
+
 ## Fetches
 
 A validator that catches up through a slow downlink has a weaker form of the problem. A reply with rounds is 570 kB, and

@@ -98,3 +98,30 @@ impl Bundle {
         is_valid.then_some(()).ok_or(ProofError::WrongContents)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_head(run: &SegmentRun) -> Digest {
+        let digests =
+            run.segments.iter().map(|segment| hash_segment(segment)).chain(run.later_digests.clone());
+        digests.fold(run.previous_head, |head, digest| extend_chain(&head, &digest))
+    }
+
+    #[test]
+    fn retaining_any_range_keeps_the_head_and_the_length_of_the_chain() {
+        let segments = (3..7).map(|sequence| vec![sequence]).collect();
+        let later_digests = vec![hash_segment(&[7])];
+        let whole =
+            SegmentRun { first_sequence: 3, previous_head: Digest::default(), segments, later_digests };
+        for (start, end) in (0..10).flat_map(|start| (0..10).map(move |end| (start, end))) {
+            let mut run = whole.clone();
+            run.retain_segments(start..end);
+            let expected: Vec<_> = (start.max(3)..end.min(7)).map(|sequence| vec![sequence as u8]).collect();
+            assert_eq!(run.segments, expected);
+            assert_eq!(run.end_sequence() + run.later_digests.len() as u64, 8);
+            assert_eq!(compute_head(&run), compute_head(&whole));
+        }
+    }
+}
