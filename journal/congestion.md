@@ -48,6 +48,20 @@ its round, and so made the next validator repeat it: 1,525 kB of copies in 10 s,
 A repair is now trimmed when it is proposed. In the same run the copies fell to 35 kB, and the shard was back at 14 rounds per 2 s from
 second 24. Copies from backups, 500 kB in that run, are left as they are.
 
+## Relay by too few validators
+
+With votes sent before execution, the test failed again, for another reason. The stall had left only f+1 validators eligible, for 45 rounds.
+They proposed all bundles, about 30 kB per vertex, which filled their uplinks, and every round waited for them. The relay now ignores
+an eligible set of that size. Ten runs of the uplink scenario (five seeds, two load report intervals):
+
+| Eligible sets that the relay ignores | Runs with 10 rounds in seconds 24 to 26 | Fewest rounds then |
+|---|---|---|
+| None | 8 | 4 |
+| **Up to f+1 members** | 10 | 10 |
+| Up to f+2 | 10 | 14 |
+
+We kept the smaller limit, because an ignored set also gives turns to withholders, and that cost was not measured. The test passes with no margin.
+
 ## Fetches
 
 A validator that catches up through a slow downlink has a weaker form of the problem. A reply with rounds is 570 kB, and

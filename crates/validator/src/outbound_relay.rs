@@ -117,8 +117,11 @@ impl OutboundRelay {
     /// Returns this validator's turn in work on the channel with `peer`. Those that both shards find reliable come
     /// first, in an order that `rotation` shifts.
     fn get_rank(&self, peer: ShardId, eligible: ValidatorSet, rotation: u64) -> usize {
-        let common = ValidatorSet(eligible.0 & self.channels[peer.index()].eligible.0);
-        let preferred = if common.len() >= 2 { common } else { self.config.network.committee_size.members() };
+        let size = self.config.network.committee_size;
+        // Only f+1 are eligible after a stall of the whole shard, and relaying everything would keep their links full.
+        let widen = |set: ValidatorSet| if set.len() > size.weak_quorum() { set } else { size.members() };
+        let common = ValidatorSet(widen(eligible).0 & widen(self.channels[peer.index()].eligible).0);
+        let preferred = if common.len() >= 2 { common } else { size.members() };
         let own_index = self.config.id.index;
         match preferred.iter().position(|index| index == own_index) {
             Some(position) => {
