@@ -21,6 +21,14 @@ VALIDATORS = [f"{shard}-{index}" for shard in range(SHARD_COUNT) for index in ra
 SERVERS = ["gateway", "indexer"]
 # Frequent snapshots make a short run flush, release its log and use state sync.
 PARAMETERS = "[parameters]\nfee_bps = 250\nsnapshot_interval_ms = 2000\n"
+# One wallet shares its bucket with 10 MB of idle accounts, so a move or a state sync takes several chunks. They have
+# balances, so `mojave audit --accounts` fails if one is lost.
+LARGE_BUCKET = 7
+LARGE_BUCKET_ACCOUNT = f"{LARGE_BUCKET:032x}"
+POPULATION = (
+    "[population]\nseed = 1\nwallet_count = 0\ninitial_balance = 3\n"
+    f"promoter_accounts = [{{ bucket = {LARGE_BUCKET}, ticket_count = 0, extra_wallet_count = 160_000 }}]\n"
+)
 
 
 def find_free_ports(count: int) -> range:
@@ -50,7 +58,7 @@ class Cluster:
         )
         header = f'name = "promises-{ports[0]}"\nshards = {SHARD_COUNT}\nvalidators_per_shard = {COMMITTEE_SIZE}\n'
         (directory / "logs").mkdir()
-        (directory / "hosts.toml").write_text(header + hosts + PARAMETERS)
+        (directory / "hosts.toml").write_text(header + hosts + PARAMETERS + POPULATION)
         self.require_command("genesis", "--hosts", "hosts.toml", "--directory", ".", "--test-network")
         self.require_command("host", "--directory", ".", "--initialize")
 

@@ -1,14 +1,25 @@
 """The fault schedule. At most one validator per committee has a lost disk, an old disk or a Byzantine behavior."""
 
 import contextlib
+import json
 import random
 import resource
 import shutil
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from cluster import COMMITTEE_SIZE, HANG_TIMEOUT_S, SERVERS, SHARD_COUNT, VALIDATORS, Cluster, find_free_ports
+from cluster import (
+    COMMITTEE_SIZE,
+    HANG_TIMEOUT_S,
+    LARGE_BUCKET,
+    LARGE_BUCKET_ACCOUNT,
+    SERVERS,
+    SHARD_COUNT,
+    VALIDATORS,
+    Cluster,
+    find_free_ports,
+)
 from recorder import Recorder
 from relay import LOOPBACK, Mode, Relay
 
@@ -40,6 +51,7 @@ class FaultInjector:
             self.fail_disk_writes,
             self.empty_disks,
             self.run_byzantine_validators,
+            self.interrupt_large_moves,
         ):
             started_at = time.monotonic()
             inject_fault()
@@ -215,3 +227,64 @@ class FaultInjector:
             self._wait_for_progress()
         self._cluster.kill_processes(names)
         self._cluster.start_processes(names)
+
+    def _get_large_bucket_owner(self) -> int:
+        arguments = ("account", "show", LARGE_BUCKET_ACCOUNT, "--json", "--timeout", str(HANG_TIMEOUT_S))
+        account = json.loads(self._cluster.require_command(*arguments))
+        if account["bucket"] != LARGE_BUCKET:
+            raise RuntimeError(f"expected {LARGE_BUCKET_ACCOUNT} in bucket {LARGE_BUCKET}, got {account['bucket']}")
+        return int(account["shard"])
+
+    @contextlib.contextmanager
+    def _move_large_bucket(self) -> Iterator[tuple[list[str], list[str]]]:
+        """Yields the source and destination committees once the plan is accepted, then waits for the new owner."""
+        source = self._get_large_bucket_owner()
+        destination = (source + 1) % SHARD_COUNT
+
+        def submit_plan() -> bool:
+            arguments = ("plan", "submit", str(LARGE_BUCKET), "--to", str(destination), "--no-wait")
+            return self._cluster.run_command(*arguments).returncode == 0
+
+        def has_moved() -> bool:
+            # The recorder aborts moves at random. While this one is in progress, a repeated plan is rejected.
+            submit_plan()
+            return self._get_large_bucket_owner() == destination
+
+        self._cluster.wait_until(submit_plan, f"a plan for bucket {LARGE_BUCKET}")
+        yield list_committee(source), list_committee(destination)
+        self._cluster.wait_until(has_moved, f"bucket {LARGE_BUCKET} on shard {destination}")
+
+    def _restart_repeatedly(self, names: list[str]) -> None:
+        """The kills fall within the time for which backup exporters delay their flush, or a download lasts."""
+        for _ in range(3):
+            time.sleep(self._random.uniform(0.05, 0.5))
+            self._cluster.kill_processes(names)
+            self._cluster.start_processes(names)
+            self._cluster.wait_until_ready(names)
+
+    def interrupt_large_moves(self) -> None:
+        """The validators with the lowest f+1 indexes export first, and a destination asks those for chunks first."""
+        with self._move_large_bucket() as (source, _):
+            self._cluster.send_signal(source[:1], signal.SIGSTOP)
+        self._cluster.send_signal(source[:1], signal.SIGCONT)
+        with self._move_large_bucket() as (source, _):
+            self._restart_repeatedly(source)
+        with self._move_large_bucket() as (_, destination):
+            self._restart_repeatedly(destination)
+        self._cluster.kill_processes(destination[:1])
+        self._cluster.start_processes(destination[:1], "--behavior", "corrupt_snapshot")
+        self._wait_for_progress()
+        with self._move_large_bucket() as (source, destination):
+            self._restart_repeatedly(source[1:2])
+        self._cluster.kill_processes(source[:1] + destination)
+        self._cluster.start_processes(source[:1] + destination)
+        self._cluster.wait_until_ready(VALIDATORS)
+        # The downloaded tables serve a state sync, whose result must then agree with them in the next export.
+        self._cluster.kill_processes(destination[:1])
+        shutil.rmtree(self._cluster.get_data_directory(destination[0]))
+        self._cluster.start_processes(destination[:1])
+        self._cluster.wait_until_ready(destination[:1])
+        self._cluster.kill_processes(destination[-1:])
+        with self._move_large_bucket():
+            self._wait_for_progress()
+        self._cluster.start_processes(destination[-1:])

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import mojave_ledger as mojave
 
-from cluster import HANG_TIMEOUT_S, SERVERS, SHARD_COUNT, Cluster
+from cluster import HANG_TIMEOUT_S, LARGE_BUCKET_ACCOUNT, SERVERS, SHARD_COUNT, Cluster
 from history import Answer, History, Lookup, Read, Submission
 from workload import INITIAL_BALANCE, Workload
 
@@ -159,6 +159,7 @@ class Recorder:
     def _move_buckets(self) -> None:
         """A plan may be rejected or time out during a fault. The feed shows which moves took place."""
         accounts = [wallet.account for wallet in self._workload.wallets] + [self.history.fee_account]
+        accounts.remove(LARGE_BUCKET_ACCOUNT)
         moved = {*self._random.sample(accounts[:6], 1), *self._random.sample(accounts, 3)}
         destination = str(self._random.randrange(SHARD_COUNT))
         result = self._cluster.run_command("plan", "submit", *moved, "--to", destination, "--no-wait", "--timeout", "5")

@@ -6,11 +6,13 @@ from collections import deque
 
 import mojave_ledger as mojave
 
+from cluster import LARGE_BUCKET_ACCOUNT
 from history import Submission, SubmissionKind
 
 WALLET_COUNT = 60
 GUARDED_WALLET_COUNT = 4
 PROMOTER_COUNT = 3
+LARGE_BUCKET_WALLET_INDEX = 6
 INITIAL_BALANCE = 200_000
 RECORD_RETENTION_MS = 24 * 3_600_000
 SEATS_PER_RANGE = 12
@@ -29,6 +31,8 @@ class Workload:
         self._network_id = network_id
         self._random = random.Random(seed)
         self.wallets = [self._create_signer() for _ in range(WALLET_COUNT)]
+        index = LARGE_BUCKET_WALLET_INDEX
+        self.wallets[index] = mojave.Signer(LARGE_BUCKET_ACCOUNT, self.wallets[index].key)
         self.recovery_signers = [self._create_signer(wallet.account) for wallet in self.wallets[-GUARDED_WALLET_COUNT:]]
         self._promoters = self.wallets[:PROMOTER_COUNT]
         self._signers = {wallet.account: wallet for wallet in self.wallets}
