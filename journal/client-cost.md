@@ -98,6 +98,9 @@ The first two steps are within the noise, and only the sum is established. On an
 which is 11%. At 48 shards and 50 ms it was 19.9, 19.7 and 20.7 against 19.1, 17.7 and 19.4. Single runs at 94 shards fell from 22.4 to 20.6, and with
 4 ms from 56 to 50.
 
+Against real validators, in the first 10 s of the on-sale on one machine, alternating: 26, 27 and 26 µs before, and 24 and 25 after. That is about
+0.1 of 32 cores. The p99 did not move outside its noise: 639, 678 and 665 ms against 654 and 712.
+
 | Not built | Why |
 |---|---|
 | Staying with one validator across turns | It would merge replies but not writes, and the detection of silent validators relies on rotation |
