@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, get_row_time_ms};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, WriteClass, get_row_time_ms};
 
 use crate::Subject;
 
@@ -120,8 +120,8 @@ impl ChangeSet for ChunkRows {
         }
     }
 
-    fn is_bulk(&self) -> bool {
-        true
+    fn get_write_class(&self) -> WriteClass {
+        WriteClass::Bulk
     }
 }
 

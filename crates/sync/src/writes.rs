@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, WriteClass};
 
 use crate::checkpoint::{Checkpoint, FlushRecord, Label, Snapshot, decode_metadata, encode_metadata};
 use crate::chunk::{ChunkRows, get_key_prefix};
@@ -20,12 +20,17 @@ struct WithLocalRow {
     rows: Box<dyn ChangeSet>,
     key: &'static [u8],
     value: Option<Vec<u8>>,
+    class: WriteClass,
 }
 
 impl ChangeSet for WithLocalRow {
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
         self.rows.visit_sorted(visit);
         visit(self.key, self.value.as_deref());
+    }
+
+    fn get_write_class(&self) -> WriteClass {
+        self.class
     }
 }
 
@@ -35,10 +40,12 @@ pub fn read_flush_record(store: &dyn StateReader) -> Option<Arc<FlushRecord>> {
 
 /// Writes `rows` and `record` atomically.
 pub fn ingest_with_record(store: &dyn RowStore, rows: Box<dyn ChangeSet>, record: &FlushRecord) {
+    let is_exported = record.pinned_heights.contains(&record.scope.height);
     store.ingest(vec![Box::new(WithLocalRow {
         rows,
         key: FLUSH_RECORD_KEY,
         value: Some(encode_metadata(record)),
+        class: if is_exported { WriteClass::Prompt } else { WriteClass::Deferrable },
     })]);
 }
 
@@ -65,7 +72,12 @@ pub fn take_small_buckets(works: &mut [Work]) -> Option<Box<dyn ChangeSet>> {
     }
     // The marker makes the table overlap the flushes, so that it does not take the range in the last level that a
     // large bucket between two small ones needs.
-    Some(Box::new(WithLocalRow { rows: Box::new(ChunkRows(chunks)), key: MARKER_KEY, value: None }))
+    Some(Box::new(WithLocalRow {
+        rows: Box::new(ChunkRows(chunks)),
+        key: MARKER_KEY,
+        value: None,
+        class: WriteClass::Prompt,
+    }))
 }
 
 /// Ingests the chunks of `works`, which are in ascending order of subject.

@@ -84,14 +84,24 @@ pub fn get_row_time_ms(key: &[u8]) -> Option<u64> {
 /// Receives one key and its value, or `None` for a deletion.
 pub type ChangeVisitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) + 'a;
 
+/// What a store may trade for a lighter load on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteClass {
+    /// Something waits for these rows.
+    Prompt,
+    /// A part of a large download, which the disk limits rather than the CPU.
+    Bulk,
+    /// A periodic flush, for which only the next one waits.
+    Deferrable,
+}
+
 /// Changed rows. The trait lets a background thread pay for sorting and encoding them.
 pub trait ChangeSet: Send {
     /// Visits each changed key once, in ascending order.
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>);
 
-    /// Returns whether these rows are part of a large download, which the disk limits rather than the CPU.
-    fn is_bulk(&self) -> bool {
-        false
+    fn get_write_class(&self) -> WriteClass {
+        WriteClass::Prompt
     }
 }
 

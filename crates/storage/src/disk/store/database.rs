@@ -3,15 +3,18 @@
 use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use mojave_sync::RowStore;
-use mojave_types::storage::{ChangeSet, Partition, StateReader};
+use mojave_types::storage::{ChangeSet, Partition, StateReader, WriteClass};
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter};
 
 use super::options::{self, Expiry, SharedExpiry};
-use super::{Failure, tables};
+use super::pacing::Pacing;
+use super::{Failure, UNPOISONED, tables};
 use crate::disk::error::{Context, Result, StorageError};
 use crate::disk::files;
 
@@ -33,7 +36,9 @@ fn create_read_options(fills_cache: bool) -> ReadOptions {
 pub struct Database {
     database: DB,
     table_options: Options,
-    bulk_table_options: Options,
+    compressed_table_options: Options,
+    /// When the newest deferrable write began, or the database was opened.
+    flushed_at: Mutex<Instant>,
     expiry: SharedExpiry,
     next_table_number: AtomicU64,
     failure: Failure,
@@ -54,7 +59,8 @@ impl Database {
         Self {
             database,
             table_options: options::create_table_options(),
-            bulk_table_options: options::create_bulk_table_options(),
+            compressed_table_options: options::create_compressed_table_options(),
+            flushed_at: Mutex::new(Instant::now()),
             expiry,
             next_table_number: AtomicU64::new(0),
             failure,
@@ -124,18 +130,29 @@ impl Database {
         self.ingest_tables(source_paths.iter().map(link_table).collect::<Result<_>>()?)
     }
 
+    fn write_table(&self, rows: &mut dyn ChangeSet) -> Result<Vec<PathBuf>> {
+        let class = rows.get_write_class();
+        let mut flushed_at = self.flushed_at.lock().expect(UNPOISONED);
+        let pacing = Pacing::new(class, flushed_at.elapsed());
+        if class == WriteClass::Deferrable {
+            *flushed_at = Instant::now();
+        }
+        drop(flushed_at);
+        let options = if pacing.is_compressed { &self.compressed_table_options } else { &self.table_options };
+        tables::write_tables(options, &self.allocate_table_path(), rows, None, pacing)
+    }
+
     fn write_and_ingest(&self, runs: Vec<Box<dyn ChangeSet>>) -> Result<()> {
         let mut paths = Vec::new();
         for mut run in runs {
-            let options = if run.is_bulk() { &self.bulk_table_options } else { &self.table_options };
-            paths.extend(tables::write_tables(options, &self.allocate_table_path(), run.as_mut(), None)?);
+            paths.extend(self.write_table(run.as_mut())?);
         }
         self.ingest_tables(paths)
     }
 
     /// Ingests `rows`, which must not be empty, and links their table into a new directory at `path`.
     pub fn ingest_with_checkpoint(&self, rows: &mut dyn ChangeSet, path: &Path) -> Result<()> {
-        let table_paths = tables::write_tables(&self.table_options, &self.allocate_table_path(), rows, None)?;
+        let table_paths = self.write_table(rows)?;
         let [table_path] = &table_paths[..] else { panic!("expected one table, got {table_paths:?}") };
         files::create_directory(path)?;
         fs::hard_link(table_path, path.join(ONLY_TABLE_NAME)).context("link", table_path)?;

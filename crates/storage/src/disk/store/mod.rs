@@ -2,6 +2,7 @@
 
 mod database;
 mod options;
+mod pacing;
 mod table_writer;
 mod tables;
 

@@ -76,8 +76,7 @@ pub fn create_table_options() -> Options {
     create_options(true)
 }
 
-/// Compression costs more CPU time than the flush of a busy shard can spare, but a download is limited by the disk.
-pub fn create_bulk_table_options() -> Options {
+pub fn create_compressed_table_options() -> Options {
     let mut options = create_table_options();
     options.set_compression_type(DBCompressionType::Lz4);
     options

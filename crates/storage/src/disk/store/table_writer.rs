@@ -1,35 +1,32 @@
-//! Writes one table, and slows down with the disk.
-//!
-//! A log sync waits behind whatever else the device has queued. RocksDB would queue a table as fast as it builds it,
-//! so this writer waits for each piece and then pauses for as long again. See `journal/disk-contention.md`.
+//! Writes one table. RocksDB would queue it on the device as fast as it builds it, so this writer waits for each piece.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rocksdb::{Options, SstFileWriter};
 
+use super::pacing::Pacing;
 use crate::disk::error::{Context, Result};
 use crate::disk::system;
 
 /// RocksDB passes a table to the kernel in pieces of about 1 MiB. Checking more often finds each one early.
 const CHECK_INTERVAL_BYTES: usize = 64 << 10;
-/// A shorter wait means that the disk is idle, or that there was nothing to write.
-const MIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub struct TableWriter<'a> {
     writer: SstFileWriter<'a>,
     path: PathBuf,
     file: File,
+    pacing: Pacing,
     unchecked_bytes: usize,
 }
 
 impl<'a> TableWriter<'a> {
-    pub fn create(options: &'a Options, path: &Path) -> Result<Self> {
+    pub fn create(options: &'a Options, path: &Path, pacing: Pacing) -> Result<Self> {
         let writer = SstFileWriter::create(options);
         writer.open(path).context("create table", path)?;
         let file = File::open(path).context("open", path)?;
-        Ok(Self { writer, path: path.to_owned(), file, unchecked_bytes: 0 })
+        Ok(Self { writer, path: path.to_owned(), file, pacing, unchecked_bytes: 0 })
     }
 
     /// Keys must ascend. A `value` of `None` is a deletion.
@@ -40,9 +37,7 @@ impl<'a> TableWriter<'a> {
             self.unchecked_bytes = 0;
             let start = Instant::now();
             system::wait_for_writeback(&self.file);
-            if start.elapsed() >= MIN_PAUSE {
-                std::thread::sleep(start.elapsed());
-            }
+            std::thread::sleep(self.pacing.take_pause(start.elapsed()));
         }
         match value {
             Some(value) => self.writer.put(key, value),

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use rocksdb::Options;
 
 use super::options::create_table_options;
+use super::pacing::Pacing;
 use super::table_writer::TableWriter;
 use crate::disk::error::{Context, Result, StorageError};
 use crate::disk::files;
@@ -32,6 +33,7 @@ pub fn write_tables(
     stem: &Path,
     rows: &mut dyn ChangeSet,
     split_key: Option<&[u8]>,
+    pacing: Pacing,
 ) -> Result<Vec<PathBuf>> {
     let paths = [".sst", "-2.sst"].map(|suffix| PathBuf::from(format!("{}{suffix}", stem.display())));
     let mut writers = [None, None];
@@ -39,7 +41,7 @@ pub fn write_tables(
         let index = usize::from(split_key.is_some_and(|split_key| key >= split_key));
         match &mut writers[index] {
             Some(writer) => writer,
-            vacant => vacant.insert(TableWriter::create(options, &paths[index])?),
+            vacant => vacant.insert(TableWriter::create(options, &paths[index], pacing)?),
         }
         .write_row(key, value)
     };
@@ -78,7 +80,8 @@ pub fn write_genesis_store(
     let options = create_table_options();
     let write_piece = |(index, mut piece): (usize, Box<dyn ChangeSet>)| {
         let stem = path.join(format!("{index:06}"));
-        let table_paths = write_tables(&options, &stem, piece.as_mut(), Some(&Partition::SHARD.prefix()))?;
+        let table_paths =
+            write_tables(&options, &stem, piece.as_mut(), Some(&Partition::SHARD.prefix()), Pacing::PROMPT)?;
         table_paths.iter().try_for_each(|table_path| load_into_page_cache(table_path))?;
         Ok(table_paths)
     };
