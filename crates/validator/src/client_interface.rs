@@ -8,12 +8,13 @@ use mojave_types::{
 use crate::Validator;
 use crate::admission::OVERLOADED;
 use crate::query_queue::ClientQuery;
-use crate::validator::PLAN_COST;
 use crate::watches::{Watch, is_on_route};
 
 /// A reply to `GetBlocks` takes no further block above this size.
 const TARGET_BLOCKS_REPLY_BYTES: usize = 1 << 20;
 const MAX_BLOCKS_PER_REPLY: usize = 256;
+/// A client may submit 50 plans per second.
+const PLAN_COST: Micros = 20_000;
 
 impl Validator {
     pub fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {

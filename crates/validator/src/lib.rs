@@ -18,6 +18,7 @@ mod message;
 mod outbound_relay;
 mod outbox;
 mod payload;
+mod peer_interface;
 mod pipeline;
 mod prepared_batch;
 mod query_queue;

@@ -28,10 +28,6 @@ use crate::{Completion, Config, Effect, JobQueue, PeerMessage, Storage};
 /// With more committed blocks than this uncertified, a validator orders no client requests.
 const MAX_CERTIFICATION_LAG: usize = 32;
 
-/// A peer may pull 200 bundles or certificates per second, and a client may submit 50 plans.
-const PEER_REQUEST_COST: Micros = 5000;
-pub(crate) const PLAN_COST: Micros = 20_000;
-
 /// A shell passes in the events that have arrived, calls [`Self::poll`], and carries out [`Self::take_effects`].
 /// It also polls at [`Self::next_deadline`] and whenever more of the log has become durable.
 pub struct Validator {
@@ -65,7 +61,7 @@ pub struct Validator {
     pub(crate) watches: Watches,
     pub(crate) queries: QueryQueue,
     pub(crate) plan_submissions: Credits<ClientId>,
-    peer_requests: Credits<ValidatorId>,
+    pub(crate) peer_requests: Credits<ValidatorId>,
 
     /// Whether the executed height covers every block that this validator may have signed.
     pub(crate) can_report_height: bool,
@@ -155,46 +151,6 @@ impl Validator {
     pub(crate) fn list_other_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         let own_shard = self.config.id.shard;
         self.config.network.shards().filter(move |shard| *shard != own_shard)
-    }
-
-    /// Handles a message from the validator `from`, which the transport has authenticated.
-    pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
-        if from == self.config.id || self.config.network.get_validator(from).is_none() {
-            return;
-        }
-        let is_request = matches!(message, PeerMessage::GetCertificate { .. } | PeerMessage::ChannelPull(_));
-        if is_request && !self.peer_requests.try_spend(from, PEER_REQUEST_COST, now) {
-            return;
-        }
-        let (executor, outbox) = (&mut self.executor, &mut self.outbox);
-        match (from.shard == self.config.id.shard, message) {
-            (_, PeerMessage::Sync(message)) => self.sync.handle_message(from, message, now),
-            (true, PeerMessage::Consensus(message)) => {
-                self.consensus.handle_message(from.index, message, &mut *self.log, now)
-            }
-            (true, PeerMessage::BatchesVerified(digests)) => {
-                self.verification.handle_attestations(from.index, &digests)
-            }
-            (true, PeerMessage::BlockSignature(signature)) => {
-                self.certification.handle_signature(from.index, signature)
-            }
-            (true, PeerMessage::GetCertificate { certified, executed }) => {
-                self.certification.handle_request(from.index, (certified, executed), &self.chain, outbox);
-            }
-            (true, PeerMessage::Certificate(certificate)) => {
-                self.certification.handle_certificate(from.index, *certificate, outbox, now);
-            }
-            (false, PeerMessage::Bundle { bundle, purpose }) if self.is_ready => {
-                if self.inbound.is_proposed_at_once(&bundle, purpose, executor) {
-                    self.outbound.continue_pull(from, &bundle, executor, outbox);
-                }
-                self.inbound.handle_bundle(from, bundle, purpose, executor, now);
-            }
-            (false, PeerMessage::ChannelPull(pull)) if !self.sync.is_replacing_store() => {
-                self.outbound.handle_pull(from, pull, self.chain.tip.as_ref(), executor, outbox);
-            }
-            _ => {}
-        }
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
