@@ -213,6 +213,11 @@ fn validator_that_gets_no_vertex_of_an_old_round_and_no_report_of_its_deletion_s
     script.inject_fault(Fault::SetStopped(3, true))?;
     script.advance_rounds(GC_DEPTH + 10)?;
     script.set_filter(|_, to, message| match message {
+        PeerMessage::Consensus(
+            Message::Progress { progress, .. }
+            | Message::Rounds { progress, .. }
+            | Message::FenceReply { progress, .. },
+        ) if to.index.0 == 3 && progress.oldest_round > 1 => false,
         PeerMessage::Consensus(Message::Vertices(evidence) | Message::Rounds { evidence, .. }) => {
             to.index.0 != 3 || evidence.proposals.iter().all(|proposal| proposal.vertex.id.round > 1)
         }
