@@ -21,6 +21,7 @@ the Rust client directly. A wrong assumption that they share with it would pass 
 | Proofs verify offline | `mojave verify` and the SDK, with all processes stopped, on intact and altered proofs |
 | The feed has each entry once, in causal order, across crashes; statements agree with balances | `check_statements`, `check_execution` |
 | A failed write exits with 74; an empty or old disk recovers before it reports ready | `fail_disk_writes`, `_require_in_quorum` |
+| A bucket of several chunks moves intact with a paused or corrupt exporter, across kills of either committee, and after a state sync (2, 4) | `interrupt_large_moves`, then `mojave audit --accounts` |
 | Not checked here | Bounded memory (9), partitions, adversarial delay, power loss, committees above 4, the planner, PostgreSQL, the TypeScript SDK |
 
 ## Design
@@ -59,6 +60,32 @@ Two experiments were run once, with the fixes, and are not in the suite:
 A wrong guess: the step with old disks took 45 s and 76 s in two runs, which looked like a stalled recovery. It took 7 to
 18 s whenever cores were free, and every run completed it.
 
+### Commit 95d7e6e
+
+Until here every bucket of the check fitted in one uncompressed table, so no move resumed a download or restarted on compressed
+tables. One wallet now shares its bucket with 160,000 idle accounts (9.8 MB, three chunks), and a last step moves it five times
+under faults. The other steps and their limits are unchanged.
+
+All runs used the release binary, on 8-core virtual machines with the data on disk. They ran `pytest` as `scripts/test-promises` does.
+
+| Seed | Variation | Requests | Account moves | Time | Of that, the new step | Result |
+|---|---|---|---|---|---|---|
+| 1 | | 31,956 | 623 | 205 s | 25 s | 24 passed |
+| 2 | | 37,308 | 511 | 193 s | 18 s | 24 passed |
+| 3 | Confined to two cores | 33,316 | 501 | 247 s | 64 s | 24 passed |
+| 4 | The default `snapshot_interval_ms` of 15,000 | 40,262 | 556 | 176 s | 18 s | 24 passed |
+
+Two earlier runs, on a development build, gave no result. One was paused from outside. In the other, the shell that had started it
+in the background exited while validators were stopped, so the kernel sent SIGHUP to the orphaned process group; use `setsid`. The
+next run of that build passed.
+
+Two slow stretches cost time only:
+
+- With one validator paused just after another had stopped equivocating, their shard advanced about once per second. That is two
+  faults in a committee of four, and it fits the rule that an offender's proposals count only when repeated. I did not trace it.
+- The step with old disks took 17 to 35 s. In the two runs whose logs I kept, the restored validators were ready and had carried a
+  quorum after 5 s, and after 15 s on two cores. The cause of the 30 s with seed 1 is unknown.
+
 ## Bugs, all fixed
 
 | # | Bug | Found by | Fix and regression test |
@@ -74,6 +101,8 @@ A wrong guess: the step with old disks took 45 s and 76 s in two runs, which loo
 | Subject | Result |
 |---|---|
 | Ingestion in RocksDB 11.8 | It syncs each linked table and the directory, so the unsynced `fs::copy` across file systems is covered. `write_global_seqno` is off, so hard-linked genesis tables are not modified. |
+| `sync_file_range` in the table writer | Its result is ignored, and it runs on a descriptor of its own. `SstFileWriter::Finish` still syncs the writer's descriptor, which was opened first and has its own error cursor. No failed write was injected there. |
+| LZ4 | `SstFileWriter` takes `compression` when no per-level or bottommost value is set. In a one-off test, bulk rows shrank to under 20 bytes from 51, and read back after a restart and from a checkpoint. |
 | The log and small files | Segments and values are synced before their rename, and the directory after it. Recovery syncs what a killed process left in the page cache. |
 | rustls | Both verifiers check the handshake signature with the presented raw key, TLS 1.2 and resumption are off, and a dialer compares the key with the expected validator. A peer without a key is only a client. |
 | Borsh | `de_strict_order` is on, decoding rejects trailing bytes, and the one hand-written decoder is a length-prefixed byte string. |
@@ -85,6 +114,7 @@ A wrong guess: the step with old disks took 45 s and 76 s in two runs, which loo
   durable. A later read from the disk shows damage, and the validator recovers as from a lost disk.
 - Data directories hard-link the genesis tables, so a damaged one comes back after the reset. Deleting `genesis-stores/S/`
   repairs that.
+- Flushes share one thread, so the prompt flush of an export can wait behind a periodic one that pauses for up to 5 s. Not measured.
 - The PostgreSQL connection falls back to plain text unless the URL has `sslmode=require`, as `indexer.md` says.
 - `mojave plan submit` applies `--timeout` to each call, not to its wait for the moves. My first mover hung there while a
   shard was down, and now uses `--no-wait`.
