@@ -140,3 +140,6 @@ For 74727 our first explanation was that the peers had synced past round 1. The 
 which led to the real cause.
 
 On `7a3e510`, each planted bug was found by the first seed of its focus and committee size, except the vote before fsync, which took two.
+
+With these fixes, 99,450 of the seeds below 100,000 ran on `b61b3c1` before we stopped the slowest machines, and all 100,000 on `46aa208`.
+None failed. `95d7e6e` differs from the latter only outside the simulated logic, and gives the same counts on seeds 0 to 99.
