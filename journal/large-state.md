@@ -16,10 +16,14 @@ One run each, on 16 vCPUs of a Zen 3 machine whose other 16 ran `hot-shard.toml`
 ## Choice
 
 Records cost little, since a new id never reads the store. Accounts do: the cache held 3.6 million, its size was not configurable, and
-every replica makes two RocksDB reads per miss. The size is now an option, and `mojave bench` sets it from the wallet count. The default
-stays, because it is what keeps a validator under 1.5 GiB. **With the default, the target is missed by far.**
+every replica makes two RocksDB reads per miss. The size became an option, and at first its default stayed, because we thought that it
+kept a validator under 1.5 GiB. That was wrong: the cache takes only what the shard's accounts need, and a bucket with over 262,144 accounts is never
+preloaded. The default limit is now a quarter of the host's or the cgroup's memory, divided by the host's validators in genesis, from 256 MiB to 4 GiB.
+`mojave bench` no longer sets it. In three runs of 60 s on an idle Zen 3, the large state then cost 0.99 to 1.15 times the small one's CPU, at 2,165 MiB resident.
 
-Not built: a balance row that also has the key, which would halve the reads but undo the [smaller flushes](execution-state.md#the-disk);
+The price: a validator with many accounts or one very large, active bucket can pass 1.5 GiB on a machine that has the memory.
+
+Cheaper misses were not built, since a hit costs no read at all: a balance row that also has the key, which would halve the reads but undo the [smaller flushes](execution-state.md#the-disk);
 and batched reads.
 
 ## Compaction

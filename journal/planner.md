@@ -42,12 +42,27 @@ A wrong guess: confirming a step by counting reports instead of time was expecte
 was accepted 3.6 s after the step before (one run), and 3.4 to 3.6 s after it with the change. The first report after the step
 probably covers too little of it, so that the excess of 1.5 s needs a third. The rule stayed because it is simpler.
 
+Reports now come every 500 ms, and a step needs three. [move-latency.md](move-latency.md) has the effect.
+
+## The cost of a hop
+
+After balancing `rebalance-gain.toml`, the promoter's first shard still had about 17% more entries and 7% more CPU time than the others. A sale counted
+as one receipt, like a credit, although it also loads seats and emits a delivery. A hop now costs 1 more for each receipt that it emits. The plan grew from 88
+buckets to 97, and that shard's excess fell to 3% of the entries and 5% of the CPU time (one run).
+
 ## What a planner can gain
 
-On `rebalance-gain.toml` the hot shard has 2.0 times the mean load, in the cost model and in entries (2.0 to 2.2). That bounds the gain
-at saturation; the highest rate with a p99 under 3 s rose 1.3x to 1.6x. The rate with a p99 under 1 s gains less: at 10,000/s the p99 is
-already 680 ms and rounds take 7 of the 24 CPUs. Ten validators that share three CPUs use up the rest of the second at about 55% CPU,
-whether their shard is hot or not. [The figures](../docs/performance.md#rebalancing) are a miss of the 2x target.
+The hot shard of `rebalance-gain.toml` has 2.2 times the mean load, and a balanced one about 1.05. So a gain of 2x needs a latency that stays flat until saturation,
+and it does not. With ten validators on three CPUs, they all verify and execute at the same moment, and queue for the CPUs.
+
+We suspected moves on a saturated source, a late planner, and the generator. The trace ruled out all three: the only plan is finished 5 s into the run, at
+10,000/s, and the generator's CPUs are under 40% busy. The p99 rose steadily instead, from 690 ms at 10,000/s to 1,000 ms at 78,000/s and 60% CPU, with a spike at
+[each flush](move-latency.md#staggered-flushes). A purchase pays that rise on three hops. In the fixed layout it pays it on one, and the other shards are nearly idle.
+
+Sending votes before execution lowered the median time to a first certificate from 315 to 266 ms and from 311 to 269 ms, on two machines with two shards each. It and the
+prefault fix also help the fixed layout, so the rates rose and the ratio did not. Alternating on Zen 3, the interpolated rate with a p99 of 1 s went from 48,000,
+52,000 and 53,000 to 52,000, 60,000 and 58,000 with the planner. At 81,000/s two of the three old runs were better, 1,565 and 1,853 ms against 2,077 and 2,182; the
+new code uses 6 to 10% more CPU time per request. [The figures](../docs/performance.md#rebalancing) are a miss of the 2x target.
 
 ## Cases that shaped the control state
 
