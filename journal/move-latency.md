@@ -48,7 +48,7 @@ Not built:
 ## Staggered flushes
 
 On `rebalance-gain.toml` the spikes of the p99 coincide with the ten validators of a shard flushing at once. We delayed each periodic flush by the
-validator's index. Two shards of 3 CPUs each, on four 8-core machines whose speed varied by more than most of these differences; p99 in ms, one run per figure:
+validator's index. Two shards of 3 CPUs each, on four 8-core machines whose speed varied by more than most of these differences; p99 in ms, one run per figure, without the slowest machine in the first row:
 
 | Load | At once | Over 4 s | Over 12 s | At once, under `SCHED_IDLE` |
 |---|---|---|---|---|
