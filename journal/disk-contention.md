@@ -31,7 +31,25 @@ wallets start with equal balances, so real ones would save up to 4 bytes less of
 | 48 spare archive segments instead of 4 | No discards of 60 to 145 MB/s at that rate. With the row above, the mean wait per write fell from 1.2 to 2.9 ms to 0.7 to 1.6. |
 | `bytes_per_sync` of 256 KiB | None measured. We took it for the flushes' limit, but it applies only to compaction. |
 
+## Periodic flushes
+
+With those changes the on-sale still had a slow stretch, from 97 to 133 s. Its throughput to the disk did not fall, so the disk was not at a hard limit:
+a committee's ten flushes of 13 MB each saturated it in bursts. A periodic flush now pauses 30 times as long as each piece took, for at most a third of its
+interval, and is compressed unless the shard flushes more often than every 8 s. A flush that a move exports does neither.
+
+One run each. Both had a stretch at about the same time. The second also has cheaper exports and a faster host.
+
+| Version | Wait per write, normal / slow, ms | p99 of the windows in the stretch, ms |
+|---|---|---|
+| Before | 0.5 / 2.8 to 5.7 | 1,008, 999, 1,548, 1,308 |
+| **Spread and compressed** | 0.2 / 1.5 to 3.5 | 862, 871, 923, 1,261 |
+
+The bytes written did not fall, 77 GiB in both, because shorter rounds sync more often. Each stretch began when the run's files had reached about 26 GB,
+which suggests that overwrites are free. But five other runs passed that size without one, so the threshold is not ours to rely on.
+
+The cost is that a move's flush can queue behind a paused one. That was not measured alone; in the on-sale the slowest move took 2.6 to 3.4 s, against 3.7 to 4.9 before.
+
 ## Not built
 
-- **Compressed flushes:** an estimated fifth of their bytes, for 5 µs of CPU per transfer over ten validators.
 - **A parallel scan.** The manifest takes 15 s of the move while the disk idles, and that time would allow a lower rate.
+- **Compressing the archive:** an estimated 3% of the on-sale's bytes, on the protocol thread.

@@ -37,3 +37,17 @@ Only the first gain is clearly above the noise: three later runs without pacing 
 - On the Zen 5 machine, a run of `8e0fcaa` reached 186,000/s with validators on 14 cores, compute threads 55% busy and the disk at
   830 MB/s. So the limit is the disk again, and the 229,000/s was not reproduced.
 - A second compute thread could use the 4 idle CPUs of the Zen 3 machine, for at most a quarter more. It was not built.
+
+## Past 250,000/s
+
+One run each on the Zen 5 machine. The first two had a ramp of 30 s to 360,000/s, which ends before the rate settles.
+
+| Version | Best window, settled/s | Disk, MB/s | Wait per write, ms |
+|---|---|---|---|
+| Votes before execution, and a heap that is really prefaulted | 190,000; 235,000 in the last 3 s | 950 | 2.7 |
+| [The history in memory, and recycled archive segments](disk-contention.md) | 215,000 | 800 | 0.9 |
+| Small batches wait for attestations, spread flushes, the whole workload | **281,000** | 1,050 | 1.3 |
+
+A trace at 240,000/s showed the next limit. Execution runs on the protocol thread, so a round waits for the slowest validator's block, 16 of its 60 ms, and
+that thread is only 65% busy. Executing a block in slices between turns would fill the gap, but reads and relay would then see a block that is half done.
+It was not built: at 17 of 20 cores and 1,050 MB/s, little is left for it to gain.

@@ -104,13 +104,25 @@ More wrong guesses:
 On a machine without IFMA, a 40 s version ran three times, alternating with `94f95fd`. The worst-window p99 was 37,385, 27,197 and 30,815 ms
 before, and 2,049, 1,067 and 919 ms at `4ab24e9`. CPU per request fell from 457 to 550 µs to 367 to 380.
 
-## What is left
+## Margin
 
-**A slow stretch from about 72 s, in three of the last five full runs.** It lasts 17 to 45 s, doubles the latency, and validators use *less* CPU in
-it. It starts at about the same time in each. We suspect that the virtual disk slows after some 35 GB of writes, but have no trace of it.
+One run of the whole workload per row, on an otherwise idle machine. The host's speed varied by a fifth between them.
+
+| Changes | Worst-window p99, ms | Median window, ms | µs per request |
+|---|---|---|---|
+| The end of the table above, again | 939 | 870 | 324 |
+| [Votes before execution](consensus-latency.md#votes-that-waited-for-execution), a heap that is really prefaulted, [bounded table writes and the history in memory](disk-contention.md) | 1,548, in a slow stretch of the disk | 710 | 308 |
+| [Spread flushes](disk-contention.md#periodic-flushes), [cheaper exports](move-latency.md) | 1,261, in another | 675 | 277 |
+| The same code, three runs without such a stretch | 775, 771, 942 | 700, 710, 840 | 310 to 335 |
+
+The slow stretch that we had suspected to be the disk is the disk: the mean wait per write rises from 0.3 to between 2 and 6 ms while it lasts.
+
+## What is left
 
 **With 3 withholding, a lost datagram write stalls its round for about 170 ms**, since the vertex and its batch are fetched one after the other.
 A reply that carries both, or a request for the missing fragments, would save a round trip.
+
+The profile below is from before the last table; the shares have hardly changed.
 
 | Share of the protocol threads' 17 cores | Work | Distance from the limit |
 |---|---|---|
@@ -120,4 +132,4 @@ A reply that carries both, or a request for the missing fragments, would save a 
 | 12% | Signatures and coin shares of consensus | Batches of 6 to 9 |
 
 Flushes and log syncs take about one core each. With every vCPU busy, the same code runs at less than half its idle speed, so the machine has
-less headroom than its 20% of idle time suggests. A round takes 80 ms, against a floor of 55.
+less headroom than its 20% of idle time suggests. A round now takes 67 ms, against a floor of 55.
