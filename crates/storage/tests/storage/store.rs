@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use mojave_crypto::Digest;
 use mojave_sync::CheckpointId;
-use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition, WriteClass};
 
 use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
 
@@ -93,6 +93,38 @@ fn staged_chunks_are_not_rewritten_even_after_a_full_compaction() {
     assert_eq!(count_rows(&*store, STAGED), 0);
     // A running compaction keeps the deleted tables until it ends. Up to 56 other runs may wait for the next one.
     wait_until(|| fixture.list_files("data/state/databases/genesis", "sst").len() < 74);
+}
+
+#[test]
+fn bulk_rows_are_compressed_and_readable_after_a_restart_and_in_a_checkpoint() {
+    struct BulkRows(Box<dyn ChangeSet>);
+    impl ChangeSet for BulkRows {
+        fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
+            self.0.visit_sorted(visit);
+        }
+
+        fn get_write_class(&self) -> WriteClass {
+            WriteClass::Bulk
+        }
+    }
+    const ROW_COUNT: u32 = 50_000;
+    let fixture = Fixture::new();
+    let store = fixture.open().store;
+    let measure_table_bytes = || -> u64 {
+        let tables = fixture.list_files("data/state/databases/genesis", "sst");
+        tables.iter().map(|path| path.metadata().unwrap().len()).sum()
+    };
+    let genesis_bytes = measure_table_bytes();
+    store.ingest(vec![Box::new(BulkRows(create_run(&[STAGED], 1, 0..ROW_COUNT, 4)))]);
+    let bytes_per_row = (measure_table_bytes() - genesis_bytes) / u64::from(ROW_COUNT);
+    assert!(bytes_per_row < 20, "rows with 40 equal bytes take {bytes_per_row} bytes each");
+    store.create_checkpoint(CheckpointId(0), b"label");
+    drop(store);
+
+    let store = fixture.open().store;
+    let checkpoint = store.open_checkpoint(CheckpointId(0)).unwrap();
+    assert_eq!((count_rows(&*store, STAGED), count_rows(&*checkpoint, STAGED)), (ROW_COUNT, ROW_COUNT));
+    assert_eq!(store.get(&create_key(STAGED, 1, ROW_COUNT - 1)), Some(vec![4; 40]));
 }
 
 #[test]
