@@ -117,6 +117,9 @@ One run of the whole workload per row, on an otherwise idle machine. The host's 
 
 The slow stretch that we had suspected to be the disk is the disk: the mean wait per write rises from 0.3 to between 2 and 6 ms while it lasts.
 
+On a slower machine, a 30 s version alternated three times with the baseline. The worst-window p99 was 22,277, 14,341 and 10,293 ms for the baseline, at
+561 to 732 µs per request, and 1,148, 1,198 and 959 ms for this code, at 391 to 397. The baseline's generator sent nearly every request late, so the gain includes its changes.
+
 ## What is left
 
 **With 3 withholding, a lost datagram write stalls its round for about 170 ms**, since the vertex and its batch are fetched one after the other.
