@@ -15,28 +15,23 @@ impl Generator<'_> {
 
     pub(super) fn handle_event(&mut self, event: ClientEvent) {
         match event {
-            ClientEvent::Saved { call, outcome } => match self.calls.get(call) {
-                Some(&Call::Write { sample_index, scheduled_at, tag, .. }) => {
-                    self.result.samples[sample_index].saved_us = self.measure_latency(scheduled_at);
-                    self.history.record_outcome(
-                        self.now,
-                        tag,
-                        outcome.header(),
-                        outcome.entry_index(),
-                        outcome.entry(),
-                    );
-                }
-                Some(&Call::Duplicate { tag }) => {
-                    self.history.record_outcome(
-                        self.now,
-                        tag,
-                        outcome.header(),
-                        outcome.entry_index(),
-                        outcome.entry(),
-                    );
-                }
-                Some(Call::Read { .. }) | None => {}
-            },
+            ClientEvent::Saved { call, outcome } => {
+                let tag = match self.calls.get(call) {
+                    Some(&Call::Write { sample_index, scheduled_at, tag, .. }) => {
+                        self.result.samples[sample_index].saved_us = self.measure_latency(scheduled_at);
+                        tag
+                    }
+                    Some(&Call::Duplicate { tag }) => tag,
+                    Some(Call::Read { .. }) | None => return,
+                };
+                self.history.record_outcome(
+                    self.now,
+                    tag,
+                    outcome.header(),
+                    outcome.entry_index(),
+                    outcome.entry(),
+                );
+            }
             ClientEvent::Finished { call, result } => match self.calls.remove(call) {
                 Some(Call::Write { sample_index, scheduled_at, tag, effect }) => {
                     self.record_result(tag, &result);
