@@ -34,7 +34,7 @@ impl Context {
 
     /// Returns randomness that is the same for a proposal and its retransmissions.
     pub fn create_round_rng(&self, round: Round) -> ChaCha8Rng {
-        ChaCha8Rng::seed_from_u64(self.seed ^ round.rotate_left(32))
+        ChaCha8Rng::seed_from_u64(self.seed ^ round.0.rotate_left(32))
     }
 
     /// Returns `count` random members of the committee other than this validator.

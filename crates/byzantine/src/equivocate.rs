@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use mojave_consensus::Message;
-use mojave_types::{Answer, ClientId, Refusal, RejectCode, ServerMessage, ShardId, Status, ValidatorSet};
+use mojave_types::{
+    Answer, ClientId, Height, Refusal, RejectCode, ServerMessage, ShardId, Status, ValidatorSet,
+};
 use mojave_validator::{BlockSignature, PeerMessage};
 use rand::RngExt;
 
@@ -73,7 +75,7 @@ impl Strategy for Equivocate {
         context.fault_count += 1;
         match &mut message {
             ServerMessage::Height { executed, .. } => {
-                *executed = if context.rng.random_bool(0.5) { 0 } else { 1 << 63 }
+                *executed = if context.rng.random_bool(0.5) { Height(0) } else { Height(1 << 63) }
             }
             ServerMessage::Answers { answers, .. } => answers.iter_mut().for_each(falsify_answer),
             ServerMessage::Blocks { blocks, .. } => {

@@ -16,7 +16,7 @@ impl Strategy for SkipSignatures {
         context: &mut Context,
     ) {
         match &message {
-            PeerMessage::BlockSignature(signature) if signature.height % 3 == 0 => {
+            PeerMessage::BlockSignature(signature) if signature.height.0 % 3 == 0 => {
                 let favored = ValidatorSet::full(context.network.committee_size.weak_quorum());
                 context.send_faulty(shard, ValidatorSet(to.0 & favored.0), message, 0);
             }

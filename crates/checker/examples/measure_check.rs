@@ -42,7 +42,8 @@ struct Shard {
 
 impl Shard {
     fn new(network: &Network, population: &Population, shard: ShardId) -> Self {
-        let mut header = BlockHeader { shard, parent: network.id, height: 1, ..BlockHeader::default() };
+        let mut header =
+            BlockHeader { shard, parent: network.id, height: Height(1), ..BlockHeader::default() };
         let wallets = (0..population.wallet_count as usize)
             .filter(|index| index % BUCKET_COUNT % network.shard_count() == shard.index());
         header.totals.held.money = wallets.count() as u64 * INITIAL_BALANCE;

@@ -42,7 +42,7 @@ impl Causality {
     }
 
     pub fn add_dependency(&self, block: BlockIndex, source: &BlockHeader) {
-        self.get_dependencies(block)[source.shard.index()].fetch_max(source.height as u32, Relaxed);
+        self.get_dependencies(block)[source.shard.index()].fetch_max(source.height.0 as u32, Relaxed);
     }
 
     pub fn add_observation(&self, block: BlockIndex, time: Micros) {
@@ -91,7 +91,7 @@ impl Causality {
                 self.add_observation(chain[height.load(Relaxed) as usize], time);
             }
             self.add_observation(
-                logs.chains[header.shard.index()][header.height.saturating_sub(1) as usize],
+                logs.chains[header.shard.index()][header.height.saturating_sub(1).0 as usize],
                 time,
             );
         }

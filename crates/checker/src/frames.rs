@@ -2,7 +2,8 @@
 
 use std::io::{self, Read, Write};
 
-use mojave_types::FORMAT_VERSION;
+/// The format of a recorded frame.
+const FRAME_VERSION: u16 = 1;
 
 const HEADER_BYTES: usize = 6;
 
@@ -10,7 +11,7 @@ const HEADER_BYTES: usize = 6;
 pub fn drain_frames(frames: &mut Vec<Vec<u8>>, writer: &mut impl Write) -> io::Result<()> {
     for frame in frames.drain(..) {
         let length = u32::try_from(frame.len()).map_err(io::Error::other)?;
-        writer.write_all(&[&FORMAT_VERSION.to_le_bytes()[..], &length.to_le_bytes()].concat())?;
+        writer.write_all(&[&FRAME_VERSION.to_le_bytes()[..], &length.to_le_bytes()].concat())?;
         writer.write_all(&frame)?;
     }
     Ok(())
@@ -25,8 +26,8 @@ pub fn load_frames(frames: &mut Vec<Vec<u8>>, mut reader: impl Read) -> io::Resu
         }
         reader.read_exact(&mut header[1..])?;
         let (version, length): (u16, u32) = borsh::from_slice(&header)?;
-        if version != FORMAT_VERSION {
-            let message = format!("the frame version must be {FORMAT_VERSION}, got {version}");
+        if version != FRAME_VERSION {
+            let message = format!("the frame version must be {FRAME_VERSION}, got {version}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let mut frame = vec![0; length as usize];

@@ -177,7 +177,7 @@ fn find_chain_violation(previous: &Block, block: &Block) -> Option<(ViolationKin
         let message =
             format!("ledger time falls from {} to {}", parent.ledger_time_ms, header.ledger_time_ms);
         Some((ViolationKind::BrokenChain, message))
-    } else if !matches!(header.epoch.checked_sub(parent.epoch), Some(0 | 1)) {
+    } else if !matches!(header.epoch.0.checked_sub(parent.epoch.0), Some(0 | 1)) {
         Some((ViolationKind::InvalidMove, format!("epoch {} follows epoch {}", header.epoch, parent.epoch)))
     } else {
         None
@@ -248,7 +248,7 @@ impl<'a> Logs<'a> {
     }
 
     pub fn find_block(&self, shard: ShardId, height: Height) -> Option<BlockIndex> {
-        self.chains.get(shard.index())?.get(usize::try_from(height).ok()?).copied()
+        self.chains.get(shard.index())?.get(usize::try_from(height.0).ok()?).copied()
     }
 
     pub fn get_block(&self, index: BlockIndex) -> &Block<'a> {

@@ -1,6 +1,6 @@
 //! Decodes the history once: compares the headers that clients saw, and indexes the other events.
 
-use mojave_types::{Answer, BucketId, Height, Micros, Query, ShardId};
+use mojave_types::{Answer, BucketId, Epoch, Height, Micros, Query, ShardId};
 
 use crate::Context;
 use crate::history::{Event, EventAddress, ReadEvent};
@@ -42,8 +42,8 @@ pub fn find_observed_block(context: &Context, shard: ShardId, height: Height) ->
 fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> bool {
     let header = context.logs.get_header(block);
     match (&read.query, &read.answer) {
-        (Query::Header, Answer::Header(actual)) if header.height == 0 => {
-            (actual.shard, actual.height, actual.epoch) == (header.shard, 0, 0)
+        (Query::Header, Answer::Header(actual)) if header.height == Height(0) => {
+            (actual.shard, actual.height, actual.epoch) == (header.shard, Height(0), Epoch(0))
         }
         (Query::Header, Answer::Header(actual)) => **actual == *header,
         (Query::Ownership, Answer::Ownership(actual)) => *actual == context.ownership.build_map(header.epoch),

@@ -79,7 +79,7 @@ impl OwnershipLog {
                     if copying.remove(id) != Some(*route) {
                         return Err((block, format!("move {id} {route:?} switches, but is not in progress")));
                     }
-                    self.add_switch(*id, *route, epochs.len() as Epoch)
+                    self.add_switch(*id, *route, Epoch(epochs.len() as u64))
                         .map_err(|message| (block, message))?;
                 }
                 epochs.push(moves);
@@ -137,7 +137,7 @@ impl OwnershipLog {
     fn add_block(&mut self, logs: &Logs, epochs: &[&EpochMoves], block: BlockIndex) -> Result<(), String> {
         let (shard, epoch) = (logs.get_header(block).shard, logs.get_header(block).epoch);
         if let Some(moves) = find_epoch_moves(logs, block)? {
-            let expected = epochs.get(epoch as usize).copied();
+            let expected = epochs.get(epoch.0 as usize).copied();
             if expected != Some(moves) {
                 return Err(format!(
                     "epoch {epoch} has moves {moves:?}, but {expected:?} on the control shard"

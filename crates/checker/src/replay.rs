@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{AccountId, Answer, BucketId, Entry, Query, ReceiptBody, RejectCode, Status, Step, Value};
+use mojave_types::{
+    AccountId, Answer, BucketId, Entry, Epoch, Query, ReceiptBody, RejectCode, Status, Step, Value,
+};
 
 use crate::Context;
 use crate::history::Event;
@@ -87,7 +89,7 @@ impl<'a> Replay<'a> {
             self.check_entry(position);
         }
         reads.for_each(|read| self.check_read(read));
-        self.apply_switches(u64::MAX);
+        self.apply_switches(Epoch::MAX);
         self.hops
     }
 
@@ -96,7 +98,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Moves the bucket's total and watermark to its owner in `epoch`.
-    fn apply_switches(&mut self, epoch: u64) {
+    fn apply_switches(&mut self, epoch: Epoch) {
         while let Some((switch, later)) =
             self.switches.split_first().filter(|(switch, _)| switch.epoch <= epoch)
         {
@@ -109,7 +111,7 @@ impl<'a> Replay<'a> {
                 None => self.books.in_transit.add(total),
             }
             let after = logs.get_header(cut);
-            let before = logs.get_header(logs.chains[after.shard.index()][after.height as usize - 1]);
+            let before = logs.get_header(logs.chains[after.shard.index()][after.height.0 as usize - 1]);
             let (lowest, highest) = self.carried_time_ms;
             self.carried_time_ms = (lowest.max(before.ledger_time_ms), highest.max(after.ledger_time_ms));
         }

@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use mojave_crypto::{PublicKey, SecretKey};
-use mojave_types::{AccountId, FORMAT_VERSION};
+use mojave_types::{AccountId, DOCUMENT_VERSION};
 use serde::{Deserialize, Serialize};
 
 /// A secret key and the account that it controls. The planner's and the operator's keys have no account.
@@ -32,7 +32,7 @@ impl KeyFile {
     pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
         let path = path.as_ref();
         let document = KeyDocument {
-            format_version: FORMAT_VERSION,
+            format_version: DOCUMENT_VERSION,
             account: self.account,
             public_key: self.secret_key.public_key(),
             secret_key: self.secret_key.to_seed(),
@@ -50,10 +50,10 @@ impl KeyFile {
         let path = path.as_ref();
         let read = || {
             let document: KeyDocument = serde_json::from_slice(&fs::read(path)?)?;
-            if document.format_version != FORMAT_VERSION {
+            if document.format_version != DOCUMENT_VERSION {
                 let version = document.format_version;
                 return Err(io::Error::other(format!(
-                    "format_version must be {FORMAT_VERSION}, got {version}"
+                    "format_version must be {DOCUMENT_VERSION}, got {version}"
                 )));
             }
             let secret_key = SecretKey::from_seed(&document.secret_key);

@@ -33,8 +33,13 @@ pub(crate) struct CommitQueue {
 impl CommitQueue {
     pub fn new() -> Self {
         let start = LogPosition(0);
-        let genesis =
-            Entry { round: 1, floor: 1, replay_from: start, record_position: start, record_end: start };
+        let genesis = Entry {
+            round: Round(1),
+            floor: Round(1),
+            replay_from: start,
+            record_position: start,
+            record_end: start,
+        };
         Self { entries: VecDeque::from([genesis]), cursor: 0, loaded: VecDeque::new() }
     }
 

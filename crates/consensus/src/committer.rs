@@ -22,7 +22,7 @@ pub(crate) struct Block {
 
 pub(crate) struct Committer {
     size: CommitteeSize,
-    gc_depth: Round,
+    gc_depth: u64,
     /// It includes the vertices of `open_block`.
     position: Position,
     eligible: ValidatorSet,
@@ -53,11 +53,11 @@ fn has_strong_path(dag: &Dag, source: VertexId, target: VertexId) -> bool {
         ValidatorSet(nodes.fold(0, |bits, node| bits | node.parent_set.0))
     };
     let start = ValidatorSet::from_iter([source.author]);
-    (target.round + 1..=source.round).rev().fold(start, get_parents).contains(target.author)
+    (target.round + 1).iter_through(source.round).rev().fold(start, get_parents).contains(target.author)
 }
 
 impl Committer {
-    pub fn new(size: CommitteeSize, gc_depth: Round, position: Position) -> Self {
+    pub fn new(size: CommitteeSize, gc_depth: u64, position: Position) -> Self {
         let eligible = position.compute_eligible(size);
         Self {
             size,
@@ -138,7 +138,7 @@ impl Committer {
         dag: &Dag,
         get_coin: &mut CoinSource<'_>,
     ) -> Option<VertexId> {
-        let coin_offset = 2 - Round::from(PlantedBug::EarlyFallbackCoin.is_selected());
+        let coin_offset = 2 - u64::from(PlantedBug::EarlyFallbackCoin.is_selected());
         let mut unsupported = Vec::new();
         let mut round = slot_round;
         loop {

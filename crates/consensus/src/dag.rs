@@ -14,7 +14,7 @@ use crate::vertex::Node;
 use crate::{VertexId, VertexRef, Votes};
 
 /// Messages for rounds this far above the highest complete vertex are not stored.
-pub(crate) const MAX_LOOKAHEAD_ROUNDS: Round = 128;
+pub(crate) const MAX_LOOKAHEAD_ROUNDS: u64 = 128;
 
 pub(crate) struct Vote {
     pub digest: Digest,
@@ -96,7 +96,7 @@ impl Dag {
             size,
             rounds: BTreeMap::new(),
             floor,
-            quorum_round: 0,
+            quorum_round: Round(0),
             complete_round: floor - 1,
             incomplete: BTreeSet::new(),
             unlinked: BTreeSet::new(),

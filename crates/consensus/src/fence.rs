@@ -11,7 +11,7 @@ use crate::Votes;
 /// in which it may have signed thereby also skips the sequences that it may have used.
 const SEQUENCE_SHIFT: u32 = 20;
 /// If f+1 validators are seen to have signed in round H, then this one never signed above H plus this.
-const FENCE_ROUNDS: Round = 2;
+const FENCE_ROUNDS: u64 = 2;
 
 /// What a validator must remember in order to sign safely.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,7 +62,7 @@ impl Fence {
     }
 
     pub fn allocate_sequence(&mut self, round: Round) -> u64 {
-        self.state.sequence = (self.state.sequence + 1).max(round << SEQUENCE_SHIFT);
+        self.state.sequence = (self.state.sequence + 1).max(round.0 << SEQUENCE_SHIFT);
         self.state.sequence
     }
 
@@ -100,7 +100,7 @@ impl Fence {
             nonce,
             repliers: ValidatorSet::default(),
             queriers: ValidatorSet::default(),
-            signed_rounds: vec![0; self.size.0],
+            signed_rounds: vec![Round(0); self.size.0],
         });
     }
 
@@ -131,7 +131,7 @@ impl Fence {
             query.signed_rounds.sort_unstable();
             let proven_round = query.signed_rounds[self.size.0 - self.size.weak_quorum()];
             let min_round = self.state.min_round.max(proven_round + FENCE_ROUNDS + 1);
-            let sequence = self.state.sequence.max(min_round << SEQUENCE_SHIFT);
+            let sequence = self.state.sequence.max(min_round.0 << SEQUENCE_SHIFT);
             self.state = SigningState { sequence, min_round, is_recovering: false };
         }
         self.query = None;

@@ -8,7 +8,7 @@ use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 use crate::VertexId;
 
 /// The floor trails the first undecided round by this many rounds. All validators must share it.
-pub const GC_DEPTH: Round = 48;
+pub const GC_DEPTH: u64 = 48;
 /// The score of one vertex that all committed children omit.
 const MISS_UNIT: u32 = 1024;
 /// Each round removes this fraction of a score.
@@ -32,8 +32,8 @@ pub(crate) struct Position {
 impl Position {
     pub fn create_genesis(size: CommitteeSize) -> Self {
         Self {
-            round: 1,
-            floor: 1,
+            round: Round(1),
+            floor: Round(1),
             miss_scores: vec![0; size.0],
             committed: BTreeMap::new(),
             unscored_links: BTreeMap::new(),
@@ -58,12 +58,12 @@ impl Position {
 
     /// A round is scored two rounds late, when nearly all of its vertices are committed. Round 1 has no links.
     fn get_first_unscored_round(&self) -> Round {
-        (self.round - 1).max(2)
+        (self.round - 1).max(Round(2))
     }
 
     /// Moves the decision to `next_round`, scores the rounds that it passes, and raises the floor.
-    pub fn advance_round(&mut self, size: CommitteeSize, next_round: Round, gc_depth: Round) {
-        for round in self.get_first_unscored_round()..next_round - 1 {
+    pub fn advance_round(&mut self, size: CommitteeSize, next_round: Round, gc_depth: u64) {
+        for round in self.get_first_unscored_round().iter_until(next_round - 1) {
             let parent_sets = self.unscored_links.remove(&round).unwrap_or_default();
             self.score_links(size, &parent_sets);
         }

@@ -8,7 +8,7 @@ use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex, ValidatorSet};
 /// The moving average of lateness covers about this many vertices of one author.
 const AVERAGED_VERTEX_COUNT: u64 = 32;
 /// A peer is a suspect for this many rounds after an invalid or conflicting message.
-const SUSPICION_ROUNDS: Round = 256;
+const SUSPICION_ROUNDS: u64 = 256;
 
 #[derive(Clone, Copy, Default)]
 struct Peer {

@@ -10,10 +10,10 @@ use mojave_types::{CommitteeSize, Network, Round, ValidatorIndex, ValidatorSet, 
 pub const MAX_BATCHES_PER_VERTEX: usize = 8;
 pub(crate) const MAX_WEAK_LINKS: usize = 32;
 /// A weak link reaches back at most this many rounds, which is less than the garbage collection depth.
-pub(crate) const MAX_WEAK_LINK_AGE: Round = 32;
+pub(crate) const MAX_WEAK_LINK_AGE: u64 = 32;
 pub(crate) const MAX_VOTES_PER_BUNDLE: usize = 64;
 /// Messages above this round are malformed, so arithmetic on rounds cannot overflow.
-pub(crate) const MAX_ROUND: Round = 1 << 43;
+pub(crate) const MAX_ROUND: Round = Round(1 << 43);
 
 /// Names at most one certified vertex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -70,7 +70,7 @@ impl VertexId {
     }
 
     pub(crate) fn is_well_formed(self, size: CommitteeSize) -> bool {
-        (1..=MAX_ROUND).contains(&self.round) && self.author.index() < size.0
+        (Round(1)..=MAX_ROUND).contains(&self.round) && self.author.index() < size.0
     }
 }
 
@@ -92,11 +92,11 @@ impl Vertex {
         let round = self.id.round;
         let is_weak_link_valid = |link: &VertexRef| {
             link.id.is_well_formed(size)
-                && (2..=MAX_WEAK_LINK_AGE).contains(&round.saturating_sub(link.id.round))
+                && (2..=MAX_WEAK_LINK_AGE).contains(&round.count_since(link.id.round))
         };
         // Round 1 has no parents, so it has no ledger time and carries no payload.
         let has_valid_parents = match round {
-            1 => self.parents.is_empty() && self.batches.is_empty(),
+            Round(1) => self.parents.is_empty() && self.batches.is_empty(),
             _ => self.parents.len() >= size.quorum(),
         };
         self.id.is_well_formed(size)
@@ -121,7 +121,7 @@ impl Votes {
     }
 
     pub(crate) fn get_highest_round(&self) -> Round {
-        self.references.iter().map(|reference| reference.id.round).max().unwrap_or(0)
+        self.references.iter().map(|reference| reference.id.round).max().unwrap_or(Round(0))
     }
 
     pub(crate) fn is_well_formed(&self, size: CommitteeSize) -> bool {

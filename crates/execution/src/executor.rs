@@ -166,7 +166,7 @@ impl Executor {
             MerkleTree::new(channel_states.iter().map(|state| hash_leaf(&encode(state))).collect());
 
         let previous = self.get_header();
-        let parent = if previous.height == 0 { self.network.id } else { previous.compute_hash() };
+        let parent = if previous.height == Height(0) { self.network.id } else { previous.compute_hash() };
         let header = &mut self.shard_state.header;
         header.height += 1;
         header.parent = parent;

@@ -54,7 +54,7 @@ impl Executor {
     /// executed yet or no longer readable.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
         self.state.evict_loaded_rows();
-        let index = height.checked_sub(self.state.undo.get_oldest_height())?;
+        let index = height.0.checked_sub(self.state.undo.get_oldest_height().0)?;
         let version = self.versions.get(usize::try_from(index).ok()?)?;
         let ledger_time_ms = version.header.ledger_time_ms;
         if let Some(bucket) = query.get_bucket() {

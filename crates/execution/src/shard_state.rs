@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::storage::StateReader;
 use mojave_types::{
-    BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, FORMAT_VERSION, MoveId, Network, Ownership, ShardId,
-    Totals, Value, encode,
+    BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, MoveId, Network, Ownership, ShardId, Totals, Value,
+    encode,
 };
 
 use crate::channels::Channel;
@@ -16,6 +16,9 @@ use crate::genesis;
 use crate::moves::{IncomingMove, OutgoingMove};
 use crate::state::Bucket;
 use crate::state::keys::{RowKey, decode_row};
+
+/// The format of the stored row.
+const ROW_VERSION: u16 = 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ShardState {
@@ -54,7 +57,7 @@ impl ShardState {
         };
         let (version, contents) = row.split_at(size_of::<u16>());
         let version: u16 = decode_row(version);
-        assert_eq!(version, FORMAT_VERSION, "the state store has an unsupported format version");
+        assert_eq!(version, ROW_VERSION, "the state store has an unsupported format version");
         let (state, changed_buckets): (Self, Vec<(BucketId, Bucket)>) = decode_row(contents);
         assert_eq!(state.header.shard, shard, "the state store belongs to another shard");
         for (id, bucket) in changed_buckets {
@@ -89,6 +92,6 @@ impl ShardState {
             .zip(list_empty_buckets(network, self.header.shard))
             .filter_map(|((id, bucket), empty)| (*bucket != empty).then_some((BucketId(id), bucket)))
             .collect();
-        encode(&(FORMAT_VERSION, self, changed_buckets))
+        encode(&(ROW_VERSION, self, changed_buckets))
     }
 }

@@ -34,10 +34,10 @@ fn derive_wallet(seed: u64) -> AccountId {
 }
 
 fn generate_entries(shard: u64, height: Height, is_credit: bool) -> impl Iterator<Item = Entry> {
-    let first_number = (height * SHARD_COUNT + shard) * TRANSFERS_PER_BLOCK;
+    let first_number = (height.0 * SHARD_COUNT + shard) * TRANSFERS_PER_BLOCK;
     (first_number..first_number + TRANSFERS_PER_BLOCK).map(move |number| {
         let key =
-            RequestKey { account: derive_wallet(2 * number), id: RequestId::new(height, number.into()) };
+            RequestKey { account: derive_wallet(2 * number), id: RequestId::new(height.0, number.into()) };
         let to = if number % 8 == 0 { HOT_ACCOUNT } else { derive_wallet(2 * number + 1) };
         let (account, step, status, balance_change) = if is_credit {
             (to, Step::Receipt(ReceiptBody::Credit { amount: 100 }), Status::Settled, 100)
@@ -60,15 +60,19 @@ impl BlockSource for GeneratedLogs {
             if height < self.last_height {
                 entries.extend(generate_entries(shard.0.into(), height, false));
             }
-            if height > 1 {
+            if height > Height(1) {
                 entries.extend(generate_entries((u64::from(shard.0) + 1) % SHARD_COUNT, height - 1, true));
             }
-            let header = BlockHeader { shard, height, ledger_time_ms: height, ..BlockHeader::default() };
+            let header = BlockHeader { shard, height, ledger_time_ms: height.0, ..BlockHeader::default() };
             let certificate =
                 Certificate { header, descendants: vec![], signers: ValidatorSet(0), signatures: vec![] };
             CertifiedBlock { certificate, events: Vec::new(), entries }
         };
-        Ok((first_height..=self.last_height).take(BLOCKS_PER_PAGE as usize).map(generate_block).collect())
+        Ok(first_height
+            .iter_through(self.last_height)
+            .take(BLOCKS_PER_PAGE as usize)
+            .map(generate_block)
+            .collect())
     }
 }
 
@@ -97,7 +101,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let network = Network::new(testing::build_genesis(SHARD_COUNT as u16, 4))?;
     let writer = IndexWriter::open(&location, &network)?;
     let reader = IndexReader::open(location, &network)?;
-    let logs = Arc::new(GeneratedLogs { last_height: block_count + 1 });
+    let logs = Arc::new(GeneratedLogs { last_height: Height(block_count + 1) });
     let mut indexer = Indexer::start(logs, writer, FollowerOptions::default());
 
     let mut previous = (Instant::now(), 0);

@@ -4,7 +4,10 @@ use std::error::Error;
 
 use mojave_client::ClientError;
 use mojave_crypto::Digest;
-use mojave_types::{FORMAT_VERSION, Height, ShardId};
+use mojave_types::{Height, ShardId};
+
+/// The format of the index database.
+pub(crate) const DATABASE_VERSION: u16 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
@@ -12,7 +15,7 @@ pub enum IndexError {
     Database(String),
     #[error("the database is damaged: {0}")]
     Damaged(String),
-    #[error("the database has format version {0}, but this program reads version {FORMAT_VERSION}")]
+    #[error("the database has format version {0}, but this program reads version {DATABASE_VERSION}")]
     WrongFormat(u16),
     #[error("the database indexes network {actual}, but genesis is that of network {expected}")]
     WrongNetwork { expected: Digest, actual: Digest },

@@ -139,13 +139,13 @@ fn fetch_shard(
             // An idle shard has no new block. The empty page detects a stopped sequencer.
             Err(ClientError::Timeout { .. }) => Ok(Vec::new()),
             Err(ClientError::Unreachable { .. }) => {
-                tracing::warn!(%shard, height, "no validator has answered; retrying");
+                tracing::warn!(%shard, %height, "no validator has answered; retrying");
                 Ok(Vec::new())
             }
             Err(ClientError::BlocksUnavailable { next_height: Some(next_height), .. })
                 if options.skip_gaps && next_height > height =>
             {
-                tracing::warn!(%shard, height, next_height, "skipping blocks that no validator has");
+                tracing::warn!(%shard, %height, %next_height, "skipping blocks that no validator has");
                 height = next_height;
                 continue;
             }

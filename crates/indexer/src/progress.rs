@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
-use mojave_types::{Epoch, FORMAT_VERSION, Height, MoveId, Network, ShardId, decode, encode};
+use mojave_types::{Epoch, Height, MoveId, Network, ShardId, decode, encode};
 
 use crate::IndexError;
 use crate::database::{Connection, Parameter};
@@ -56,7 +56,7 @@ impl Progress {
     pub fn initialize_database(connection: &mut Connection, network: &Network) -> Result<(), IndexError> {
         connection.create_tables()?;
         let initial = Self {
-            format_version: FORMAT_VERSION,
+            format_version: crate::error::DATABASE_VERSION,
             network_id: network.id,
             index_id: rand::random(),
             cut: LogCut {
@@ -75,7 +75,7 @@ impl Progress {
             connection.query_rows("SELECT revision, state FROM progress WHERE id = 0", &[], |row| {
                 let bytes = row.get_bytes(1)?;
                 match decode(bytes.get(..2).unwrap_or_default())? {
-                    FORMAT_VERSION => Ok((row.get_unsigned(0)?, decode::<Self>(bytes)?)),
+                    crate::error::DATABASE_VERSION => Ok((row.get_unsigned(0)?, decode::<Self>(bytes)?)),
                     version => Err(IndexError::WrongFormat(version)),
                 }
             })?;

@@ -156,7 +156,7 @@ fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
     Ok(IndexedEntry {
         sequence: row.get_unsigned(0)?,
         shard: ShardId(row.get_unsigned(1)? as u16),
-        height: row.get_unsigned(2)?,
+        height: Height(row.get_unsigned(2)?),
         ledger_time_ms: row.get_unsigned(3)?,
         entry: decode(row.get_bytes(4)?)?,
     })

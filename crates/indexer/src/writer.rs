@@ -62,7 +62,7 @@ impl IndexWriter {
             [
                 Parameter::from_unsigned(sequence),
                 Parameter::Integer(header.shard.0.into()),
-                Parameter::from_unsigned(header.height),
+                Parameter::from_unsigned(header.height.0),
                 Parameter::from_unsigned(header.ledger_time_ms),
                 Parameter::Bytes(&entry.account.0),
                 Parameter::Integer(entry.balance_change),

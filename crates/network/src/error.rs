@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use mojave_crypto::Digest;
-use mojave_types::FORMAT_VERSION;
+use mojave_types::WIRE_VERSIONS;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -17,7 +17,7 @@ pub enum ConnectionError {
     #[error("the handshake did not complete within {0:?}")]
     HandshakeTimeout(Duration),
     #[error(
-        "the peer is not on network {0} with format version {FORMAT_VERSION}; compare the genesis files and releases"
+        "the peer is not on network {0} with a wire version in {WIRE_VERSIONS:?}; compare the genesis files and releases"
     )]
     WrongNetwork(Digest),
     #[error("the peer does not hold the key that genesis lists for it; check its address and key file")]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use mojave_crypto::{Digest, PublicKey, SecretKey};
-use mojave_types::{FORMAT_VERSION, Lane, Network, ValidatorId};
+use mojave_types::{Lane, Network, ValidatorId, WIRE_VERSIONS};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
@@ -55,8 +55,9 @@ impl TlsContext {
             validators: network.validators().filter_map(list_key).collect(),
             algorithms: provider.signature_verification_algorithms,
         });
-        let protocols = LANE_NAMES
-            .map(|(lane, name)| (lane, format!("mojave/{FORMAT_VERSION}/{}/{name}", network.id).into()));
+        let protocols = LANE_NAMES.map(|(lane, name)| {
+            (lane, format!("mojave/{}/{}/{name}", WIRE_VERSIONS.end(), network.id).into())
+        });
         let key = secret_key.map(convert_secret_key).transpose()?;
 
         let mut client_config = ClientConfig::builder_with_provider(provider.clone())

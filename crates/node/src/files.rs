@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use mojave_types::{FORMAT_VERSION, Genesis, Network};
+use mojave_types::{DOCUMENT_VERSION, Genesis, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,14 +27,14 @@ impl TryFrom<u16> for FormatVersion {
     type Error = String;
 
     fn try_from(version: u16) -> Result<Self, String> {
-        let describe = || format!("format_version must be {FORMAT_VERSION}, got {version}");
-        (version == FORMAT_VERSION).then_some(Self).ok_or_else(describe)
+        let describe = || format!("format_version must be {DOCUMENT_VERSION}, got {version}");
+        (version == DOCUMENT_VERSION).then_some(Self).ok_or_else(describe)
     }
 }
 
 impl From<FormatVersion> for u16 {
     fn from(_: FormatVersion) -> Self {
-        FORMAT_VERSION
+        DOCUMENT_VERSION
     }
 }
 

@@ -95,7 +95,7 @@ impl ClientHost {
     }
 
     pub fn fetch_blocks(&mut self, shard: ShardId, last_height: Height, agenda: &mut Agenda) {
-        let id = self.core.follow_blocks(shard, 1, agenda.now);
+        let id = self.core.follow_blocks(shard, Height(1), agenda.now);
         self.track(id, Call::Follow { last_height }, agenda);
     }
 

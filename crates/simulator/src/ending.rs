@@ -111,10 +111,10 @@ impl World {
                 .nodes
                 .iter()
                 .any(|node| node.id().shard == shard && node.role.is_none() && node.was_wiped);
-            if has_archive && self.get_height(shard) > 0 {
+            if has_archive && self.get_height(shard) > Height(0) {
                 self.clients[0].fetch_blocks(
                     shard,
-                    self.blocks[shard.index()].len() as u64,
+                    Height(self.blocks[shard.index()].len() as u64),
                     &mut self.agenda,
                 );
             }

@@ -17,7 +17,7 @@ use crate::world::World;
 const MAX_FAULT_PHASE_EVENTS: u64 = 150_000;
 /// Under the leader scheduler, each fallback leader is supported with a probability of at least 2/3, and there is
 /// one every two rounds. Correct code therefore exceeds this with a probability below 10^-12.
-const MAX_ROUNDS_WITHOUT_BLOCK: Round = 64;
+const MAX_ROUNDS_WITHOUT_BLOCK: u64 = 64;
 
 impl World {
     pub(crate) fn run_focus(&mut self) -> Result<(), String> {
@@ -92,7 +92,7 @@ impl World {
     fn replace_every_disk(&mut self) -> Result<(), String> {
         // After a long start the logs are released, and recovery needs a snapshot.
         let is_long = self.rng.random_bool(if self.scenario.committee_size == 4 { 0.7 } else { 0.3 });
-        let first_round = if is_long { GC_DEPTH + 16 } else { 6 };
+        let first_round = Round(if is_long { GC_DEPTH + 16 } else { 6 });
         self.wait_for(200, |world| world.get_focus_round() > first_round)?;
         let mut nodes = self.list_nodes(self.scenario.focus_shard);
         nodes.retain(|node| self.nodes[*node].role.is_none());
@@ -124,7 +124,7 @@ impl World {
     fn commit_against_leader_scheduler(&mut self) -> Result<(), String> {
         self.start_leader_scheduler();
         let shard = self.scenario.focus_shard;
-        let last_round = if self.scenario.committee_size == 4 { 150 } else { 24 };
+        let last_round = Round(if self.scenario.committee_size == 4 { 150 } else { 24 });
         while self.get_focus_round() < last_round {
             let (height, round_limit) =
                 (self.get_height(shard), self.get_focus_round() + MAX_ROUNDS_WITHOUT_BLOCK);

@@ -35,7 +35,7 @@ use crate::world::World;
 /// Everything is released when nobody has proposed for this long, as happens when the committee goes idle.
 const STALL_TIMEOUT: Micros = 1_500_000;
 /// Views stay split for this many rounds, enough for one fallback leader to be drawn and supported.
-const SPLIT_ROUNDS: Round = 6;
+const SPLIT_ROUNDS: u64 = 6;
 
 #[derive(Default)]
 struct RoundPlan {
@@ -92,7 +92,7 @@ impl LeaderScheduler {
             rng,
             plans: BTreeMap::new(),
             split: None,
-            proposed_rounds: vec![0; size.0],
+            proposed_rounds: vec![Round(0); size.0],
             last_proposal_at: 0,
             held: Vec::new(),
         }
@@ -167,14 +167,14 @@ impl LeaderScheduler {
         if let Some(Split { authors, first_round }) = self.split
             && authors.contains(vertex.author)
             && !authors.contains(recipient)
-            && vertex.round >= first_round + Round::from(is_proposal)
+            && vertex.round >= first_round + u64::from(is_proposal)
             && proposed_round <= first_round + SPLIT_ROUNDS
         {
             return true;
         }
         // The links of a later vertex would prove its parents certified.
         if vertex.round > proposed_round {
-            return vertex.round > 1 && !self.is_split_in(vertex.round);
+            return vertex.round > Round(1) && !self.is_split_in(vertex.round);
         }
         let next_round = vertex.round + 1;
         let omitted = self.plans.get(&next_round).and_then(|plan| plan.omissions.get(&recipient));

@@ -48,12 +48,12 @@ impl World {
     /// Returns the highest round of any running validator of `shard`.
     pub fn get_round(&self, shard: ShardId) -> Round {
         let statuses = self.list_nodes(shard).into_iter().filter_map(|node| self.get_status(node));
-        statuses.map(|status| status.round).max().unwrap_or(0)
+        statuses.map(|status| status.round).max().unwrap_or(Round(0))
     }
 
     /// Returns the highest height that any validator of `shard` has seen certified.
     pub fn get_height(&self, shard: ShardId) -> Height {
-        self.get_blocks(shard).len() as Height
+        Height(self.get_blocks(shard).len() as u64)
     }
 
     pub fn get_blocks(&self, shard: ShardId) -> &[CertifiedBlock] {

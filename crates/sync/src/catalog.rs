@@ -51,7 +51,7 @@ impl Catalog {
             store: store.clone(),
         };
         let record = writes::read_flush_record(&*store);
-        let flushed_height = record.as_ref().map_or(0, |record| record.scope.height);
+        let flushed_height = record.as_ref().map_or(Height(0), |record| record.scope.height);
         for (id, label) in store.list_checkpoints() {
             catalog.next_checkpoint_id = CheckpointId(id.0 + 1);
             let checkpoint = Checkpoint::new(&store, id);
@@ -122,7 +122,7 @@ impl Catalog {
     /// Forgets a copy once every recent snapshot is past its task, so that a laggard can sync past it instead.
     /// A task may also be missing because a replay has not reached it yet, which `listed_height` covers.
     pub fn release_copies(&mut self, tuning: &Tuning, now: Micros) {
-        let oldest_height = self.list_recent_heights().last().unwrap_or(0);
+        let oldest_height = self.list_recent_heights().last().unwrap_or(Height(0));
         self.copies.retain(|_, copy| {
             copy.unlisted_since.is_none_or(|(height, time)| {
                 let age = now.saturating_sub(time);

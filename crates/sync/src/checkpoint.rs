@@ -4,10 +4,13 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::storage::{ChangeSet, Partition, SharedReader};
-use mojave_types::{Certificate, FORMAT_VERSION, Height, MoveId, decode, encode};
+use mojave_types::{Certificate, Height, MoveId, decode, encode};
 
 use crate::chunk::Selection;
 use crate::{CheckpointId, Manifest, SnapshotScope, StateStore};
+
+/// The format of a checkpoint's metadata.
+const METADATA_VERSION: u16 = 1;
 
 /// What a flush stores with its rows. It differs between validators, so no snapshot includes it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -37,7 +40,7 @@ pub enum Label {
 }
 
 pub fn encode_metadata(value: &impl BorshSerialize) -> Vec<u8> {
-    encode(&(FORMAT_VERSION, value))
+    encode(&(METADATA_VERSION, value))
 }
 
 /// The store has verified the checksum of `bytes` and the version of its directory.

@@ -50,7 +50,7 @@ impl SyncService {
     pub fn open(config: Config, store: Arc<dyn StateStore>, now: Micros) -> Self {
         let rng = ChaCha20Rng::from_seed(config.seed);
         let catalog = Catalog::open(store.clone(), now);
-        let flushed_height = catalog.get_flushed().map_or(0, |record| record.scope.height);
+        let flushed_height = catalog.get_flushed().map_or(Height(0), |record| record.scope.height);
         Self {
             server: Server::new(config.id.shard, config.tuning.clone()),
             downloader: Downloader::new(config.tuning.clone()),

@@ -114,7 +114,7 @@ impl SyncService {
         discovery.add_reply(from, offers, has_pending, network, &mut self.rng);
         if let Some(offer) = discovery.find_vouched_offer(self.executed_height, network) {
             let height = offer.certificate.header.height;
-            tracing::info!(height, size_bytes = offer.manifest.size_bytes, "downloading a snapshot");
+            tracing::info!(%height, size_bytes = offer.manifest.size_bytes, "downloading a snapshot");
             // The replacement will not have the staged buckets. Their jobs precede its own on the bulk queue.
             self.downloader.cancel(|_| true);
             let subject = Subject::Snapshot(height);

@@ -56,7 +56,9 @@ impl Shard {
                     ClientMessage::GetStatus { id } => {
                         reply(ServerMessage::Status { id, status: Box::default() })
                     }
-                    ClientMessage::ProbeHeight { id } => reply(ServerMessage::Height { id, executed: 0 }),
+                    ClientMessage::ProbeHeight { id } => {
+                        reply(ServerMessage::Height { id, executed: Height(0) })
+                    }
                     ClientMessage::Watch { key, account } => {
                         _ = self.watches.insert((key, account), (index, client))
                     }

@@ -19,7 +19,7 @@ impl Ownership {
     /// Returns the map of epoch 0: bucket b belongs to shard b modulo `shard_count`.
     pub fn for_genesis(shard_count: usize) -> Self {
         Self {
-            epoch: 0,
+            epoch: Epoch(0),
             owners: (0..BUCKET_COUNT).map(|bucket| ShardId((bucket % shard_count) as u16)).collect(),
         }
     }

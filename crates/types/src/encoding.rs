@@ -3,9 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, hash_parts};
 
-/// The version of every disk and wire format.
-pub const FORMAT_VERSION: u16 = 1;
-
 #[derive(Debug, thiserror::Error)]
 #[error("malformed encoding: {0}")]
 pub struct DecodeError(#[from] std::io::Error);

@@ -5,8 +5,8 @@ use mojave_crypto::{Digest, Domain, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, BASIS_POINTS, BUCKET_COUNT, CommitteeSize, FORMAT_VERSION, MAX_COMMITTEE_SIZE,
-    Population, ShardId, ValidatorId, hash_value,
+    AccountId, Amount, BASIS_POINTS, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE,
+    Population, ProtocolVersion, ShardId, ValidatorId, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -81,7 +81,12 @@ impl Default for Parameters {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// The version of the JSON document. It is not part of the network id.
+    #[borsh(skip)]
     pub format_version: u16,
+    /// The protocol version at height 0.
+    #[serde(default, skip_serializing_if = "ProtocolVersion::is_default")]
+    pub protocol_version: ProtocolVersion,
     pub name: String,
     /// Only a test network allows derived keys, emulated links and injected faults.
     pub is_test_network: bool,
@@ -182,8 +187,12 @@ pub struct Network {
 
 impl Network {
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
-        require(genesis.format_version == FORMAT_VERSION, || {
-            format!("format_version must be {FORMAT_VERSION}, got {}", genesis.format_version)
+        require(genesis.format_version == DOCUMENT_VERSION, || {
+            format!("format_version must be {DOCUMENT_VERSION}, got {}", genesis.format_version)
+        })?;
+        let version = genesis.protocol_version;
+        require(version.find_config().is_some(), || {
+            format!("protocol_version must be 1 to {}, got {version}", ProtocolVersion::LATEST)
         })?;
         let committee_size = genesis.validate_committees()?;
         genesis.validate_state()?;

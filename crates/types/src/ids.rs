@@ -15,12 +15,6 @@ pub const CONTROL_SHARD: ShardId = ShardId(0);
 
 /// Local time in microseconds since the Unix epoch. It never decreases within one process.
 pub type Micros = u64;
-/// A block number within one shard. Genesis is 0.
-pub type Height = u64;
-/// A version of the ownership map. Genesis is 0.
-pub type Epoch = u64;
-/// A DAG round within one shard.
-pub type Round = u64;
 /// Minor units of the currency. The supply is at most `i64::MAX`.
 pub type Amount = u64;
 

@@ -3,8 +3,8 @@
 use mojave_crypto::{SecretKey, hash_parts};
 
 use crate::{
-    AccountId, BlockHeader, Certificate, Committee, FORMAT_VERSION, Genesis, GenesisAccount, Network,
-    Parameters, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet,
+    AccountId, BlockHeader, Certificate, Committee, DOCUMENT_VERSION, Genesis, GenesisAccount, Network,
+    Parameters, ProtocolVersion, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet,
 };
 
 /// Returns the key named `name`. [`build_genesis`] uses `planner`, `operator` and `registrar`.
@@ -33,7 +33,8 @@ pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
         balance: 1_000_000,
     };
     Genesis {
-        format_version: FORMAT_VERSION,
+        format_version: DOCUMENT_VERSION,
+        protocol_version: ProtocolVersion::LATEST,
         name: "test".to_owned(),
         is_test_network: true,
         created_at_ms: 0,

@@ -83,7 +83,7 @@ impl Certification {
     }
 
     fn get_pending(&self, height: Height) -> Option<&(Digest, PendingBlock)> {
-        self.pending.get(usize::try_from(height.checked_sub(self.certified_height + 1)?).ok()?)
+        self.pending.get(usize::try_from(height.0.checked_sub(self.certified_height.0 + 1)?).ok()?)
     }
 
     pub fn push_block(&mut self, block: PendingBlock, now: Micros) {
@@ -93,7 +93,7 @@ impl Certification {
     }
 
     pub fn handle_signature(&mut self, from: ValidatorIndex, signature: BlockSignature) {
-        if (1..=MAX_SIGNATURE_LEAD).contains(&signature.height.saturating_sub(self.certified_height)) {
+        if (1..=MAX_SIGNATURE_LEAD).contains(&signature.height.count_since(self.certified_height)) {
             self.signatures.entry(signature.height).or_default().insert(from, signature);
             self.has_changed = true;
         }
@@ -246,7 +246,7 @@ impl Certification {
             executed: self.get_executed_height(),
         };
         let first =
-            self.config.id.index.index() + self.certified_height as usize % 64 + 2 * self.request_count;
+            self.config.id.index.index() + self.certified_height.0 as usize % 64 + 2 * self.request_count;
         for peer in outbox.peers.iter().cycle().skip(first % outbox.peers.len()).take(2) {
             outbox.send_to_member(peer, request.clone());
         }
@@ -260,7 +260,7 @@ impl Certification {
     pub fn poll(&mut self, durable_end: LogPosition, outbox: &mut Outbox, now: Micros) {
         self.sign_durable_blocks(durable_end, outbox);
         if std::mem::take(&mut self.has_changed) {
-            for height in self.certified_height + 1..=self.get_executed_height() {
+            for height in (self.certified_height + 1).iter_through(self.get_executed_height()) {
                 if let Some(certificate) = self.assemble_certificate(height, outbox) {
                     self.apply_certificate(certificate, outbox, now);
                 }

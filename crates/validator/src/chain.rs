@@ -50,7 +50,7 @@ impl Chain {
     }
 
     pub fn get_height(&self) -> Height {
-        self.tip.as_ref().map_or(0, |tip| tip.certificate.header.height)
+        self.tip.as_ref().map_or(Height(0), |tip| tip.certificate.header.height)
     }
 
     /// Continues from a snapshot.
@@ -79,7 +79,7 @@ impl Chain {
     }
 
     pub fn get_recent(&self, height: Height) -> Option<&RecentBlock> {
-        let offset = height.checked_sub(self.recent.front()?.certificate.header.height)?;
+        let offset = height.0.checked_sub(self.recent.front()?.certificate.header.height.0)?;
         self.recent.get(usize::try_from(offset).ok()?)
     }
 

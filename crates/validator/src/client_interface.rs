@@ -158,7 +158,7 @@ impl Validator {
     fn read_blocks(&self, id: u64, first_height: Height) -> ServerMessage {
         let mut blocks = Vec::new();
         let mut size_bytes = 0;
-        for height in (first_height..=self.chain.get_height()).take(MAX_BLOCKS_PER_REPLY) {
+        for height in first_height.iter_through(self.chain.get_height()).take(MAX_BLOCKS_PER_REPLY) {
             let Some(block) = self.chain.read_block(height) else { break };
             size_bytes += block.len();
             blocks.push(block);

@@ -22,7 +22,7 @@ use crate::{BundlePurpose, ChannelPull, Config, PeerMessage};
 /// The most bundles that one block pushes to one shard. The destination pulls the rest.
 const MAX_PUSHED_BUNDLES: usize = 6;
 /// The rounds without a new segment after which the first validator in turn may ask for segments.
-const MIN_STALLED_ROUNDS: Round = 4;
+const MIN_STALLED_ROUNDS: u64 = 4;
 /// As `ChannelPull::first_sequence`, it asks for an acknowledgement alone.
 const NO_SEGMENTS: u64 = u64::MAX;
 
@@ -53,7 +53,7 @@ impl Channel {
         let Some(round) = active_round else { return true };
         let is_allowed = round >= self.next_request.1;
         if is_allowed {
-            self.next_request.1 = round + committee_size as Round;
+            self.next_request.1 = round + committee_size as u64;
         }
         is_allowed
     }
@@ -95,7 +95,7 @@ impl OutboundRelay {
             gap: None,
             attempt_count: 0,
             continuation: None,
-            next_request: (0, 0),
+            next_request: (0, Round(0)),
         };
         let channels = vec![channel; config.network.shard_count()];
         Self { commit_time: CommitTime::new(&config.tuning), config, active_round: None, channels }
@@ -145,7 +145,7 @@ impl OutboundRelay {
         outbox: &mut Outbox,
     ) {
         let header = &tip.certificate.header;
-        let rank = self.get_rank(peer, header.eligible, header.height);
+        let rank = self.get_rank(peer, header.eligible, header.height.0);
         if rank > 1 {
             return;
         }
@@ -227,7 +227,7 @@ impl OutboundRelay {
         let turn_delay = self.commit_time.get_turn_delay().saturating_mul(rank);
         let channel = &mut self.channels[peer.index()];
         if channel.next_request.0 != progress.next_missing {
-            let round = self.active_round.map_or(0, |round| round + MIN_STALLED_ROUNDS + rank);
+            let round = self.active_round.map_or(Round(0), |round| round + MIN_STALLED_ROUNDS + rank);
             channel.next_request = (progress.next_missing, round);
         }
         let timers = [

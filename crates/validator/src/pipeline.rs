@@ -44,7 +44,7 @@ impl Validator {
             config.tuning.cache.clone(),
         );
         self.executor_generation += 1;
-        tracing::info!(height = self.executor.get_height(), "installed a snapshot from peers");
+        tracing::info!(height = %self.executor.get_height(), "installed a snapshot from peers");
         if let Some(position) = self.executor.get_position() {
             self.consensus.install_position(position, &mut *self.log, now);
         }

@@ -31,7 +31,7 @@ impl ClientQuery {
     fn get_required_height(&self) -> Height {
         match self {
             Self::Read { height, .. } | Self::Blocks { first_height: height, .. } => *height,
-            Self::Status { .. } => 0,
+            Self::Status { .. } => Height(0),
         }
     }
 }

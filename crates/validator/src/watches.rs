@@ -66,7 +66,7 @@ impl Watches {
                 }
             }
             None => {
-                watches.push((watch, 0));
+                watches.push((watch, Height(0)));
                 *self.client_counts.entry(watch.client).or_default() += 1;
             }
         }

@@ -29,7 +29,8 @@ fn resends_conflicts_and_unexecuted_requests_pass() {
     script.observe_outcome(&request, second, 1);
 
     let digest = request.compute_digest();
-    let record = Record { digest, status: Saved, height: 1, next_hop: Some(recipient), seats: Vec::new() };
+    let record =
+        Record { digest, status: Saved, height: Height(1), next_hop: Some(recipient), seats: Vec::new() };
     script.observe_read(
         first,
         Query::Record { key: request.key, account: sender },
@@ -100,7 +101,7 @@ fn wrong_final_state_is_rejected() {
     };
     script.history.record_state(
         ShardId(0),
-        0,
+        Height(0),
         Query::Accounts { bucket: account.bucket(), after: None, limit: 9 },
         answer,
     );

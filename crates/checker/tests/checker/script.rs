@@ -215,7 +215,7 @@ impl Script {
         let parent = self.heads[usize::from(shard)].clone();
         let mut header = BlockHeader {
             height: parent.height + 1,
-            parent: if parent.height == 0 { self.network.id } else { parent.compute_hash() },
+            parent: if parent.height == Height(0) { self.network.id } else { parent.compute_hash() },
             ledger_time_ms: self.now / 1000,
             events_hash: hash_events(&events),
             ..parent

@@ -34,14 +34,14 @@ fn find_confirmed(committee: &Reports, get_value: fn(&ValidatorStatus) -> u64) -
 }
 
 fn list_problems(committee: &Reports) -> Vec<String> {
-    let height = find_confirmed(committee, |status| status.certified_height);
+    let height = find_confirmed(committee, |status| status.certified_height.0);
     let mut problems = Vec::new();
     for (id, status) in committee {
         match status {
             None => problems.push(format!("validator {id} does not answer")),
             Some(status) if !status.is_ready => problems.push(format!("validator {id} is not ready")),
-            Some(status) if height.saturating_sub(status.certified_height) > MAX_LAG_BLOCKS => {
-                problems.push(format!("validator {id} lags at height {}", status.certified_height));
+            Some(status) if height.saturating_sub(status.certified_height.0) > MAX_LAG_BLOCKS => {
+                problems.push(format!("validator {id} lags at height {}", status.certified_height.0));
             }
             Some(_) => {}
         }
@@ -74,8 +74,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut rows = Vec::new();
     for (shard, committee) in network.shards().zip(&committees) {
         let ready_count = count_ready(committee);
-        let height = find_confirmed(committee, |status| status.certified_height);
-        let epoch = find_confirmed(committee, |status| status.epoch);
+        let height = find_confirmed(committee, |status| status.certified_height.0);
+        let epoch = find_confirmed(committee, |status| status.epoch.0);
         let owners = view.as_ref().map(|view| &view.ownership.owners);
         let bucket_count = owners.map(|owners| owners.iter().filter(|owner| **owner == shard).count() as u64);
         let load = loads.as_ref().map(|loads| loads[shard.index()]);

@@ -5,8 +5,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use mojave_client::{Client, ClientConfig};
-use mojave_fixtures::{ADVICE, get_fixture_path, is_update_requested};
-use mojave_types::{CertifiedBlock, FORMAT_VERSION, ShardEvent, Status};
+use mojave_fixtures::{ADVICE, get_fixture_path};
+use mojave_types::{CertifiedBlock, Height, ShardEvent, Status};
 use rustix::process::Signal;
 
 use crate::support::{Background, Shell, lock_machine, send_signal};
@@ -61,9 +61,11 @@ fn read_archived_blocks(shell: &Shell) -> Vec<CertifiedBlock> {
     for shard in network.shards() {
         let mut blocks = Vec::new();
         while (blocks.len() as u64) < status["shards"][shard.index()]["height"].as_u64().unwrap() {
-            blocks.extend(client.get_blocks(shard, blocks.len() as u64 + 1).wait().unwrap());
+            blocks.extend(client.get_blocks(shard, Height(blocks.len() as u64 + 1)).wait().unwrap());
         }
-        assert!(blocks.iter().zip(1..).all(|(block, height)| block.certificate.header.height == height));
+        assert!(
+            blocks.iter().zip(1..).all(|(block, height)| block.certificate.header.height == Height(height))
+        );
         all_blocks.extend(blocks);
     }
     all_blocks
@@ -104,10 +106,10 @@ fn check_archive(archive: &Path) {
 #[test]
 fn network_directory_format_is_pinned() {
     let _lock = lock_machine();
-    if is_update_requested() {
-        write_archive(&get_fixture_path(FORMAT_VERSION, ARCHIVE_NAME));
+    if std::env::var_os("UPDATE_NETWORK_FIXTURE").is_some() {
+        write_archive(&get_fixture_path(mojave_fixtures::FIXTURE_VERSION, ARCHIVE_NAME));
     }
-    for archive in (1..=FORMAT_VERSION).map(|version| get_fixture_path(version, ARCHIVE_NAME)) {
+    for archive in mojave_fixtures::list_fixture_paths(ARCHIVE_NAME) {
         // The test harness shows this only after a failure.
         println!("This release must open {}. {ADVICE}", archive.display());
         check_archive(&archive);

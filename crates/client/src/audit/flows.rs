@@ -69,8 +69,8 @@ impl Flows {
         last_height: Height,
     ) -> Result<Self, AuditError> {
         let mut height = cut.height.saturating_sub(block_count) + 1;
-        let mut flows = Self { has_earlier_blocks: height > 1, ..Self::default() };
-        let mut parent = (height == 1).then_some(client.network().id);
+        let mut flows = Self { has_earlier_blocks: height > Height(1), ..Self::default() };
+        let mut parent = (height == Height(1)).then_some(client.network().id);
         while height <= last_height {
             let blocks = match client.get_blocks(cut.shard, height).wait() {
                 Err(ClientError::BlocksUnavailable { next_height: Some(next_height), .. })

@@ -66,7 +66,7 @@ impl AuditReport {
             accounts: None,
         });
         Self {
-            epoch: cut.first().map_or(0, |header| header.epoch),
+            epoch: cut.first().map_or(Epoch(0), |header| header.epoch),
             supply: Value { money: network.genesis.compute_supply() as u64, ..issued },
             held: sum(|totals| totals.held),
             parked: sum(|totals| totals.parked),

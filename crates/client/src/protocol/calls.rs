@@ -124,7 +124,7 @@ impl ClientCore {
         now: Micros,
     ) -> Result<CallId, ClientError> {
         self.check_shard(shard)?;
-        require(first_height > 0, || "first_height must be at least 1, got 0".to_owned())?;
+        require(first_height > Height(0), || "first_height must be at least 1, got 0".to_owned())?;
         let call = self.allocate_call(now)?;
         let mut follower = Follower::new(call, shard, first_height);
         follower.request_page(&mut self.context);

@@ -76,7 +76,7 @@ impl Context {
             read_health: create_health(),
             liveness: Liveness::new(size),
             eligible: size.members(),
-            newest_height: 0,
+            newest_height: Height(0),
             last_heard_at: None,
             save_latency: LatencyEstimate::default(),
             completion_latencies: Default::default(),

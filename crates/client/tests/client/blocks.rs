@@ -1,19 +1,22 @@
 //! Following certified blocks.
 
 use mojave_client::{ClientError, ClientEvent};
-use mojave_types::ShardId;
+use mojave_types::{Height, ShardId};
 
 use crate::world::{Behavior, World};
 
 #[test]
 fn follower_gets_every_block_once_despite_faulty_validators() {
-    for (count, behavior) in
-        [(3, Behavior::Silent), (3, Behavior::Down), (3, Behavior::AlterEntries), (9, Behavior::Pruned(20))]
-    {
+    for (count, behavior) in [
+        (3, Behavior::Silent),
+        (3, Behavior::Down),
+        (3, Behavior::AlterEntries),
+        (9, Behavior::Pruned(Height(20))),
+    ] {
         let mut world = World::new();
         world.run_transfers(1500);
         world.set_behavior(count, behavior);
-        world.core.follow_blocks(ShardId(1), 3, world.now).unwrap();
+        world.core.follow_blocks(ShardId(1), Height(3), world.now).unwrap();
         world.run_for(20_000_000);
         let pages = world.events.drain(..).map(|(_, event)| match event {
             ClientEvent::Blocks { result, .. } => result.unwrap(),
@@ -27,9 +30,13 @@ fn follower_gets_every_block_once_despite_faulty_validators() {
 fn pruned_block_is_an_error_and_never_skipped() {
     let mut world = World::new();
     world.run_transfers(500);
-    world.set_behavior(10, Behavior::Pruned(5));
-    let call = world.core.follow_blocks(ShardId(0), 1, world.now).unwrap();
-    let result = Err(ClientError::BlocksUnavailable { shard: ShardId(0), height: 1, next_height: Some(5) });
+    world.set_behavior(10, Behavior::Pruned(Height(5)));
+    let call = world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
+    let result = Err(ClientError::BlocksUnavailable {
+        shard: ShardId(0),
+        height: Height(1),
+        next_height: Some(Height(5)),
+    });
     assert_eq!(world.wait(call), ClientEvent::Blocks { call, result });
 }
 
@@ -39,12 +46,12 @@ fn block_is_no_gap_while_more_than_f_validators_may_still_have_it() {
     world.run_transfers(500);
     world.set_behavior(10, Behavior::Down);
     let pruned = world.network.validators().filter(|id| id.index.index() < 6);
-    world.behaviors.extend(pruned.map(|id| (id, Behavior::Pruned(5))));
-    let call = world.core.follow_blocks(ShardId(0), 1, world.now).unwrap();
+    world.behaviors.extend(pruned.map(|id| (id, Behavior::Pruned(Height(5)))));
+    let call = world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
     world.run_for(20_000_000);
     assert_eq!(world.events, []);
 
-    world.set_behavior(6, Behavior::Pruned(5));
+    world.set_behavior(6, Behavior::Pruned(Height(5)));
     world.run_for(20_000_000);
     let result = Ok(world.ledgers[0].blocks[..2].to_vec());
     assert_eq!(world.events[0].1, ClientEvent::Blocks { call, result });

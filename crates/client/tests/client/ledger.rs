@@ -47,7 +47,7 @@ impl Ledger {
         now: Micros,
     ) -> Option<(MerkleTree, Vec<Entry>)> {
         let (mut entries, mut receipts) = (Vec::new(), Vec::new());
-        header.height = self.blocks.len() as u64 + 1;
+        header.height = Height(self.blocks.len() as u64 + 1);
         while let Some((_, entry)) = self.queue.pop_front_if(|(due_at, _)| *due_at <= now) {
             let (entry, mut receipt) = self.execute(entry, header.height);
             entries.push(entry);

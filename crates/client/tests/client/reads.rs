@@ -38,7 +38,7 @@ fn read_never_joins_a_probe_that_started_before_it() {
 
 #[test]
 fn f_validators_can_neither_forge_nor_age_nor_block_a_read() {
-    let behaviors = [0, 1 << 63].map(Behavior::LieAboutState);
+    let behaviors = [0, 1 << 63].map(Height).map(Behavior::LieAboutState);
     for behavior in
         behaviors.into_iter().chain([Behavior::Silent, Behavior::Down, Behavior::Pruned(Height::MAX)])
     {
@@ -80,9 +80,9 @@ fn read_outlasts_an_outage_of_the_whole_committee() {
 #[test]
 fn read_at_a_pruned_height_fails() {
     let mut world = World::new();
-    world.set_behavior(10, Behavior::Pruned(5));
-    let call = world.core.read_at(ShardId(0), 0, Query::Header, world.now).unwrap();
-    let result = Err(ClientError::HeightUnavailable { shard: ShardId(0), height: 0 });
+    world.set_behavior(10, Behavior::Pruned(Height(5)));
+    let call = world.core.read_at(ShardId(0), Height(0), Query::Header, world.now).unwrap();
+    let result = Err(ClientError::HeightUnavailable { shard: ShardId(0), height: Height(0) });
     assert_eq!(world.wait(call), ClientEvent::Read { call, result });
 }
 

@@ -202,7 +202,7 @@ impl World {
                 ServerMessage::Height { id, executed }
             }
             (ClientMessage::ProbeHeight { id }, _) => {
-                ServerMessage::Height { id, executed: ledger.blocks.len() as u64 }
+                ServerMessage::Height { id, executed: Height(ledger.blocks.len() as u64) }
             }
             (ClientMessage::Read { id, queries, .. }, Some(Behavior::LieAboutState(_))) => {
                 ServerMessage::Answers { id, answers: vec![Answer::Account(None); queries.len()] }
@@ -210,7 +210,9 @@ impl World {
             (ClientMessage::Read { id, height, .. }, Some(Behavior::Pruned(oldest))) if height < oldest => {
                 ServerMessage::ReadUnavailable { id }
             }
-            (ClientMessage::Read { id, height, queries }, _) if height <= ledger.blocks.len() as u64 => {
+            (ClientMessage::Read { id, height, queries }, _)
+                if height <= Height(ledger.blocks.len() as u64) =>
+            {
                 let answers =
                     queries.iter().map(|query| self.answer_query(to.shard, height, query)).collect();
                 ServerMessage::Answers { id, answers }
@@ -221,10 +223,10 @@ impl World {
                 ServerMessage::BlocksUnavailable { id, next_height: Some(oldest) }
             }
             (ClientMessage::GetBlocks { id, first_height }, _)
-                if first_height <= ledger.blocks.len() as u64 =>
+                if first_height <= Height(ledger.blocks.len() as u64) =>
             {
                 let mut blocks: Vec<_> =
-                    ledger.blocks[first_height as usize - 1..].iter().take(2).cloned().collect();
+                    ledger.blocks[first_height.0 as usize - 1..].iter().take(2).cloned().collect();
                 if behavior == Some(Behavior::AlterEntries) {
                     blocks[0].entries.pop();
                 }
@@ -246,7 +248,12 @@ impl World {
             }
             _ => {
                 let key = self.network.genesis.operator_key;
-                Answer::Account(Some(Account { balance: height, key, recovery_key: None, is_frozen: false }))
+                Answer::Account(Some(Account {
+                    balance: height.0,
+                    key,
+                    recovery_key: None,
+                    is_frozen: false,
+                }))
             }
         }
     }

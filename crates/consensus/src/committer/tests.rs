@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_crypto::Signature;
-use mojave_types::{decode, encode};
+use mojave_types::{Round, decode, encode};
 use proptest::prelude::*;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -16,7 +16,7 @@ use crate::planted::select_bug;
 use crate::{GC_DEPTH, Proposal, Vertex, VertexRef};
 
 fn compute_coin(seed: u64, round: Round) -> Digest {
-    hash_parts(&[&seed.to_le_bytes(), &round.to_le_bytes()])
+    hash_parts(&[&seed.to_le_bytes(), &round.0.to_le_bytes()])
 }
 
 fn create_node(
@@ -44,7 +44,7 @@ fn create_node(
 /// One validator's DAG and committer, and what it has decided.
 struct View {
     size: CommitteeSize,
-    gc_depth: Round,
+    gc_depth: u64,
     seed: u64,
     dag: Dag,
     committer: Committer,
@@ -52,9 +52,9 @@ struct View {
 }
 
 impl View {
-    fn new(size: CommitteeSize, gc_depth: Round, seed: u64) -> Self {
+    fn new(size: CommitteeSize, gc_depth: u64, seed: u64) -> Self {
         let committer = Committer::new(size, gc_depth, Position::create_genesis(size));
-        Self { size, gc_depth, seed, dag: Dag::new(size, 1), committer, blocks: Vec::new() }
+        Self { size, gc_depth, seed, dag: Dag::new(size, Round(1)), committer, blocks: Vec::new() }
     }
 
     fn deliver_vertex(&mut self, node: &Arc<Node>, is_certified: bool) {
@@ -85,7 +85,7 @@ impl View {
 fn generate_dag(size: CommitteeSize, round_count: Round, rng: &mut ChaCha8Rng) -> Vec<(Arc<Node>, bool)> {
     let mut vertices = Vec::new();
     let (mut previous, mut older): (Vec<VertexRef>, Vec<VertexRef>) = Default::default();
-    for round in 1..=round_count {
+    for round in Round(1).iter_through(round_count) {
         let shunned = rng.random_range(0..size.0);
         let preferred: Vec<_> =
             previous.iter().copied().filter(|parent| parent.id.author.index() != shunned).collect();
@@ -126,7 +126,7 @@ fn run_view(mut view: View, vertices: &[(Arc<Node>, bool)], rng: &mut ChaCha8Rng
     let mut events: Vec<_> = proposals.chain(certificates).collect();
     let mean_delay = [50.0, 200.0, 800.0][rng.random_range(0..3)];
     events.sort_by_cached_key(|(node, _)| {
-        node.id().round * 100 + (-rng.random::<f64>().ln() * mean_delay).min(1e6) as u64
+        node.id().round.0 * 100 + (-rng.random::<f64>().ln() * mean_delay).min(1e6) as u64
     });
     let restart_index = rng.random_range(0..2 * events.len());
     for (index, (node, is_certified)) in events.iter().enumerate() {
@@ -143,9 +143,9 @@ fn run_view(mut view: View, vertices: &[(Arc<Node>, bool)], rng: &mut ChaCha8Rng
 }
 
 /// Returns the longest sequence of blocks, or `None` if two views of one random DAG disagree.
-fn find_agreed_blocks(size: CommitteeSize, gc_depth: Round, seed: u64) -> Option<Vec<(Block, Position)>> {
+fn find_agreed_blocks(size: CommitteeSize, gc_depth: u64, seed: u64) -> Option<Vec<(Block, Position)>> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let vertices = generate_dag(size, 30, &mut rng);
+    let vertices = generate_dag(size, Round(30), &mut rng);
     let mut sequences: Vec<_> =
         (0..4).map(|_| run_view(View::new(size, gc_depth, seed), &vertices, &mut rng)).collect();
     sequences.sort_by_key(Vec::len);
@@ -162,8 +162,8 @@ proptest! {
         prop_assert!(blocks.is_some());
         let (mut committed, mut floor) = (BTreeSet::new(), 1);
         for (block, position) in blocks.unwrap() {
-            prop_assert!(block.vertices.iter().all(|id| id.round >= floor && committed.insert(*id)));
-            floor = position.floor;
+            prop_assert!(block.vertices.iter().all(|id| id.round >= Round(floor) && committed.insert(*id)));
+            floor = position.floor.0;
         }
     }
 }
@@ -180,7 +180,7 @@ fn run_scheduler(size: CommitteeSize, is_omitted: impl Fn(&View, VertexId, Verte
     let mut previous: Vec<Arc<Node>> = Vec::new();
     for round in 1..=200 {
         let create_child = |author| {
-            let id = VertexId { round, author };
+            let id = VertexId { round: Round(round), author };
             let parents =
                 previous.iter().map(|node| node.reference).filter(|parent| !is_omitted(&view, id, parent.id));
             let timestamp_ms = 1000 * round + u64::from(author.0);
@@ -218,14 +218,21 @@ fn fallback_leaders_commit_while_every_slot_is_skipped() {
     view.committer.eligible = ValidatorSet::full(1);
     let mut previous: Vec<VertexRef> = Vec::new();
     for round in 1..=30 {
-        let create_child =
-            |author| create_node(VertexId { round, author }, &previous, Vec::new(), ValidatorSet::full(1), 0);
+        let create_child = |author| {
+            create_node(
+                VertexId { round: Round(round), author },
+                &previous,
+                Vec::new(),
+                ValidatorSet::full(1),
+                0,
+            )
+        };
         let nodes: Vec<_> = size.members().iter().skip(1).map(create_child).collect();
         nodes.iter().for_each(|node| view.deliver_vertex(node, true));
         previous = nodes.iter().map(|node| node.reference).collect();
     }
     let leader_round = view.blocks[0].0.last_leader.round;
-    assert!(leader_round >= 5 && leader_round % 2 == 1, "{leader_round}");
+    assert!(leader_round >= Round(5) && leader_round.0 % 2 == 1, "{leader_round}");
 }
 
 #[test]
@@ -243,7 +250,7 @@ fn ledger_time_is_the_smallest_timestamp_that_f_authors_cannot_lower() {
     let view = run_scheduler(CommitteeSize(10), |_, _, _| false);
     assert_eq!(view.blocks.len(), 199);
     for (block, _) in &view.blocks[1..] {
-        assert_eq!(block.timestamp_ms, 1000 * (block.last_leader.round - 1) + 3);
+        assert_eq!(block.timestamp_ms, 1000 * (block.last_leader.round.0 - 1) + 3);
     }
     let first_authors: ValidatorSet = view.blocks.iter().map(|(block, _)| block.vertices[0].author).collect();
     assert_eq!(first_authors.len(), 10, "every author is sometimes first in a block");
@@ -256,7 +263,7 @@ fn block_does_not_depend_on_committed_vertices_outside_its_history() {
     let mut closed_count = 0;
     for seed in 0..300 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let vertices = generate_dag(size, 30, &mut rng);
+        let vertices = generate_dag(size, Round(30), &mut rng);
         let blocks = run_view(View::new(size, 4, seed), &vertices, &mut rng);
         for (previous, expected) in blocks.iter().zip(&blocks[1..]) {
             let round = previous.1.round - 1;

@@ -10,7 +10,7 @@ use crate::{Commit, VertexId};
 
 /// After this many rounds without payload, a block becomes a commit anyway. The log is released only at
 /// snapshots, so a Byzantine validator could otherwise fill the disk by keeping an idle committee running.
-const MAX_EMPTY_ROUNDS: Round = 1024;
+const MAX_EMPTY_ROUNDS: u64 = 1024;
 
 impl Consensus {
     pub(super) fn complete_vertices(&mut self) {
@@ -30,7 +30,7 @@ impl Consensus {
             else {
                 return;
             };
-            tracing::debug!(round = block.last_leader.round, vertex_count = block.vertices.len(), eligible = %format_args!("{:b}", self.committer.eligible().0), "decided");
+            tracing::debug!(round = %block.last_leader.round, vertex_count = block.vertices.len(), eligible = %format_args!("{:b}", self.committer.eligible().0), "decided");
             self.log_decision(Some(&block), log);
             self.apply_position();
         }
@@ -61,7 +61,7 @@ impl Consensus {
             position,
             kind,
             previous_round,
-            leader_round: block.map_or(0, |block| block.last_leader.round),
+            leader_round: block.map_or(Round(0), |block| block.last_leader.round),
             timestamp_ms: block.map_or(0, |block| block.timestamp_ms),
             batches,
             replay_from: replay_from.0,

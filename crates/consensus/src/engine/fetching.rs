@@ -16,9 +16,9 @@ use crate::{Batch, Message, Output, Timing, VertexId};
 /// The most open requests for batches of decided blocks.
 const MAX_BATCH_REQUESTS: usize = 192;
 /// Batches of older rounds are requested only when their block is near the cursor, and on the bulk lane.
-const RECENT_ROUNDS: Round = 8;
+const RECENT_ROUNDS: u64 = 8;
 /// A Byzantine author can invent links in every round of the window, so those of distant rounds are not fetched.
-const MAX_LINK_GAP_ROUNDS: Round = 6;
+const MAX_LINK_GAP_ROUNDS: u64 = 6;
 /// Per peer. Evidence that was not requested is dropped without verification.
 const MAX_EXPECTED_REPLIES: u8 = 16;
 

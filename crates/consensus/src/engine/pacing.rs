@@ -33,10 +33,10 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(size: CommitteeSize) -> Self {
         Self {
-            quorum_round: 0,
+            quorum_round: Round(0),
             quorum_time: 0,
             proposal_time: None,
-            omitted_rounds: vec![0; size.0],
+            omitted_rounds: vec![Round(0); size.0],
             vote_times: vec![0; size.0],
         }
     }

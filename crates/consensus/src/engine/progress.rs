@@ -9,11 +9,11 @@ use crate::retry::{Backoff, Request};
 use crate::{Evidence, Message, Output, Progress};
 
 /// A validator whose DAG trails the committee by more than this fetches whole rounds.
-const MAX_LAG_ROUNDS: Round = 4;
+const MAX_LAG_ROUNDS: u64 = 4;
 /// A peer's unproven claim makes this validator propose at most this far beyond its newest quorum.
-const MAX_REQUIRED_LEAD_ROUNDS: Round = 4;
+const MAX_REQUIRED_LEAD_ROUNDS: u64 = 4;
 /// A stalled validator fetches at most this many rounds again.
-const MAX_REFETCHED_ROUNDS: Round = 16;
+const MAX_REFETCHED_ROUNDS: u64 = 16;
 
 pub(super) struct Tracker {
     size: CommitteeSize,
@@ -36,7 +36,7 @@ impl Tracker {
         Self {
             size,
             claims: vec![Progress::default(); size.0],
-            committee_round: 0,
+            committee_round: Round(0),
             peers_ahead: ValidatorSet::default(),
             rounds_request: Request::start_at(0),
             stall_timer: Default::default(),
@@ -99,7 +99,7 @@ impl Consensus {
             required_round: if self.proposer.is_active {
                 proposed_round.max(self.fence.state.min_round)
             } else {
-                0
+                Round(0)
             },
             commit_round: self.commits.get_commit_round(),
             oldest_round: self.log_index.oldest_round(),
@@ -167,7 +167,7 @@ impl Consensus {
     fn poll_stall_timer(&mut self) -> bool {
         let (quorum_round, commit_round) = (self.dag.quorum_round(), self.commits.get_commit_round());
         let is_active = self.proposer.is_active;
-        let lagging = self.tracker.filter_peers(|claim| claim.commit_round.max(1) < commit_round);
+        let lagging = self.tracker.filter_peers(|claim| claim.commit_round.max(Round(1)) < commit_round);
         let targets = if is_active { self.peers } else { ValidatorSet(lagging.0 & self.peers.0) };
         if targets.is_empty() || self.tracker.stall_timer.0 != quorum_round {
             self.tracker.stall_timer = (quorum_round, Backoff::default());

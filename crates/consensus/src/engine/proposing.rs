@@ -53,13 +53,13 @@ pub(super) struct Proposer {
 
 impl Proposer {
     pub fn new() -> Self {
-        Self { idle_period: Some(IdlePeriod { start: None, fresh_round: 0 }), ..Self::default() }
+        Self { idle_period: Some(IdlePeriod { start: None, fresh_round: Round(0) }), ..Self::default() }
     }
 
     /// Joins the round of a valid `vertex`, and the next one if payload is on its way.
     pub fn follow_vertex(&mut self, vertex: &Vertex) {
         let has_payload = vertex.has_pending_payload || !vertex.batches.is_empty();
-        self.required_round = self.required_round.max(vertex.id.round + Round::from(has_payload));
+        self.required_round = self.required_round.max(vertex.id.round + u64::from(has_payload));
     }
 
     pub fn track_own_vertex(&mut self, vertex: &Vertex) {
@@ -147,8 +147,8 @@ impl Consensus {
         let is_open = |round: Round| {
             round > self.proposer.proposed_round
                 && self.fence.can_sign(round)
-                && if round == 1 {
-                    self.dag.floor() == 1
+                && if round == Round(1) {
+                    self.dag.floor() == Round(1)
                 } else {
                     self.dag.get_certified_authors(round - 1).len() >= self.size.quorum()
                 }
@@ -156,7 +156,7 @@ impl Consensus {
         if self.tracker.get_committee_round() > quorum_round + 2 {
             return None;
         }
-        let late_round = Some(quorum_round).filter(|round| !self.has_round_started(round + 1));
+        let late_round = Some(quorum_round).filter(|round| !self.has_round_started(*round + 1));
         late_round.into_iter().chain([quorum_round + 1]).find(|round| is_open(*round))
     }
 
@@ -243,8 +243,8 @@ impl Consensus {
         };
         let node = Node::new(Arc::new(self.signer.sign_vertex(vertex, self.fence.allocate_sequence(round))));
         self.append_record(Record::OwnProposal(node.proposal.clone()), log);
-        let wait_us = if round > 1 { self.now.saturating_sub(self.pacer.quorum_time) } else { 0 };
-        tracing::debug!(round, parents = %format_args!("{:b}", node.parent_set.0), wait_us, batch_count = batches.len(), "proposed");
+        let wait_us = if round > Round(1) { self.now.saturating_sub(self.pacer.quorum_time) } else { 0 };
+        tracing::debug!(%round, parents = %format_args!("{:b}", node.parent_set.0), wait_us, batch_count = batches.len(), "proposed");
         self.proposer.track_own_vertex(node.vertex());
         self.pacer.observe_proposal(&node, self.now);
         if self.dag.insert_vertex(&node) {

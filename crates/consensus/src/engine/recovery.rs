@@ -86,7 +86,7 @@ impl Consensus {
             fetcher: Fetcher::new(size, peers, &timing),
             timeouts: Timeouts::new(timing),
             reputation: Reputation::new(size),
-            dag: Dag::new(size, 1),
+            dag: Dag::new(size, Round(1)),
             coins: Coins::new((network.id, id.shard), committee, coin_secret),
             committer: Committer::new(size, GC_DEPTH, Position::create_genesis(size)),
             batches: BatchStore::new(size),
@@ -101,7 +101,7 @@ impl Consensus {
             tracker: Tracker::new(size),
             reply_budgets: vec![Default::default(); size.0],
             signed_end: log_end,
-            replayed_round: 0,
+            replayed_round: Round(0),
             is_execution_behind: false,
 
             outputs: Vec::new(),
@@ -112,8 +112,9 @@ impl Consensus {
 
     /// Rebuilds the indexes and the signing state.
     fn scan_log(&mut self, log: &dyn Log) -> NewestDecision {
-        let mut newest = NewestDecision { position: Position::create_genesis(self.size), commit_round: 1 };
-        let (mut start, end, mut newest_round) = (None, log.get_end(), 0);
+        let mut newest =
+            NewestDecision { position: Position::create_genesis(self.size), commit_round: Round(1) };
+        let (mut start, end, mut newest_round) = (None, log.get_end(), Round(0));
         log.replay(&mut |position, bytes| {
             start.get_or_insert(position);
             let record = Record::decode(bytes);
@@ -122,7 +123,7 @@ impl Consensus {
             newest_round = match &record {
                 Record::Proposal(proposal) | Record::OwnProposal(proposal) => proposal.vertex.id.round,
                 Record::Decision(decision) => decision.position.round,
-                _ => 0,
+                _ => Round(0),
             }
             .max(newest_round);
             let is_own = matches!(record, Record::OwnProposal(_) | Record::OwnVotes(_));

@@ -88,7 +88,7 @@ impl Consensus {
         let newest_round = self.dag.complete_round().max(self.dag.quorum_round()) + 1;
         let last_round = newest_round.min(first_round + MAX_LOOKAHEAD_ROUNDS - 1);
         let is_retained = first_round >= self.log_index.oldest_round();
-        for round in (first_round..=last_round).filter(|_| is_retained) {
+        for round in first_round.iter_through(last_round).filter(|_| is_retained) {
             if evidence.proposals.len() + 2 * self.size.0 > MAX_PROPOSALS_PER_EVIDENCE {
                 break;
             }

@@ -11,7 +11,7 @@ use crate::vertex::{MAX_VOTES_PER_BUNDLE, Node};
 use crate::{Message, Votes};
 
 /// A certified vertex this close to the newest round still gets a vote, for peers that have lost another one.
-const REDUNDANT_VOTE_ROUNDS: Round = 1;
+const REDUNDANT_VOTE_ROUNDS: u64 = 1;
 
 pub(super) struct Candidate {
     node: Arc<Node>,
@@ -48,7 +48,7 @@ impl Consensus {
             }
         }
         let Some(highest_round) = references.last().map(|reference| reference.id.round) else { return false };
-        tracing::debug!(round = highest_round, vote_count = references.len(), "voted");
+        tracing::debug!(round = %highest_round, vote_count = references.len(), "voted");
         let votes = Arc::new(self.signer.sign_votes(references, self.fence.allocate_sequence(highest_round)));
         self.append_record(Record::OwnVotes(votes.clone()), log);
         self.adopt_own_votes(&votes);

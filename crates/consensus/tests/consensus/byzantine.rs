@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mojave_consensus::{Batch, Message, Progress, Vertex, VertexId, VertexRef};
 use mojave_crypto::Digest;
 use mojave_types::storage::Log;
-use mojave_types::{ValidatorIndex, ValidatorSet, decode, encode, hash_value};
+use mojave_types::{Round, ValidatorIndex, ValidatorSet, decode, encode, hash_value};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -76,7 +76,7 @@ fn equivocation_does_not_split_the_committee_or_stop_a_catch_up() {
         let (mut cluster, honest) = (Cluster::create(validator_count, 2), list_honest(validator_count));
         let last = validator_count - 1;
         alter_proposals(&mut cluster, move |vertex, to| {
-            vertex.timestamp_ms += u64::from(to == last || to as u64 == vertex.id.round % 7)
+            vertex.timestamp_ms += u64::from(to == last || to as u64 == vertex.id.round.0 % 7)
         });
         cluster.run_load(&honest, 20 * MILLISECOND, 2 * SECOND);
         cluster.crash_validator(last);
@@ -102,7 +102,7 @@ fn invalid_vertices_get_no_vote() {
         cluster.run_load(&[0, 1, 2, 3], 20 * MILLISECOND, SECOND);
         cluster.assert_progress(&[1, 2, 3], 10 * SECOND);
         let is_voted = |round| cluster.has_signed(1, VertexId { round, author: ValidatorIndex(0) });
-        assert!(!(2..cluster.get_status(1).round).any(is_voted));
+        assert!(!Round(2).iter_until(cluster.get_status(1).round).any(is_voted));
     }
 }
 
@@ -147,7 +147,7 @@ fn unreferenced_batches_and_distant_votes_take_bounded_memory_and_no_disk() {
     cluster.wait_until(5 * SECOND, Cluster::is_idle);
     let (log_end, signer) = (cluster.get_process(1).log.get_end(), cluster.keys.create_signer(0));
     for round in 1..2000_u64 {
-        let id = VertexId { round: round * 50, author: ValidatorIndex(2) };
+        let id = VertexId { round: Round(round * 50), author: ValidatorIndex(2) };
         let votes = signer.sign_votes(vec![VertexRef { id, digest: Digest([7; 32]) }], round);
         cluster.inject_message(0, 1, Message::Votes(Arc::new(votes)), cluster.now);
         cluster.inject_message(
@@ -166,9 +166,9 @@ fn unreferenced_batches_and_distant_votes_take_bounded_memory_and_no_disk() {
 fn rounds_without_payload_still_lead_to_commits_that_release_the_log() {
     let mut cluster = Cluster::create(4, 8);
     cluster.snapshot_interval = 1;
-    let progress = Progress { required_round: 1 << 40, ..Progress::default() };
+    let progress = Progress { required_round: Round(1 << 40), ..Progress::default() };
     while cluster.commits.len() < 3 {
-        assert!(cluster.get_status(1).round < 3200);
+        assert!(cluster.get_status(1).round < Round(3200));
         cluster.inject_message(0, 1, Message::Progress { progress, needs_reply: false }, cluster.now);
         cluster.run_for(100 * MILLISECOND);
     }
@@ -189,18 +189,18 @@ fn repeated_proposals_with_invented_batches_do_not_starve_a_catch_up() {
     let (round, signer) = (cluster.get_status(3).round, cluster.keys.create_signer(0));
     let create_proposal = |round: u64| {
         let vertex = Vertex {
-            id: VertexId { round, author: ValidatorIndex(0) },
+            id: VertexId { round: Round(round), author: ValidatorIndex(0) },
             parents: (0..3).map(|author| (ValidatorIndex(author), Digest::default())).collect(),
             weak_links: Vec::new(),
             abstentions: Default::default(),
             batches: (0..8_u8).map(|index| hash_value("invented", &(round, index))).collect(),
             timestamp_ms: 0,
             has_pending_payload: false,
-            coin_share: cluster.keys.create_coin_share(0, round),
+            coin_share: cluster.keys.create_coin_share(0, Round(round)),
         };
         Message::Proposal(Arc::new(signer.sign_vertex(vertex, round)))
     };
-    let proposals: Vec<_> = (round + 10..round + 50).map(create_proposal).collect();
+    let proposals: Vec<_> = (round.0 + 10..round.0 + 50).map(create_proposal).collect();
     for step in 0..50 {
         proposals.iter().for_each(|proposal| cluster.inject_message(0, 3, proposal.clone(), cluster.now));
         cluster.run_for(100 * MILLISECOND);

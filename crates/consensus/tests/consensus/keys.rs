@@ -6,8 +6,8 @@ use mojave_consensus::Signer;
 use mojave_crypto::SecretKey;
 use mojave_crypto::coin::{CoinBase, CoinSecret, CoinShare, deal};
 use mojave_types::{
-    AccountId, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount, Network, Round, ShardId,
-    ValidatorIndex, ValidatorInfo, hash_value,
+    AccountId, Committee, CommitteeSize, DOCUMENT_VERSION, Genesis, GenesisAccount, Network, ProtocolVersion,
+    Round, ShardId, ValidatorIndex, ValidatorInfo, hash_value,
 };
 use rand::{CryptoRng, RngExt};
 
@@ -28,7 +28,8 @@ impl Keys {
         });
         let (key, id) = (secret_keys[0].public_key(), AccountId::default());
         let genesis = Genesis {
-            format_version: FORMAT_VERSION,
+            format_version: DOCUMENT_VERSION,
+            protocol_version: ProtocolVersion::LATEST,
             name: "test".to_owned(),
             is_test_network: true,
             created_at_ms: 0,

@@ -57,7 +57,7 @@ fn measure_latency(scenario: Scenario, timing: Timing, duration: Micros) -> Meas
         .map(|request| request.commit_time.unwrap_or(cluster.now) - request.submit_time)
         .collect();
     latencies.sort_unstable();
-    let divisor = cluster.get_status(9).round as f64 * cluster.list_running().len() as f64;
+    let divisor = cluster.get_status(9).round.0 as f64 * cluster.list_running().len() as f64;
     Measurement {
         p50_ms: latencies[latencies.len() / 2] / MILLISECOND,
         p99_ms: latencies[latencies.len() * 99 / 100] / MILLISECOND,

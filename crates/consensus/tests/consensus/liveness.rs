@@ -1,6 +1,7 @@
 //! Progress under partitions and extreme timers, idling, and back-pressure.
 
 use mojave_consensus::{GC_DEPTH, Message, Timing};
+use mojave_types::Round;
 use mojave_types::storage::Log;
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
@@ -22,7 +23,7 @@ fn idle_committee_has_no_timers_messages_or_writes() {
     assert_eq!(cluster.get_process(0).log.get_size_bytes(), 0);
     cluster.assert_progress(&[3], SECOND);
     cluster.wait_until(SECOND, Cluster::is_idle);
-    assert!(cluster.get_status(0).round <= 5);
+    assert!(cluster.get_status(0).round <= Round(5));
     assert!(cluster.have_caught_up(&cluster.list_running()));
 }
 
@@ -44,7 +45,7 @@ fn rounds_without_network_delay_follow_min_round_interval() {
     let mut cluster = Cluster::create(4, 3);
     (cluster.links, cluster.sync_duration) = (Links::default(), 100);
     cluster.run_load(&ALL, MILLISECOND, SECOND);
-    assert!((95..=101).contains(&cluster.get_status(0).round), "{:?}", cluster.get_status(0));
+    assert!((95..=101).contains(&cluster.get_status(0).round.0), "{:?}", cluster.get_status(0));
 }
 
 #[test]
@@ -92,7 +93,7 @@ fn validator_that_could_only_receive_gets_its_payload_committed() {
     cluster.assert_progress(&ALL, SECOND);
     cluster.interceptor = Box::new(|from, _, _| (from != 0).then_some(0));
     cluster.run_load(&ALL, 20 * MILLISECOND, 8 * SECOND);
-    assert!(cluster.get_status(1).round > 2 * GC_DEPTH);
+    assert!(cluster.get_status(1).round > Round(2 * GC_DEPTH));
     cluster.heal_network();
     assert_all_requests_commit(&mut cluster);
 }
@@ -168,6 +169,6 @@ fn execution_lag_slows_rounds_but_does_not_stop_them() {
         .flat_map(|replica| &mut replica.process)
         .for_each(|process| process.consensus.set_execution_lag(true));
     cluster.run_load(&ALL, 20 * MILLISECOND, 3 * SECOND);
-    assert!((10..30).contains(&cluster.get_status(0).round), "{:?}", cluster.get_status(0));
+    assert!((10..30).contains(&cluster.get_status(0).round.0), "{:?}", cluster.get_status(0));
     assert_all_requests_commit(&mut cluster);
 }

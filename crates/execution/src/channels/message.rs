@@ -68,7 +68,7 @@ pub enum Message {
 #[inline]
 pub fn append_message(segment: &mut Vec<u8>, epoch: Epoch, message: &Message) -> usize {
     if segment.is_empty() {
-        segment.extend_from_slice(&epoch.to_le_bytes());
+        segment.extend_from_slice(&epoch.0.to_le_bytes());
     }
     let offset = segment.len();
     segment.extend_from_slice(&[0; LENGTH_BYTES]);
@@ -87,5 +87,5 @@ pub fn parse_segment(segment: &[u8]) -> (Epoch, impl Iterator<Item = Message>) {
         (frame, remainder) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         Some(frame)
     });
-    (Epoch::from_le_bytes(*epoch), frames.filter_map(|frame| decode(frame).ok()))
+    (Epoch(u64::from_le_bytes(*epoch)), frames.filter_map(|frame| decode(frame).ok()))
 }

@@ -44,7 +44,7 @@ impl Executor {
     pub(crate) fn resume_early_segments(&mut self) {
         // The first source rotates, so that no channel starves the others.
         let shard_count = self.network.shard_count() as u64;
-        let first_index = self.get_open_height();
+        let first_index = self.get_open_height().0;
         for index in first_index..first_index + shard_count {
             self.execute_early_segments(ShardId((index % shard_count) as u16));
         }

@@ -2,7 +2,7 @@
 
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
-    BucketId, BucketLoad, BucketMove, ControlView, MoveId, MovePhase, Network, Plan, PlanAction,
+    BucketId, BucketLoad, BucketMove, ControlView, Epoch, MoveId, MovePhase, Network, Plan, PlanAction,
     PlanRejection, ShardEvent, ShardId, SignedPlan, decode, encode,
 };
 
@@ -86,7 +86,7 @@ fn epoch_contains_only_the_moves_that_caught_up() {
     let effects = fixture.apply(&plan);
     assert!(effects.contains(&ControlEffect::Prepare { id: MoveId(1), route: route(5, 1, 3) }));
 
-    let expected = ControlEffect::Switch { epoch: 1, moves: vec![(MoveId(1), route(5, 1, 3))] };
+    let expected = ControlEffect::Switch { epoch: Epoch(1), moves: vec![(MoveId(1), route(5, 1, 3))] };
     assert_eq!(fixture.switch(1), [expected]);
     assert_eq!(fixture.switch(1), []);
     fixture.state.apply_activated(MoveId(0), fixture.now_ms);

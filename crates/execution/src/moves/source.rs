@@ -98,7 +98,7 @@ impl Executor {
             route,
             partition: self.state.get_partition(route.bucket),
             phase: Phase::Prepared,
-            snapshot_height: 0,
+            snapshot_height: Height(0),
             attesters: ValidatorSet::default(),
             exporters: Some(BTreeMap::new()),
             loss_reporters: ValidatorSet::default(),

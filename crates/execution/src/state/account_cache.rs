@@ -40,11 +40,11 @@ impl AccountRow {
     }
 
     pub fn get_written_height(&self) -> Height {
-        self.stamp >> FLAG_BITS
+        Height(self.stamp >> FLAG_BITS)
     }
 
     pub fn set_written_height(&mut self, height: Height) {
-        self.stamp = height << FLAG_BITS | self.stamp & ((1 << FLAG_BITS) - 1) | IS_RECENT;
+        self.stamp = height.0 << FLAG_BITS | self.stamp & ((1 << FLAG_BITS) - 1) | IS_RECENT;
     }
 }
 

@@ -52,7 +52,7 @@ impl Slice {
             index: HashTable::with_capacity(row_count),
             rows: Vec::with_capacity(row_count),
             values: Vec::with_capacity(model.values.len() / 8 * 9),
-            written_height: 0,
+            written_height: Height(0),
         }
     }
 
@@ -173,7 +173,7 @@ impl RecordCache {
         for (row_key, value) in rows {
             let (partition, key) = (row_key.get_partition(), row_key.parse_request_key());
             if self.find(partition, key).is_none() {
-                self.write(partition, key, value, 0, 0);
+                self.write(partition, key, value, Height(0), Height(0));
             }
         }
         true

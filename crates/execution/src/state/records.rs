@@ -64,12 +64,12 @@ impl State {
         let row_key = RowKey::for_record(partition, key);
         self.undo.current.rows.push(row_key, Some(encode(&RecordValue(old_record)).into()));
         let value = self.write_log.append_value(&row_key, &RecordValue(record));
-        self.records.write(partition, key, value, 0, self.write_height);
+        self.records.write(partition, key, value, Height(0), self.write_height);
     }
 
     pub(super) fn install_record(&mut self, key: &RowKey, value: &[u8]) {
         self.write_log.append(key, Some(value));
-        self.records.write(key.get_partition(), key.parse_request_key(), value, 0, self.write_height);
+        self.records.write(key.get_partition(), key.parse_request_key(), value, Height(0), self.write_height);
     }
 
     /// Starts the retention period `period_count` after the current one, for the size estimates.

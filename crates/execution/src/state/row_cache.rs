@@ -44,7 +44,7 @@ impl RowCache {
             Entry::Vacant(entry) => {
                 let value = store.get(key.as_bytes()).map(Vec::into_boxed_slice);
                 self.loaded_bytes += measure_row(value.as_deref());
-                entry.insert(CachedRow { value, written_height: 0 })
+                entry.insert(CachedRow { value, written_height: Height(0) })
             }
         };
         row.value.as_deref()
@@ -61,7 +61,7 @@ impl RowCache {
         if self.loaded_bytes + size_bytes <= max_bytes {
             self.loaded_bytes += size_bytes;
             for (key, value) in pages.into_iter().flatten() {
-                self.rows.entry(key).or_insert(CachedRow { value: Some(value), written_height: 0 });
+                self.rows.entry(key).or_insert(CachedRow { value: Some(value), written_height: Height(0) });
             }
             self.complete_partitions.insert(partition);
         }
@@ -96,7 +96,7 @@ impl RowCache {
                     return is_running;
                 }
             }
-            is_running = visit(&stored_key, Some(stored_value), 0);
+            is_running = visit(&stored_key, Some(stored_value), Height(0));
             is_running
         });
         while is_running && let Some((key, row)) = cached_rows.next() {

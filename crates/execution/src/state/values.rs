@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
-use mojave_types::{AccountId, Record, Status};
+use mojave_types::{AccountId, Height, Record, Status};
 
 /// In a record's flag byte, above its seat count.
 const HAS_NEXT_HOP: u8 = 0x80;
@@ -35,7 +35,7 @@ impl BorshSerialize for RecordValue<'_> {
         (digest, status, flags).serialize(writer)?;
         next_hop.iter().try_for_each(|account| account.serialize(writer))?;
         seats.iter().try_for_each(|seat| seat.serialize(writer))?;
-        TrailingInteger(*height).serialize(writer)
+        TrailingInteger(height.0).serialize(writer)
     }
 }
 
@@ -45,7 +45,7 @@ pub fn decode_record(mut bytes: &[u8]) -> Record {
         let next_hop = (flags & HAS_NEXT_HOP != 0).then(|| AccountId::deserialize(&mut bytes)).transpose()?;
         let seats =
             (0..flags & !HAS_NEXT_HOP).map(|_| u32::deserialize(&mut bytes)).collect::<io::Result<_>>()?;
-        Ok(Record { digest, status, height: decode_trailing_integer(bytes), next_hop, seats })
+        Ok(Record { digest, status, height: Height(decode_trailing_integer(bytes)), next_hop, seats })
     };
     decode().expect("a record row has the encoding of its table")
 }
@@ -66,7 +66,7 @@ mod tests {
             let record = Record {
                 digest: Digest(rng.random()),
                 status: statuses[rng.random_range(0..statuses.len())],
-                height: rng.random::<u64>() >> rng.random_range(0..64),
+                height: Height(rng.random::<u64>() >> rng.random_range(0..64)),
                 next_hop: rng.random_bool(0.5).then(|| AccountId(rng.random())),
                 seats: (0..rng.random_range(0..=MAX_SEATS_PER_PURCHASE)).map(|_| rng.random()).collect(),
             };

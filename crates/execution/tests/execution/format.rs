@@ -30,7 +30,10 @@ fn describe_shards(test: &mut TestNetwork, phase: &str, lines: &mut Vec<String>)
 
 #[test]
 fn state_row_format_is_pinned() {
-    let mut test = TestNetwork::from_genesis(build_test_genesis(3, 3));
+    let mut test = TestNetwork::from_genesis(Genesis {
+        protocol_version: ProtocolVersion::V1,
+        ..build_test_genesis(3, 3)
+    });
     let ([sender, holder, recipient], mut lines) = (test.get_wallets(), Vec::new());
     let [listed, redeemed] = [0, 5].map(|seat| test.buy_ticket(holder, seat));
     assert_eq!(test.run(holder, Operation::ListTicket { ticket: listed, price: 10 }), Settled);

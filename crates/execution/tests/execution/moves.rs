@@ -20,7 +20,7 @@ fn advance_to_ready(test: &mut TestNetwork) -> MoveId {
 fn advance_to_switch(test: &mut TestNetwork) {
     advance_to_ready(test);
     assert!(test.relay(2, 1) && test.relay(1, 0));
-    assert_eq!(test.get_executor(0).get_header().epoch, 1);
+    assert_eq!(test.get_executor(0).get_header().epoch, Epoch(1));
 }
 
 fn abort_move(test: &mut TestNetwork, id: MoveId) {
@@ -75,7 +75,7 @@ fn cut_falls_between_two_items_of_one_commit() {
     let blocks = test.commit(1, vec![Item::Request(before.clone()), marker, Item::Request(after.clone())]);
 
     assert_eq!(
-        blocks.iter().map(|block| (block.header.epoch, block.entries.len())).collect::<Vec<_>>(),
+        blocks.iter().map(|block| (block.header.epoch.0, block.entries.len())).collect::<Vec<_>>(),
         [(0, 2), (1, 0)]
     );
     let wrong_shard = Refusal::WrongShard { owner: ShardId(2) };
@@ -136,7 +136,7 @@ fn receipt_outlives_two_moves_and_one_commit_starts_both_epochs() {
         }
         let markers = test.build_missing_bundle(0, 3).unwrap();
         assert_eq!(
-            test.commit(3, vec![markers]).iter().map(|block| block.header.epoch).collect::<Vec<_>>(),
+            test.commit(3, vec![markers]).iter().map(|block| block.header.epoch.0).collect::<Vec<_>>(),
             [0, 1, 2]
         );
 
@@ -249,7 +249,7 @@ fn deltas_of_an_aborted_move_do_not_reach_a_later_copy() {
     assert!(test.relay(2, 1) && test.relay(1, 2));
     abort_move(&mut test, id);
     assert_eq!(test.run(wallet, Operation::Transfer { to, amount: 2 }), Settled);
-    assert_eq!(test.get_executor(0).get_header().epoch, 0);
+    assert_eq!(test.get_executor(0).get_header().epoch, Epoch(0));
 
     test.move_bucket(BUCKET, 2);
     assert_eq!(test.get_balance(wallet), INITIAL_BALANCE - 3);

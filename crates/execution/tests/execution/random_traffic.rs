@@ -255,7 +255,7 @@ fn replicas_agree_with_each_other_and_with_the_checker() {
     let seed_count = std::env::var("MOJAVE_TEST_SEED_COUNT").map_or(6, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
-        assert!(run_seed(seed) >= 3, "seed {seed} moved too few buckets to test anything");
+        assert!(run_seed(seed) >= Epoch(3), "seed {seed} moved too few buckets to test anything");
     }
 }
 

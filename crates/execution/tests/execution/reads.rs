@@ -50,14 +50,14 @@ fn earlier_heights_keep_their_answers_after_later_writes_and_a_flush() {
 #[test]
 fn height_is_readable_until_its_successor_is_old() {
     let mut test = TestNetwork::new(1);
-    assert_eq!(test.read_at(0, u64::MAX, Query::Header), None);
+    assert_eq!(test.read_at(0, Height::MAX, Query::Header), None);
     test.now_ms += 3_600_000;
     test.commit(0, vec![Item::Tick]);
-    assert!(test.read_at(0, 0, Query::Header).is_some());
+    assert!(test.read_at(0, Height(0), Query::Header).is_some());
     test.now_ms += 3_600_000;
     test.commit(0, vec![Item::Tick]);
     assert_eq!(
-        [0, 1, 2, 3].map(|height| test.read_at(0, height, Query::Header).is_some()),
+        [0, 1, 2, 3].map(|height| test.read_at(0, Height(height), Query::Header).is_some()),
         [false, true, true, false]
     );
 }
@@ -66,10 +66,10 @@ fn height_is_readable_until_its_successor_is_old() {
 fn misrouted_and_invalid_queries_are_refused() {
     let mut test = TestNetwork::new(2);
     let wrong_shard = Some(Answer::Refused(Refusal::WrongShard { owner: ShardId(0) }));
-    assert_eq!(test.read_at(1, 0, Query::Control), wrong_shard);
-    assert_eq!(test.read_at(1, 0, Query::Account(test.get_wallet(0))), wrong_shard);
+    assert_eq!(test.read_at(1, Height(0), Query::Control), wrong_shard);
+    assert_eq!(test.read_at(1, Height(0), Query::Account(test.get_wallet(0))), wrong_shard);
     let invalid = Query::Accounts { bucket: BucketId(u16::MAX), after: None, limit: 1 };
-    assert_eq!(test.read_at(0, 0, invalid), Some(Answer::Refused(Refusal::Malformed)));
+    assert_eq!(test.read_at(0, Height(0), invalid), Some(Answer::Refused(Refusal::Malformed)));
 }
 
 #[test]
@@ -104,9 +104,9 @@ fn reads_do_not_grow_the_cache_of_an_idle_shard_without_bound() {
     let executor = &mut test.shards[0].secondary.executor;
     for index in 0..110_000_u128 {
         let query = Query::Account(AccountId((index << 12).to_be_bytes()).with_bucket(sender.bucket()));
-        assert_eq!(executor.read(0, &query), Some(Answer::Account(None)));
+        assert_eq!(executor.read(Height(0), &query), Some(Answer::Account(None)));
     }
-    assert!(matches!(executor.read(0, &Query::Account(sender)), Some(Answer::Account(Some(_)))));
+    assert!(matches!(executor.read(Height(0), &Query::Account(sender)), Some(Answer::Account(Some(_)))));
     assert!(!executor.plan_prefetch(items.iter()).is_empty(), "the full cache took another account");
 }
 

@@ -80,7 +80,7 @@ impl ControlOverview {
             size_bytes: view.loads.get(route.bucket.index()).map_or(0, |load| load.size_bytes),
         };
         Self {
-            epoch: view.ownership.epoch,
+            epoch: view.ownership.epoch.0,
             ledger_time_ms: view.ledger_time_ms,
             is_planner_paused: view.is_planner_paused,
             owners: view.ownership.owners.iter().map(|shard| shard.0).collect(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use mojave_types::{CommitteeSize, ValidatorIndex, ValidatorStatus};
+use mojave_types::{CommitteeSize, Height, ValidatorIndex, ValidatorStatus};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -81,7 +81,7 @@ impl ShardOverview {
             find_median(pairs.iter().filter_map(|(new, old)| compute_percentile(new, old, percent)))
         };
         Self {
-            height: sample.header.as_ref().map(|header| header.height),
+            height: sample.header.as_ref().map(|header| header.height.0),
             entries_per_s: (find_median(entry_counts).zip(previous))
                 .map(|(count, (_, interval))| (count as f64 / interval.as_secs_f64()).round()),
             commit_p50_ms: find_latency(50),
@@ -94,11 +94,13 @@ impl ShardOverview {
 fn assess_validator(size: CommitteeSize, sample: &ShardSample, index: ValidatorIndex) -> ValidatorOverview {
     let reports = || sample.statuses.iter().flatten();
     let status = sample.statuses[index.index()].as_ref();
-    let committee_height = find_median(reports().map(|status| status.certified_height)).unwrap_or(0);
-    let lag_blocks = status.map(|status| committee_height.saturating_sub(status.certified_height));
+    let committee_height = find_median(reports().map(|status| status.certified_height.0)).unwrap_or(0);
+    let lag_blocks = status.map(|status| committee_height.saturating_sub(status.certified_height.0));
     let accuser_count = reports().filter(|status| status.misbehaving.contains(index)).count();
-    let is_excluded =
-        sample.header.as_ref().is_some_and(|header| header.height > 0 && !header.eligible.contains(index));
+    let is_excluded = sample
+        .header
+        .as_ref()
+        .is_some_and(|header| header.height > Height(0) && !header.eligible.contains(index));
     let health = match status {
         _ if accuser_count >= size.weak_quorum() => Health::Misbehaving,
         None => Health::Unreachable,
@@ -119,7 +121,7 @@ mod tests {
     fn build_sample(entry_count: u64, latency_counts: &[(u32, u64)]) -> ShardSample {
         let status = ValidatorStatus {
             is_ready: true,
-            certified_height: 100,
+            certified_height: Height(100),
             executed_entry_count: entry_count,
             commit_latency_counts: latency_counts.to_vec(),
             ..ValidatorStatus::default()
@@ -138,7 +140,7 @@ mod tests {
         let mut sample = build_sample(3000, &[(5, 1000), (20, 98), (70, 2)]);
         sample.statuses[0] = Some(ValidatorStatus {
             is_ready: true,
-            certified_height: u64::MAX,
+            certified_height: Height::MAX,
             executed_entry_count: u64::MAX,
             misbehaving: ValidatorSet(u32::MAX),
             commit_latency_counts: vec![(9, u64::MAX), (u32::MAX, u64::MAX)],
@@ -154,7 +156,7 @@ mod tests {
     #[test]
     fn faulty_validators_are_classified() {
         let mut sample = build_sample(0, &[]);
-        sample.statuses[0].as_mut().unwrap().certified_height = 10;
+        sample.statuses[0].as_mut().unwrap().certified_height = Height(10);
         sample.statuses[1] = None;
         for accuser in [0, 3] {
             sample.statuses[accuser].as_mut().unwrap().misbehaving = ValidatorSet(1 << 2);

@@ -107,7 +107,7 @@ fn convert_entry(
     Some(Entry {
         sequence,
         shard: shard.0,
-        height,
+        height: height.0,
         ledger_time_ms,
         account: AccountId(entry.account),
         sender: AccountId(entry.key.account),
@@ -271,11 +271,11 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
     let shards = status
         .shards
         .iter()
-        .map(|shard| IndexedShard { height: shard.height, ledger_time_ms: shard.ledger_time_ms });
+        .map(|shard| IndexedShard { height: shard.height.0, ledger_time_ms: shard.ledger_time_ms });
     let gaps = status.gaps.iter().map(|gap| Gap {
         shard: gap.shard.0,
-        first_height: gap.first_height,
-        last_height: gap.last_height,
+        first_height: gap.first_height.0,
+        last_height: gap.last_height.0,
     });
     Ok(Json(IndexStatus {
         entry_count: status.end_cursor.sequence,

@@ -24,7 +24,7 @@ fn encode_hex(value: &impl borsh::BorshSerialize) -> String {
 }
 
 fn build_network() -> Network {
-    let mut genesis = build_genesis(2, 4);
+    let mut genesis = build_released_genesis();
     genesis.name = "vectors \"é\" 12345678901234567890".to_owned();
     genesis.parameters.fee_bps = 250;
     let promoter = PromoterAccount { bucket: BucketId(9), ticket_count: 10, extra_wallet_count: 0 };
@@ -153,7 +153,7 @@ fn list_other_valid_proofs(network: &Network, proof: &OutcomeProof) -> Json {
 
 fn list_invalid_proofs(network: &Network, valid: &OutcomeProof) -> Json {
     type Mutation<'a> = (&'a str, &'a dyn Fn(&mut OutcomeProof));
-    let other_network = Network::new(build_genesis(2, 4)).unwrap();
+    let other_network = Network::new(build_released_genesis()).unwrap();
     let header = &valid.certificate.header;
     let unrelated = BlockHeader { height: header.height + 1, ..header.clone() };
     let mutations: [Mutation; 12] = [
@@ -198,7 +198,7 @@ fn build_vectors() -> Json {
     let totals = Totals { sent: Value { money: u64::MAX, tickets: 2 }, ..Totals::default() };
     let header = BlockHeader {
         shard: ShardId(1),
-        height: 42,
+        height: Height(42),
         ledger_time_ms: 1_800_000_000_123,
         entries_root: tree.root(),
         totals,
@@ -242,4 +242,8 @@ fn committed_vectors_match_the_rust_encoding() {
     }
     let committed: Json = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     assert!(committed == vectors, "the wire format changed; see the comment at the top of {}", file!());
+}
+
+fn build_released_genesis() -> mojave_types::Genesis {
+    mojave_types::Genesis { protocol_version: mojave_types::ProtocolVersion::V1, ..build_genesis(2, 4) }
 }

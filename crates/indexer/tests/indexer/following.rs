@@ -30,12 +30,12 @@ fn hops_of_a_request_stay_in_order_across_restarts() {
     harness.append_block(1, vec![], vec![build_credit(1, Status::Saved)]);
     harness.set_hidden(1, true);
     let indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[1, 0]);
+    harness.wait_for_heights(&[Height(1), Height(0)]);
     drop(indexer);
 
     harness.set_hidden(1, false);
     let _indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[2, 1]);
+    harness.wait_for_heights(&[Height(2), Height(1)]);
     let expected = [
         build_debit(1),
         build_debit(2),
@@ -61,12 +61,12 @@ fn new_owner_follows_old_owner_across_restarts() {
         harness.append_block(1, vec![cut], vec![]);
         harness.set_hidden(1, true);
         let indexer = harness.start_indexer(FollowerOptions::default());
-        harness.wait_for_heights(&[1, 0]);
+        harness.wait_for_heights(&[Height(1), Height(0)]);
         drop(indexer);
 
         harness.set_hidden(1, false);
         let _indexer = harness.start_indexer(FollowerOptions::default());
-        harness.wait_for_heights(&[2, 2]);
+        harness.wait_for_heights(&[Height(2), Height(2)]);
         assert_eq!(harness.list_feed(), [build_freeze(1), build_freeze(2)]);
     }
 }
@@ -81,13 +81,13 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
     harness.append_block(0, vec![], vec![build_credit(late_number, Status::Settled)]);
     harness.prune_blocks(1, 1);
     let error = wait_for_error(&mut harness.start_indexer(FollowerOptions::default()));
-    assert!(matches!(error, IndexError::Gap { shard: ShardId(1), height: 1 }), "{error}");
+    assert!(matches!(error, IndexError::Gap { shard: ShardId(1), height: Height(1) }), "{error}");
     assert_eq!(harness.list_feed(), []);
 
     let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
-    harness.wait_for_heights(&[2, 2]);
+    harness.wait_for_heights(&[Height(2), Height(2)]);
     let gaps = harness.open_reader().get_status().unwrap().gaps;
-    assert_eq!(gaps, [Gap { shard: ShardId(1), first_height: 1, last_height: 1 }]);
+    assert_eq!(gaps, [Gap { shard: ShardId(1), first_height: Height(1), last_height: Height(1) }]);
     let expected = [
         build_credit(1, Status::Settled),
         build_debit(late_number),

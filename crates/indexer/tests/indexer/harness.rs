@@ -25,14 +25,14 @@ impl BlockSource for Logs {
     fn fetch_blocks(&self, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
         std::thread::sleep(POLL_INTERVAL);
         let log = &self.0.lock().unwrap()[shard.index()];
-        if height <= log.pruned_count as u64 {
+        if height <= Height(log.pruned_count as u64) {
             return Err(ClientError::BlocksUnavailable {
                 shard,
                 height,
-                next_height: Some(log.pruned_count as u64 + 1),
+                next_height: Some(Height(log.pruned_count as u64 + 1)),
             });
         }
-        match &log.blocks[height as usize - 1..] {
+        match &log.blocks[height.0 as usize - 1..] {
             blocks if log.is_hidden || blocks.is_empty() => Err(ClientError::Timeout { last_refusal: None }),
             blocks => Ok(blocks.to_vec()),
         }
@@ -91,10 +91,11 @@ impl Harness {
     pub fn append_block(&self, shard: u16, events: Vec<ShardEvent>, entries: Vec<Entry>) {
         let blocks = &mut self.logs.0.lock().unwrap()[usize::from(shard)].blocks;
         let has_cut = events.iter().any(|event| matches!(event, ShardEvent::EpochStarted { .. }));
-        let epoch = blocks.last().map_or(0, |block| block.certificate.header.epoch) + u64::from(has_cut);
+        let epoch =
+            blocks.last().map_or(Epoch(0), |block| block.certificate.header.epoch) + u64::from(has_cut);
         let header = BlockHeader {
             shard: ShardId(shard),
-            height: blocks.len() as u64 + 1,
+            height: Height(blocks.len() as u64 + 1),
             epoch,
             ..Default::default()
         };

@@ -35,7 +35,7 @@ fn statements_are_complete_at_every_stage_of_a_merge() {
         );
         let build = |account: &u64| build_request(1, *account, Operation::FreezeAccount, Status::Settled);
         harness.append_block(0, vec![], accounts[first_sequence..].iter().map(build).collect());
-        harness.wait_for_heights(&[height]);
+        harness.wait_for_heights(&[Height(height)]);
         drop(indexer);
 
         let reader = harness.open_reader();
@@ -82,7 +82,7 @@ fn ticket_history_has_sales_and_scans_but_no_requests_of_strangers() {
     ];
     harness.append_block(0, vec![], entries);
     let _indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[1]);
+    harness.wait_for_heights(&[Height(1)]);
     let list_history = |seat| -> Vec<_> {
         let page = harness.open_reader().list_ticket_entries(TicketId { event, seat }, None, 10).unwrap();
         page.entries.iter().map(|indexed| indexed.sequence).collect()
@@ -97,7 +97,7 @@ fn feed_cursor_continues_and_is_refused_by_another_database() {
         let build = |number| build_request(number, 0, Operation::FreezeAccount, Status::Settled);
         harness.append_block(0, vec![], (0..3).map(build).collect());
         let indexer = harness.start_indexer(FollowerOptions::default());
-        harness.wait_for_heights(&[1]);
+        harness.wait_for_heights(&[Height(1)]);
         indexer
     });
     let [reader, other_reader] = harnesses.each_ref().map(Harness::open_reader);

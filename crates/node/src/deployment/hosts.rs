@@ -6,8 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, BUCKET_COUNT, Committee, CommitteeSize, FORMAT_VERSION, Genesis, GenesisAccount,
-    MAX_COMMITTEE_SIZE, Parameters, Population,
+    AccountId, BUCKET_COUNT, Committee, CommitteeSize, DOCUMENT_VERSION, Genesis, GenesisAccount,
+    MAX_COMMITTEE_SIZE, Parameters, Population, ProtocolVersion,
 };
 use serde::Deserialize;
 
@@ -138,7 +138,8 @@ impl HostsFile {
     pub(super) fn build_genesis(&self, committees: Vec<Committee>, is_test_network: bool) -> Result<Genesis> {
         let describe = |key: &str| format!("the hosts file of a real network must set {key}");
         Ok(Genesis {
-            format_version: FORMAT_VERSION,
+            format_version: DOCUMENT_VERSION,
+            protocol_version: ProtocolVersion::LATEST,
             name: self.name.clone(),
             is_test_network,
             created_at_ms: self.created_at_ms,

@@ -30,10 +30,10 @@ impl Collector for Sample {
         #[rustfmt::skip]
         let gauges = [
             ("ready", "1 unless the validator is recovering, syncing or catching up.", status.is_ready.into()),
-            ("round", "The current consensus round.", status.round),
-            ("executed_height", "The newest executed block.", status.executed_height),
-            ("certified_height", "The newest certified block.", status.certified_height),
-            ("epoch", "The version of the ownership map.", status.epoch),
+            ("round", "The current consensus round.", status.round.0),
+            ("executed_height", "The newest executed block.", status.executed_height.0),
+            ("certified_height", "The newest certified block.", status.certified_height.0),
+            ("epoch", "The version of the ownership map.", status.epoch.0),
             ("eligible_validators", "Members that can be leaders.", status.eligible.len() as u64),
             ("misbehaving_validators", "Members that sent invalid messages.", status.misbehaving.len() as u64),
             ("dag_bytes", "The size of the DAG in memory.", status.dag_bytes),
@@ -102,7 +102,7 @@ mod tests {
     #[test]
     fn metrics_have_labels_and_cumulative_buckets() {
         let mut sample = Sample::default();
-        sample.status.round = 7;
+        sample.status.round = mojave_types::Round(7);
         sample.status.commit_latency_counts = vec![(100, 2), (101, 1), (60_000, 1)];
         sample.transport.sent_frame_count = 9;
         let text = encode_metrics(ValidatorId { shard: ShardId(2), index: ValidatorIndex(3) }, sample);

@@ -2,7 +2,7 @@
 
 use mojave_consensus::GC_DEPTH;
 use mojave_simulator::{Counter, Fault, INITIAL_BALANCE};
-use mojave_types::{ClientMessage, Refusal, Round, ServerMessage, ShardId, Step};
+use mojave_types::{ClientMessage, Height, Refusal, Round, ServerMessage, ShardId, Step};
 use mojave_validator::PeerMessage;
 
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id};
@@ -17,7 +17,7 @@ fn order_until_back_pressure(script: &mut Script) -> Result<Round, String> {
     let first_round = script.get_round(ShardId(0));
     for _ in 0..1000 {
         if !script.is_ready(1) {
-            return Ok(script.get_round(ShardId(0)) - first_round);
+            return Ok(Round(script.get_round(ShardId(0)) - first_round));
         }
         let request = script.sign_transfer(0, 5, 1);
         script.send_raw(0, get_validator_id(0, 1), &ClientMessage::Submit(request));
@@ -50,12 +50,12 @@ fn back_pressure_ends_without_a_further_commit() -> TestResult {
 #[test]
 fn honest_validator_past_the_floor_catches_up_while_f_withhold_block_signatures() -> TestResult {
     let mut script = Script::start(create_forgetful_scenario(1))?;
-    script.advance_rounds(20)?;
+    script.advance_rounds(Round(20))?;
     script.set_filter(|from, _, message| from.index.0 != 0 || matches!(message, PeerMessage::Consensus(_)));
     script.inject_fault(Fault::SetIsolated(3, true))?;
     script.run_for(SECOND)?;
     let height = script.get_height(ShardId(0));
-    assert!(order_until_back_pressure(&mut script)? > GC_DEPTH);
+    assert!(order_until_back_pressure(&mut script)? > Round(GC_DEPTH));
     // Validator 0 still hears the signatures of the others, so only it has certificates.
     assert_eq!(script.get_status(1).map(|status| status.certified_height), Some(height));
     script.inject_fault(Fault::SetIsolated(3, false))?;
@@ -71,13 +71,13 @@ fn block_that_only_its_child_certifies_stays_provable_after_a_state_sync() -> Te
     (4..8).try_for_each(|node| script.inject_fault(Fault::SetStopped(node, true)))?;
     script.set_filter(|from, _, message| match message {
         _ if from != get_validator_id(0, 0) => true,
-        PeerMessage::BlockSignature(signature) => signature.height > 1,
+        PeerMessage::BlockSignature(signature) => signature.height > Height(1),
         message => matches!(message, PeerMessage::Consensus(_)),
     });
     let request = script.sign_transfer(2, 1, 7);
     script.send_raw(0, get_validator_id(0, 1), &ClientMessage::Submit(request.clone()));
     script.run_for(SECOND)?;
-    script.advance_rounds(3 * GC_DEPTH)?;
+    script.advance_rounds(Round(3 * GC_DEPTH))?;
     let reply = script.list_raw_replies(0).next();
     assert!(
         matches!(reply, Some(ServerMessage::Entries { certificate, .. }) if !certificate.descendants.is_empty()),
@@ -91,7 +91,7 @@ fn block_that_only_its_child_certifies_stays_provable_after_a_state_sync() -> Te
     // Only the validator that never executed the block can relay its receipt.
     script.set_filter(|from, to, _| from.shard == to.shard || from.shard.0 == 1 || from.index.0 == 3);
     (4..8).try_for_each(|node| script.inject_fault(Fault::SetStopped(node, false)))?;
-    script.run_until("the receipt", |world| world.get_height(ShardId(1)) > 0)?;
+    script.run_until("the receipt", |world| world.get_height(ShardId(1)) > Height(0))?;
     assert_eq!(script.read_balance(1)?, INITIAL_BALANCE + 7);
     script.send_raw(1, get_validator_id(0, 3), &ClientMessage::Submit(request));
     script.run_for(SECOND)?;

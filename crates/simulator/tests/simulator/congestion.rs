@@ -1,7 +1,7 @@
 //! Saturated links. Retransmissions must not displace the traffic that would end the congestion.
 
 use mojave_simulator::{Direction, Fault, Scenario};
-use mojave_types::{ClientMessage, ShardId};
+use mojave_types::{ClientMessage, Height, ShardId};
 
 use crate::support::{MILLISECOND, Script, TestResult, get_validator_id};
 
@@ -61,7 +61,7 @@ fn validator_catches_up_under_load_through_a_slow_downlink() -> TestResult {
     send_load(&mut script, 9)?;
     script.inject_fault(Fault::Start(node))?;
     send_load(&mut script, 20)?;
-    let height = script.get_status(node).map_or(0, |status| status.certified_height);
+    let height = script.get_status(node).map_or(Height(0), |status| status.certified_height);
     let lag = script.get_height(SLOW_SHARD) - height;
     assert!(lag <= 5, "the validator lags by {lag} blocks");
     script.finish()

@@ -2,7 +2,7 @@
 //! and check that the validator still serves another connection as fast as usual.
 
 use mojave_simulator::get_account_id;
-use mojave_types::{ClientMessage, Micros, Query, Refusal, ServerMessage, ShardId, Step};
+use mojave_types::{ClientMessage, Height, Micros, Query, Refusal, ServerMessage, ShardId, Step};
 use mojave_validator::PeerMessage;
 
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id};
@@ -111,13 +111,13 @@ fn flood_of_reads_at_a_distant_height_does_not_block_other_readers() -> TestResu
             send(
                 &mut script,
                 connection,
-                &ClientMessage::Read { id, height: 1 << 63, queries: queries.clone() },
+                &ClientMessage::Read { id, height: Height(1 << 63), queries: queries.clone() },
             );
         }
     }
     script.run_for(SECOND)?;
     assert!((2..100).all(|connection| script.list_raw_replies(connection).count() > 0));
-    send(&mut script, PAYER, &ClientMessage::Read { id: 0, height: 0, queries });
+    send(&mut script, PAYER, &ClientMessage::Read { id: 0, height: Height(0), queries });
     script.run_for(100 * MILLISECOND)?;
     assert!(matches!(script.list_raw_replies(PAYER).next(), Some(ServerMessage::Answers { .. })));
     script.finish()

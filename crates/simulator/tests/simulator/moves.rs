@@ -4,7 +4,7 @@ use mojave_byzantine::Behavior;
 use mojave_consensus::{GC_DEPTH, Message};
 use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, Role, Scenario, get_account_id};
 use mojave_sync::Subject;
-use mojave_types::{Answer, ClientMessage, Query, Refusal, ServerMessage, ShardId, Step};
+use mojave_types::{Answer, ClientMessage, Epoch, Query, Refusal, ServerMessage, ShardId, Step};
 use mojave_validator::PeerMessage;
 
 use crate::support::{SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id};
@@ -44,7 +44,7 @@ fn restart_of_every_validator_in_the_middle_of_the_switch_leaves_no_client_stran
         script.transfer(1, 6, 1)?;
         script.start_move(1, 1, 2);
         script.run_until("the epoch", |world| {
-            world.get_blocks(shard).last().is_some_and(|block| block.certificate.header.epoch == 1)
+            world.get_blocks(shard).last().is_some_and(|block| block.certificate.header.epoch == Epoch(1))
         })?;
         script.restart(0..12)?;
         script.transfer(1, 6, 1)?;

@@ -3,7 +3,7 @@
 use mojave_consensus::{GC_DEPTH, Message};
 use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, Scenario};
 use mojave_sync::Subject;
-use mojave_types::{ClientMessage, Round, ShardId};
+use mojave_types::{ClientMessage, Epoch, Height, Round, ShardId};
 use mojave_validator::PeerMessage;
 
 use crate::support::{SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id, share};
@@ -21,7 +21,7 @@ fn list_signed_rounds(message: &PeerMessage) -> Vec<Round> {
 #[test]
 fn floor_survives_a_restart_of_the_whole_committee() -> TestResult {
     let mut script = Script::start_quiet(1)?;
-    script.advance_rounds(3 * GC_DEPTH)?;
+    script.advance_rounds(Round(3 * GC_DEPTH))?;
     script.run_for(SECOND)?;
     let get_dag_bytes = |script: &Script| script.get_status(0).map(|status| status.dag_bytes);
     let dag_bytes = get_dag_bytes(&script);
@@ -36,7 +36,7 @@ fn floor_survives_a_restart_of_the_whole_committee() -> TestResult {
 fn validator_behind_by_over_twice_the_gc_depth_replays_the_logs_of_its_peers() -> TestResult {
     let mut script = Script::start_quiet(1)?;
     script.inject_fault(Fault::SetStopped(3, true))?;
-    script.advance_rounds(3 * GC_DEPTH)?;
+    script.advance_rounds(Round(3 * GC_DEPTH))?;
     script.inject_fault(Fault::SetStopped(3, false))?;
     script.wait_until_caught_up(3, 0)?;
     assert_eq!(script.get_count(Counter::StateSyncs), 0);
@@ -47,7 +47,7 @@ fn validator_behind_by_over_twice_the_gc_depth_replays_the_logs_of_its_peers() -
 fn restarts_during_and_right_after_a_state_sync_lose_nothing() -> TestResult {
     let mut script = Script::start(create_forgetful_scenario(1))?;
     script.inject_fault(Fault::SetStopped(3, true))?;
-    script.advance_rounds(3 * GC_DEPTH)?;
+    script.advance_rounds(Round(3 * GC_DEPTH))?;
     let (filter_count, chunk_count) = share(0);
     script.set_filter(move |_, _, message| {
         let PeerMessage::Sync(mojave_sync::Message::Data { subject: Subject::Snapshot(_), part, .. }) =
@@ -76,7 +76,7 @@ fn restarts_during_and_right_after_a_state_sync_lose_nothing() -> TestResult {
 
 #[test]
 fn fetch_of_a_vertex_ends_when_the_floor_passes_it() -> TestResult {
-    const MISSING_ROUND: Round = 3;
+    const MISSING_ROUND: u64 = 3;
     let mut script = Script::start(create_forgetful_scenario(1))?;
     let (filter_count, fetch_count) = share(0);
     let laggard = get_validator_id(0, 3);
@@ -84,7 +84,8 @@ fn fetch_of_a_vertex_ends_when_the_floor_passes_it() -> TestResult {
         let PeerMessage::Consensus(message) = message else { return true };
         let proposals = match message {
             Message::FetchVertices(ids) if from == laggard => {
-                *filter_count.borrow_mut() += ids.iter().filter(|id| id.round == MISSING_ROUND).count();
+                *filter_count.borrow_mut() +=
+                    ids.iter().filter(|id| id.round == Round(MISSING_ROUND)).count();
                 return true;
             }
             Message::Proposal(proposal) => std::slice::from_ref(proposal),
@@ -92,9 +93,9 @@ fn fetch_of_a_vertex_ends_when_the_floor_passes_it() -> TestResult {
             _ => return true,
         };
         let mut ids = proposals.iter().map(|proposal| proposal.vertex.id);
-        to != laggard || !ids.any(|id| id.round == MISSING_ROUND && id.author.0 == 0)
+        to != laggard || !ids.any(|id| id.round == Round(MISSING_ROUND) && id.author.0 == 0)
     });
-    script.advance_rounds(3 * GC_DEPTH)?;
+    script.advance_rounds(Round(3 * GC_DEPTH))?;
     script.wait_until_caught_up(3, 0)?;
     assert!(script.get_count(Counter::StateSyncs) > 0);
     assert!(fetch_count.replace(0) > 0);
@@ -113,7 +114,7 @@ fn backup_from_two_epochs_ago_does_not_bypass_recovery() -> TestResult {
         }
         true
     });
-    script.advance_rounds(20)?;
+    script.advance_rounds(Round(20))?;
     script.inject_fault(Fault::SaveBackup(3))?;
     script.move_bucket(2, 0, 1)?;
     script.transfer(2, 1, 7)?;
@@ -124,7 +125,7 @@ fn backup_from_two_epochs_ago_does_not_bypass_recovery() -> TestResult {
     script.inject_fault(Fault::Start(3))?;
     script.run_until("readiness", |world| world.is_ready(3))?;
     let status = script.get_status(3).ok_or("validator 3 is down")?;
-    assert_eq!((status.epoch, status.executed_height), (2, script.get_height(ShardId(0))));
+    assert_eq!((status.epoch, status.executed_height), (Epoch(2), script.get_height(ShardId(0))));
     script.inject_fault(Fault::SetStopped(0, true))?;
     script.transfer(2, 0, 1)?;
     assert!(signed_rounds.take().into_iter().min() > newest_round);
@@ -137,7 +138,7 @@ fn every_disk_of_an_idle_committee_is_replaced_after_its_logs_were_released() ->
     let mut script = Script::start(create_forgetful_scenario(1))?;
     let request = script.sign_transfer(1, 2, 7);
     script.settle(&request)?;
-    script.advance_rounds(2 * GC_DEPTH)?;
+    script.advance_rounds(Round(2 * GC_DEPTH))?;
     for node in 0..4 {
         script.run_for(60 * SECOND)?;
         script.replace_disk(node)?;
@@ -164,7 +165,7 @@ fn validator_that_gets_no_batch_and_no_report_of_its_deletion_syncs_its_state() 
     let request = script.sign_transfer(0, 1, 1);
     script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
     script.run_until("a state sync", |world| world.get_count(Counter::StateSyncs) > 0)?;
-    assert!(script.get_round(ShardId(0)) < GC_DEPTH, "the peers may have deleted the batch");
+    assert!(script.get_round(ShardId(0)) < Round(GC_DEPTH), "the peers may have deleted the batch");
     script.wait_until_caught_up(3, 0)?;
     script.finish()
 }
@@ -191,9 +192,12 @@ fn voter_that_lost_its_disk_is_ready_only_once_a_hidden_certificate_can_no_longe
     script.set_filter(move |from, to, _| from != author && to != author);
     script.replace_disk(0)?;
     let round = script.get_round(ShardId(0));
-    assert!(round > GC_DEPTH, "ready in round {round}, in which a vertex of round 1 can still be committed");
+    assert!(
+        round > Round(GC_DEPTH),
+        "ready in round {round}, in which a vertex of round 1 can still be committed"
+    );
     (1..6).try_for_each(|node| script.replace_disk(node))?;
-    assert_eq!(script.get_height(ShardId(0)), 0);
+    assert_eq!(script.get_height(ShardId(0)), Height(0));
 
     // The author links its vertex, and withholds the batch.
     script.set_filter(move |from, _, message| {
@@ -211,15 +215,15 @@ fn validator_that_gets_no_vertex_of_an_old_round_and_no_report_of_its_deletion_s
     scenario.parameters.snapshot_interval_entries = 1;
     let mut script = Script::start(scenario)?;
     script.inject_fault(Fault::SetStopped(3, true))?;
-    script.advance_rounds(GC_DEPTH + 10)?;
+    script.advance_rounds(Round(GC_DEPTH + 10))?;
     script.set_filter(|_, to, message| match message {
         PeerMessage::Consensus(
             Message::Progress { progress, .. }
             | Message::Rounds { progress, .. }
             | Message::FenceReply { progress, .. },
-        ) if to.index.0 == 3 && progress.oldest_round > 1 => false,
+        ) if to.index.0 == 3 && progress.oldest_round > Round(1) => false,
         PeerMessage::Consensus(Message::Vertices(evidence) | Message::Rounds { evidence, .. }) => {
-            to.index.0 != 3 || evidence.proposals.iter().all(|proposal| proposal.vertex.id.round > 1)
+            to.index.0 != 3 || evidence.proposals.iter().all(|proposal| proposal.vertex.id.round > Round(1))
         }
         _ => true,
     });

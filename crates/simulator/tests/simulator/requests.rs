@@ -5,8 +5,8 @@ use mojave_client::ClientError;
 use mojave_simulator::{Fault, INITIAL_BALANCE, Role, Scenario, get_account_id};
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    ClientMessage, EventId, Operation, Refusal, RejectCode, SeatChoice, SeatRange, ServerMessage, ShardId,
-    Status, TicketTerms,
+    ClientMessage, EventId, Height, Operation, Refusal, RejectCode, SeatChoice, SeatRange, ServerMessage,
+    ShardId, Status, TicketTerms,
 };
 
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id};
@@ -63,7 +63,7 @@ fn watch_on_a_pruned_request_ends_with_outcome_unknown() -> TestResult {
     script.set_filter(|from, to, _| from.shard == to.shard);
     script.submit(request.clone());
     script.run_for(10 * SECOND)?;
-    assert!(script.get_height(ShardId(0)) > 0 && script.get_result(request.request.key).is_none());
+    assert!(script.get_height(ShardId(0)) > Height(0) && script.get_result(request.request.key).is_none());
 
     script.transfer(1, 6, 1)?;
     let (key, account) = (request.request.key, get_account_id(1));

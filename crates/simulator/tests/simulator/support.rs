@@ -114,7 +114,7 @@ impl Script {
 
     /// Settles transfers inside bucket 0 until shard 0 has run `round_count` further rounds.
     pub fn advance_rounds(&mut self, round_count: Round) -> TestResult {
-        let last_round = self.get_round(ShardId(0)) + round_count;
+        let last_round = self.get_round(ShardId(0)) + round_count.0;
         while self.get_round(ShardId(0)) < last_round {
             self.transfer(0, 5, 1)?;
         }

@@ -129,7 +129,7 @@ impl BlockArchive for DiskArchive {
         if self.newest_positions.last().is_some_and(|newest| height <= newest.0) {
             return;
         }
-        let prefix = [height.to_le_bytes(), ledger_time_ms.to_le_bytes()];
+        let prefix = [height.0.to_le_bytes(), ledger_time_ms.to_le_bytes()];
         let position = self.records.append(&[&[prefix.as_flattened()], parts].concat());
         if self.groups.is_empty() || self.newest_positions.len() >= MAX_GROUP_BLOCK_COUNT {
             self.groups.push_back(Group {

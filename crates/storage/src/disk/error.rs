@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use mojave_types::FORMAT_VERSION;
+use mojave_types::DISK_VERSION;
 
 use super::system;
 
@@ -26,7 +26,7 @@ pub enum StorageError {
     WrongOwner { path: PathBuf, expected: String, actual: String },
     #[error("genesis store {path} was built for {actual}, not for {expected}")]
     WrongGenesisStore { path: PathBuf, expected: String, actual: String },
-    #[error("{path} has format version {actual}, but this program reads version {FORMAT_VERSION}")]
+    #[error("{path} has format version {actual}, but this program reads version {DISK_VERSION}")]
     UnsupportedVersion { path: PathBuf, actual: u16 },
 }
 

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{FORMAT_VERSION, decode, encode};
+use mojave_types::{DISK_VERSION, decode, encode};
 
 use super::error::{Context, Result, StorageError};
 
@@ -54,7 +54,7 @@ pub fn list_names(directory: &Path) -> Result<Vec<String>> {
 
 /// Returns a checksum, the format version and the encoding of `value`.
 pub fn seal_value(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    let body = encode(&(FORMAT_VERSION, value));
+    let body = encode(&(DISK_VERSION, value));
     [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
 }
 
@@ -66,7 +66,7 @@ pub fn unseal_value<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result<T>
         .and_then(|(_, body)| body.split_first_chunk())
         .ok_or_else(|| StorageError::damaged(path, "its checksum does not match"))?;
     let actual = u16::from_le_bytes(*version);
-    if actual != FORMAT_VERSION {
+    if actual != DISK_VERSION {
         return Err(StorageError::UnsupportedVersion { path: path.to_owned(), actual });
     }
     decode(body).map_err(|error| StorageError::damaged(path, error))

@@ -6,24 +6,26 @@ use mojave_types::storage::{BlockArchive, DiskCondition};
 use crate::fixture::{Fixture, flip_bit};
 
 fn create_block(height: Height) -> Vec<u8> {
-    height.to_le_bytes().repeat(5000)
+    height.0.to_le_bytes().repeat(5000)
 }
 
 /// Appends the even heights from 2 to 1200, which fill three segments. The time of a block is its height.
 fn append_blocks(archive: &mut dyn BlockArchive) {
-    (1..=600).for_each(|index| archive.append(2 * index, 2 * index, &[&create_block(2 * index)]));
+    (1..=600)
+        .for_each(|index| archive.append(Height(2 * index), 2 * index, &[&create_block(Height(2 * index))]));
 }
 
 fn list_heights(archive: &dyn BlockArchive) -> Vec<Height> {
-    std::iter::successors(archive.find_next_height(0), |height| archive.find_next_height(*height)).collect()
+    std::iter::successors(archive.find_next_height(Height(0)), |height| archive.find_next_height(*height))
+        .collect()
 }
 
 fn check_blocks(archive: &dyn BlockArchive) {
-    assert_eq!(list_heights(archive), (2..=1200).step_by(2).collect::<Vec<_>>());
+    assert_eq!(list_heights(archive), (2..=1200).step_by(2).map(Height).collect::<Vec<_>>());
     for height in 0..1203 {
         assert_eq!(
-            archive.read(height),
-            (height % 2 == 0 && (2..=1200).contains(&height)).then(|| create_block(height))
+            archive.read(Height(height)),
+            (height % 2 == 0 && (2..=1200).contains(&height)).then(|| create_block(Height(height)))
         );
     }
     assert_eq!(archive.find_next_height(Height::MAX), None);
@@ -33,14 +35,14 @@ fn check_blocks(archive: &dyn BlockArchive) {
 fn blocks_are_found_across_gaps_restarts_and_replays() {
     let fixture = Fixture::new();
     let mut archive = fixture.open().archive;
-    assert_eq!(archive.find_next_height(0), None);
+    assert_eq!(archive.find_next_height(Height(0)), None);
     append_blocks(&mut archive);
     check_blocks(&archive);
     archive.prepare_sync(0)();
     drop(archive);
     let mut archive = fixture.open().archive;
     append_blocks(&mut archive);
-    archive.append(1199, 0, &[b"old"]);
+    archive.append(Height(1199), 0, &[b"old"]);
     check_blocks(&archive);
 }
 
@@ -53,8 +55,8 @@ fn retention_deletes_only_old_blocks() {
     archive.prepare_sync(700)();
     drop(archive);
     let heights = list_heights(&fixture.open().archive);
-    assert!((100..=700).contains(&heights[0]));
-    assert_eq!(heights, (heights[0]..=1200).step_by(2).collect::<Vec<_>>());
+    assert!((100..=700).contains(&heights[0].0));
+    assert_eq!(heights, heights[0].iter_through(Height(1200)).step_by(2).collect::<Vec<_>>());
 }
 
 #[test]
@@ -67,5 +69,8 @@ fn a_damaged_block_is_missing_and_the_disk_is_not_lost() {
     flip_bit(&fixture.list_files("data/archive", "segment")[0], 1000);
     let directory = fixture.open();
     assert_eq!(directory.condition, DiskCondition::Intact);
-    assert_eq!((directory.archive.read(2), directory.archive.read(4)), (None, Some(create_block(4))));
+    assert_eq!(
+        (directory.archive.read(Height(2)), directory.archive.read(Height(4))),
+        (None, Some(create_block(Height(4))))
+    );
 }

@@ -2,6 +2,7 @@
 
 use mojave_storage::RowStore;
 use mojave_storage::memory::MemoryDisk;
+use mojave_types::Height;
 use mojave_types::storage::{BlockArchive, DiskCondition, Log, Partition};
 
 use crate::fixture::{count_rows, create_run, list_records};
@@ -16,9 +17,9 @@ fn a_crash_keeps_exactly_the_completed_syncs() {
     directory.log.append(&[b"c"]);
     assert!(disk.has_pending_sync() && disk.complete_sync() && !disk.has_pending_sync());
     directory.log.request_sync();
-    directory.archive.append(1, 0, &[b"synced"]);
+    directory.archive.append(Height(1), 0, &[b"synced"]);
     let sync_archive = directory.archive.prepare_sync(0);
-    directory.archive.append(2, 0, &[b"unsynced"]);
+    directory.archive.append(Height(2), 0, &[b"unsynced"]);
     sync_archive();
 
     let mut copy = disk.clone();
@@ -28,8 +29,8 @@ fn a_crash_keeps_exactly_the_completed_syncs() {
     let directory = disk.open();
     assert_eq!(list_records(&directory.log), [b"a"]);
     assert_eq!(
-        (directory.archive.find_next_height(0), directory.archive.find_next_height(1)),
-        (Some(1), None)
+        (directory.archive.find_next_height(Height(0)), directory.archive.find_next_height(Height(1))),
+        (Some(Height(1)), None)
     );
 }
 

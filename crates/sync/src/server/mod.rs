@@ -281,13 +281,13 @@ impl Server {
 
     /// Reports the exports whose snapshot is damaged, or was skipped by a state sync.
     fn report_lost_exports(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
-        let flushed_height = catalog.get_flushed().map_or(0, |record| record.scope.height);
+        let flushed_height = catalog.get_flushed().map_or(Height(0), |record| record.scope.height);
         for (&id, export) in &mut self.exports {
             let is_lost = export.height < flushed_height && !catalog.snapshots.contains_key(&export.height)
                 || self.sources.get(&Subject::Move(id)).is_some_and(Source::has_failed);
             if is_lost && export.needs_loss_report && !export.has_reported_loss {
                 export.has_reported_loss = true;
-                tracing::warn!(%id, height = export.height, "the snapshot of an exported bucket is lost");
+                tracing::warn!(%id, height = %export.height, "the snapshot of an exported bucket is lost");
                 outbox.push(Output::Attest(Attestation::ExportLost { id }));
             }
         }

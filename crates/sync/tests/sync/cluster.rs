@@ -114,7 +114,8 @@ impl Cluster {
             seed: self.rng.random(),
         };
         let service = SyncService::open(config, store.clone(), self.now);
-        let flushed_height = service.get_certificate().map_or(0, |certificate| certificate.header.height);
+        let flushed_height =
+            service.get_certificate().map_or(Height(0), |certificate| certificate.header.height);
         let node = Node {
             disk,
             store,
@@ -166,7 +167,7 @@ impl Cluster {
             service.flush(
                 changes,
                 certificate,
-                LogPosition(100 * height),
+                LogPosition(100 * height.0),
                 &pinned_heights,
                 Box::new(|| {}),
                 now,

@@ -2,7 +2,7 @@
 
 use mojave_sync::Tuning;
 use mojave_types::storage::Partition;
-use mojave_types::{Attestation, ManifestId, MoveId, MoveTask, ValidatorId, ValidatorSet};
+use mojave_types::{Attestation, Height, ManifestId, MoveId, MoveTask, ValidatorId, ValidatorSet};
 
 use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, create_uniform_tuning, get_id};
 use crate::rows::{Flush, Rows, create_rows, read_partition};
@@ -13,19 +13,22 @@ pub struct Exports(Vec<(ManifestId, Rows)>);
 impl Exports {
     pub fn new(cluster: &mut Cluster, row_counts: &[u64]) -> Self {
         let partitions: Vec<_> = (0..row_counts.len() as u32).map(Partition).collect();
-        let mut flush = Flush { pinned_heights: vec![1], ..Flush::new(1, &partitions, 0) };
+        let mut flush = Flush { pinned_heights: vec![Height(1)], ..Flush::new(Height(1), &partitions, 0) };
         flush.rows = partitions
             .iter()
             .zip(row_counts)
             .flat_map(|(partition, count)| create_rows(*partition, *count, 1))
             .collect();
         let sources = cluster.list_members(SOURCE);
-        cluster.set_tasks(&sources, 1, &Self::list_export_tasks(row_counts.len(), true));
+        cluster.set_tasks(&sources, Height(1), &Self::list_export_tasks(row_counts.len(), true));
         cluster.flush_all(&sources, &flush);
         let store = cluster.get_node(sources[0]).store.clone();
         let rows: Vec<_> = partitions.iter().map(|partition| read_partition(&*store, *partition)).collect();
         // The source keeps changing the buckets.
-        cluster.flush_all(&sources, &Flush { pinned_heights: vec![1], ..Flush::new(2, &partitions, 15) });
+        cluster.flush_all(
+            &sources,
+            &Flush { pinned_heights: vec![Height(1)], ..Flush::new(Height(2), &partitions, 15) },
+        );
         cluster.run_until(Cluster::is_idle);
 
         let sort_attestations = |id: &ValidatorId| {
@@ -48,7 +51,7 @@ impl Exports {
             id: MoveId(index),
             destination: DESTINATION,
             partition: Partition(index),
-            height: 1,
+            height: Height(1),
             needs_attestation,
             needs_loss_report: true,
         };
@@ -88,7 +91,7 @@ impl Exports {
     }
 
     pub fn stage(&self, cluster: &mut Cluster, ids: &[ValidatorId]) {
-        cluster.set_tasks(ids, 5, &self.list_stage_tasks(false));
+        cluster.set_tasks(ids, Height(5), &self.list_stage_tasks(false));
         self.wait_for_staging(cluster, ids);
     }
 }
@@ -135,7 +138,7 @@ fn staging_completes_with_zero_and_huge_timers() {
         let exports = Exports::new(&mut cluster, &[200, 3]);
         cluster.corrupt_ids.insert(get_id(SOURCE, 0));
         let destinations = cluster.list_members(DESTINATION);
-        cluster.set_tasks(&destinations, 5, &exports.list_stage_tasks(true));
+        cluster.set_tasks(&destinations, Height(5), &exports.list_stage_tasks(true));
         exports.wait_for_staging(&mut cluster, &destinations);
     }
 }
@@ -163,7 +166,7 @@ fn small_buckets_come_from_one_source_and_a_laggard_gets_them_from_its_committee
         cluster.restart_node(*id);
     }
     cluster.silent_ids.extend(cluster.list_members(SOURCE));
-    cluster.set_tasks(&[*laggard], 5, &exports.list_stage_tasks(true));
+    cluster.set_tasks(&[*laggard], Height(5), &exports.list_stage_tasks(true));
     exports.wait_for_staging(&mut cluster, &[*laggard]);
 }
 
@@ -174,11 +177,11 @@ fn staging_resumes_after_a_crash_at_any_step() {
     for step_count in [usize::MAX].into_iter().chain(1..) {
         let mut cluster = Cluster::new(4, create_tuning(), 1);
         let exports = Exports::new(&mut cluster, &[150, 2]);
-        cluster.set_tasks(&[id], 5, &exports.list_stage_tasks(true));
+        cluster.set_tasks(&[id], Height(5), &exports.list_stage_tasks(true));
         assert!(cluster.get_node(id).service.is_execution_blocked());
         let has_finished = cluster.run_steps_until(step_count, |cluster| exports.has_attested(cluster, id));
         cluster.restart_node(id);
-        cluster.set_tasks(&[id], 5, &exports.list_stage_tasks(true));
+        cluster.set_tasks(&[id], Height(5), &exports.list_stage_tasks(true));
         exports.wait_for_staging(&mut cluster, &[id]);
         let sent_count = cluster.count_chunks_sent_to(id);
         let expected_count = *chunk_count.get_or_insert(sent_count);
@@ -197,11 +200,11 @@ fn restarted_sources_serve_the_pinned_snapshot() {
     for height in 3..7 {
         cluster.flush_all(
             &sources,
-            &Flush { pinned_heights: vec![1], ..Flush::new(height, &[Partition(0)], 50) },
+            &Flush { pinned_heights: vec![Height(1)], ..Flush::new(Height(height), &[Partition(0)], 50) },
         );
     }
     sources.iter().for_each(|id| cluster.restart_node(*id));
-    cluster.set_tasks(&sources, 6, &Exports::list_export_tasks(1, false));
+    cluster.set_tasks(&sources, Height(6), &Exports::list_export_tasks(1, false));
     exports.stage(&mut cluster, &[get_id(DESTINATION, 0)]);
     assert!(cluster.get_node(sources[0]).attestations.is_empty());
 }
@@ -211,12 +214,12 @@ fn the_rate_limit_applies_until_the_bucket_is_required() {
     let mut cluster = Cluster::new(4, Tuning { max_staging_bytes_per_s: 10_000, ..create_tuning() }, 1);
     let exports = Exports::new(&mut cluster, &[1000]);
     let id = get_id(DESTINATION, 0);
-    cluster.set_tasks(&[id], 5, &exports.list_stage_tasks(false));
+    cluster.set_tasks(&[id], Height(5), &exports.list_stage_tasks(false));
     cluster.run_for(5 * SECOND);
     assert!((20..50).contains(&cluster.count_chunks_sent_to(id)));
     assert!(!cluster.get_node(id).service.is_execution_blocked());
     let start = cluster.now;
-    cluster.set_tasks(&[id], 6, &exports.list_stage_tasks(true));
+    cluster.set_tasks(&[id], Height(6), &exports.list_stage_tasks(true));
     exports.wait_for_staging(&mut cluster, &[id]);
     assert!(cluster.now - start < 2 * SECOND);
 }
@@ -228,13 +231,13 @@ fn a_laggard_gets_the_unmodified_bucket_from_its_restarted_committee() {
     let members = cluster.list_members(DESTINATION);
     let (laggard, others) = members.split_first().unwrap();
     exports.stage(&mut cluster, others);
-    cluster.set_tasks(others, 6, &[]);
-    cluster.flush_all(others, &Flush::new(6, &[Partition::for_move(MoveId(0))], 100));
+    cluster.set_tasks(others, Height(6), &[]);
+    cluster.flush_all(others, &Flush::new(Height(6), &[Partition::for_move(MoveId(0))], 100));
     others.iter().for_each(|id| cluster.restart_node(*id));
     cluster.silent_ids.extend(cluster.list_members(SOURCE));
     cluster.corrupt_ids.insert(others[0]);
 
-    cluster.set_tasks(&[*laggard], 5, &exports.list_stage_tasks(true));
+    cluster.set_tasks(&[*laggard], Height(5), &exports.list_stage_tasks(true));
     exports.wait_for_staging(&mut cluster, &[*laggard]);
     assert_eq!(cluster.get_node(*laggard).replacement_count, 0);
 }
@@ -247,14 +250,14 @@ fn a_laggard_syncs_past_a_bucket_that_nobody_serves() {
     let (laggard, others) = members.split_first().unwrap();
     let partition = Partition::for_move(MoveId(0));
     exports.stage(&mut cluster, others);
-    cluster.set_tasks(others, 6, &[]);
+    cluster.set_tasks(others, Height(6), &[]);
     for height in 6..9 {
         cluster.run_for(20 * SECOND);
-        cluster.flush_all(others, &Flush::new(height, &[partition], 100));
+        cluster.flush_all(others, &Flush::new(Height(height), &[partition], 100));
     }
     cluster.silent_ids.extend(cluster.list_members(SOURCE));
 
-    cluster.set_tasks(&[*laggard], 5, &exports.list_stage_tasks(true));
+    cluster.set_tasks(&[*laggard], Height(5), &exports.list_stage_tasks(true));
     cluster.run_until(|cluster| cluster.get_node(*laggard).replacement_count == 1);
     assert!(!cluster.get_node(*laggard).service.is_execution_blocked());
     let read_bucket = |id: ValidatorId| read_partition(&*cluster.get_node(id).store, partition);
@@ -271,7 +274,7 @@ fn a_bucket_that_nobody_serves_does_not_keep_the_download_budget_from_a_required
         (*source, *is_required) = (DESTINATION, false);
     }
     let id = get_id(DESTINATION, 0);
-    cluster.set_tasks(&[id], 5, &tasks);
+    cluster.set_tasks(&[id], Height(5), &tasks);
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.get_node(id).attestations, [Attestation::Staged { id: MoveId(1) }]);
     assert!(!cluster.get_node(id).service.is_execution_blocked());
@@ -289,7 +292,7 @@ fn a_required_bucket_comes_from_its_last_holder_while_other_sources_refuse_it_in
             cluster.nodes.get_mut(&id).unwrap().disk.wipe();
             cluster.restart_node(id);
         }
-        cluster.set_tasks(&[laggard], 5, &exports.list_stage_tasks(true));
+        cluster.set_tasks(&[laggard], Height(5), &exports.list_stage_tasks(true));
         assert!(cluster.get_node(laggard).service.is_execution_blocked());
         cluster.run_for(30 * SECOND);
         assert!(!cluster.get_node(laggard).service.is_execution_blocked());
@@ -300,8 +303,8 @@ fn a_required_bucket_comes_from_its_last_holder_while_other_sources_refuse_it_in
 fn backup_exporters_flush_and_attest_only_after_their_delay() {
     let mut cluster = Cluster::new(4, create_tuning(), 1);
     let sources = cluster.list_members(SOURCE);
-    cluster.set_tasks(&sources, 1, &Exports::list_export_tasks(1, true));
-    let flush = Flush { pinned_heights: vec![1], ..Flush::new(1, &[Partition(0)], 5) };
+    cluster.set_tasks(&sources, Height(1), &Exports::list_export_tasks(1, true));
+    let flush = Flush { pinned_heights: vec![Height(1)], ..Flush::new(Height(1), &[Partition(0)], 5) };
     sources.iter().for_each(|id| cluster.flush(*id, &flush));
     let count_attestations = |cluster: &Cluster| -> Vec<usize> {
         sources.iter().map(|id| cluster.get_node(*id).attestations.len()).collect()
@@ -323,7 +326,7 @@ fn small_buckets_are_downloaded_from_their_exporters_in_equal_shares() {
         }
     }
     let destinations = cluster.list_members(DESTINATION);
-    cluster.set_tasks(&destinations, 5, &tasks);
+    cluster.set_tasks(&destinations, Height(5), &tasks);
     exports.wait_for_staging(&mut cluster, &destinations);
     assert!(cluster.sent_parts.iter().all(|(from, to, _)| from.index.0 == [1, 3][to.index.index() % 2]));
 }

@@ -56,8 +56,10 @@ impl Flush {
     /// Rewrites `row_count` rows in each of `partitions` and in the shard's partition.
     pub fn new(height: Height, partitions: &[Partition], row_count: u64) -> Self {
         let live_partitions = [partitions, &[Partition::SHARD]].concat();
-        let rows =
-            live_partitions.iter().flat_map(|partition| create_rows(*partition, row_count, height)).collect();
+        let rows = live_partitions
+            .iter()
+            .flat_map(|partition| create_rows(*partition, row_count, height.0))
+            .collect();
         Self { height, rows, live_partitions, dropped_partitions: Vec::new(), pinned_heights: Vec::new() }
     }
 }

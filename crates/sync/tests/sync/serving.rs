@@ -1,7 +1,7 @@
 //! The limits on what a peer can make a validator do.
 
 use mojave_sync::{Message, Output, Part, Subject, Tuning};
-use mojave_types::{MoveId, ValidatorId};
+use mojave_types::{Height, MoveId, ValidatorId};
 
 use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, get_id};
 use crate::moves::Exports;
@@ -18,8 +18,8 @@ fn requests_of_the_wrong_shard_or_for_unknown_parts_are_answered_without_a_job()
     let (member, stranger, now) = (get_id(SOURCE, 1), get_id(DESTINATION, 0), cluster.now);
     let service = &mut cluster.nodes.get_mut(&get_id(SOURCE, 0)).unwrap().service;
     for (from, subject, part) in [
-        (stranger, Subject::Snapshot(2), Part::Manifest),
-        (member, Subject::Snapshot(u64::MAX), Part::Manifest),
+        (stranger, Subject::Snapshot(Height(2)), Part::Manifest),
+        (member, Subject::Snapshot(Height::MAX), Part::Manifest),
         (member, Subject::Move(MoveId(0)), Part::Manifest),
         (stranger, Subject::Move(MoveId(u32::MAX)), Part::Manifest),
         (stranger, Subject::Move(MoveId(0)), Part::Chunk(u32::MAX)),
@@ -30,7 +30,7 @@ fn requests_of_the_wrong_shard_or_for_unknown_parts_are_answered_without_a_job()
             matches!(&service.take_outputs()[..], [Output::Send { message, .. }] if *message == expected)
         );
         service.handle_message(from, Message::Data { subject, part, bytes: vec![1] }, now);
-        service.handle_message(stranger, Message::GetOffers { above: 0, is_renewal: false }, now);
+        service.handle_message(stranger, Message::GetOffers { above: Height(0), is_renewal: false }, now);
         assert!(service.take_outputs().is_empty());
     }
 }
@@ -56,12 +56,12 @@ fn a_peer_keeps_a_snapshot_and_its_log_only_for_a_bounded_time() {
     let mut cluster = Cluster::new(4, tuning, 1);
     let (server, peer) = (get_id(SOURCE, 0), get_id(SOURCE, 1));
     for height in 1..12 {
-        cluster.flush_all(&[server], &Flush::new(height, &[], 5));
+        cluster.flush_all(&[server], &Flush::new(Height(height), &[], 5));
         deliver(
             &mut cluster,
             peer,
             server,
-            Message::Request { subject: Subject::Snapshot(1), part: Part::Manifest },
+            Message::Request { subject: Subject::Snapshot(Height(1)), part: Part::Manifest },
         );
         cluster.run_for(10 * SECOND);
         let node = cluster.get_node(server);

@@ -2,7 +2,7 @@
 
 use mojave_sync::{Message, Offer, Tuning};
 use mojave_types::storage::Partition;
-use mojave_types::{ManifestId, MoveId, ValidatorId};
+use mojave_types::{Height, ManifestId, MoveId, ValidatorId};
 
 use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, create_uniform_tuning, get_id};
 use crate::moves::Exports;
@@ -16,11 +16,11 @@ const OLD_PARTITION: Partition = Partition(3);
 fn create_cluster(committee_size: u8, tuning: Tuning, seed: u64) -> (Cluster, ValidatorId) {
     let mut cluster = Cluster::new(committee_size, tuning, seed);
     let members = cluster.list_members(DESTINATION);
-    cluster.flush_all(&members, &Flush::new(1, &[PARTITIONS[0], OLD_PARTITION], 10));
+    cluster.flush_all(&members, &Flush::new(Height(1), &[PARTITIONS[0], OLD_PARTITION], 10));
     for height in 2..=3 {
         cluster.flush_all(
             &members[1..],
-            &Flush { dropped_partitions: vec![OLD_PARTITION], ..Flush::new(height, &PARTITIONS, 40) },
+            &Flush { dropped_partitions: vec![OLD_PARTITION], ..Flush::new(Height(height), &PARTITIONS, 40) },
         );
     }
     (cluster, members[0])
@@ -82,7 +82,8 @@ fn a_crash_at_any_step_leaves_the_old_or_the_new_state_and_the_download_resumes(
         let has_finished =
             cluster.run_steps_until(step_count, |cluster| cluster.get_node(laggard).replacement_count == 1);
         cluster.restart_node(laggard);
-        let expected = if cluster.get_node(laggard).flushed_height == 1 { old_state } else { new_state };
+        let expected =
+            if cluster.get_node(laggard).flushed_height == Height(1) { old_state } else { new_state };
         assert_eq!(read_state(&cluster, laggard), expected);
         sync_to_newest(&mut cluster, laggard);
         let sent_count = cluster.count_chunks_sent_to(laggard);
@@ -105,7 +106,7 @@ fn a_download_outlasts_many_flushes_of_its_sources_and_they_keep_its_log() {
     let mut height = 3;
     while cluster.get_node(laggard).replacement_count == 0 {
         height += 1;
-        cluster.flush_all(peers, &Flush::new(height, &PARTITIONS, 40));
+        cluster.flush_all(peers, &Flush::new(Height(height), &PARTITIONS, 40));
         cluster.run_for(SECOND);
     }
     assert!(height > 15);
@@ -122,7 +123,7 @@ fn a_snapshot_that_its_sources_lose_is_abandoned_for_a_newer_one() {
     cluster.silent_ids.insert(laggard);
     cluster.run_for(SECOND / 10);
     peers.iter().for_each(|id| cluster.restart_node(*id));
-    (4..7).for_each(|height| cluster.flush_all(peers, &Flush::new(height, &PARTITIONS, 20)));
+    (4..7).for_each(|height| cluster.flush_all(peers, &Flush::new(Height(height), &PARTITIONS, 20)));
     cluster.silent_ids.clear();
     sync_to_newest(&mut cluster, laggard);
     assert_eq!(cluster.get_node(laggard).replacement_count, 1);
@@ -143,7 +144,7 @@ fn a_synced_validator_vouches_for_the_same_manifest() {
 fn the_search_ends_without_a_newer_snapshot_or_when_execution_advances() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
     start_sync(&mut cluster, laggard);
-    cluster.set_tasks(&[laggard], 2, &[]);
+    cluster.set_tasks(&[laggard], Height(2), &[]);
     start_sync(&mut cluster, get_id(DESTINATION, 1));
     cluster.run_until(Cluster::is_idle);
     assert!(cluster.nodes.values().all(|node| node.replacement_count == 0 && !node.service.is_syncing()));
@@ -154,10 +155,13 @@ fn offers_need_a_valid_certificate_and_f_plus_one_members() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
     cluster.silent_ids.insert(laggard);
     start_sync(&mut cluster, laggard);
-    let (valid, foreign, old) =
-        (cluster.certify(DESTINATION, 9), cluster.certify(SOURCE, 9), cluster.certify(DESTINATION, 1));
+    let (valid, foreign, old) = (
+        cluster.certify(DESTINATION, Height(9)),
+        cluster.certify(SOURCE, Height(9)),
+        cluster.certify(DESTINATION, Height(1)),
+    );
     let mut forged = valid.clone();
-    forged.header.height = 10;
+    forged.header.height = Height(10);
     let members = [get_id(DESTINATION, 1), get_id(DESTINATION, 2)];
     for (certificate, senders, is_accepted) in [
         (forged, members, false),
@@ -179,9 +183,9 @@ fn offers_need_a_valid_certificate_and_f_plus_one_members() {
 #[test]
 fn a_late_flush_of_the_old_executor_does_not_touch_the_new_state() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
-    cluster.call(laggard, |service, now| service.start_state_sync(2, now));
+    cluster.call(laggard, |service, now| service.start_state_sync(Height(2), now));
     cluster.run_until(|cluster| cluster.get_node(laggard).service.is_replacing_store());
-    cluster.flush(laggard, &Flush::new(2, &PARTITIONS, 40));
+    cluster.flush(laggard, &Flush::new(Height(2), &PARTITIONS, 40));
     cluster.run_until(Cluster::is_idle);
     assert_eq!(read_state(&cluster, laggard), read_state(&cluster, get_id(DESTINATION, 1)));
     assert_eq!(cluster.get_node(laggard).service.count_pending_flushes(), 0);
@@ -191,7 +195,7 @@ fn a_late_flush_of_the_old_executor_does_not_touch_the_new_state() {
 fn a_bucket_that_was_staged_before_a_state_sync_is_staged_again() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
     let exports = Exports::new(&mut cluster, &[100]);
-    cluster.set_tasks(&[laggard], 1, &exports.list_stage_tasks(false));
+    cluster.set_tasks(&[laggard], Height(1), &exports.list_stage_tasks(false));
     exports.wait_for_staging(&mut cluster, &[laggard]);
     sync_to_newest(&mut cluster, laggard);
     assert!(read_partition(&*cluster.get_node(laggard).store, Partition::for_move(MoveId(0))).is_empty());
@@ -204,11 +208,11 @@ fn peers_that_leased_different_snapshots_offer_their_newest_without_waiting_for_
     let (mut cluster, laggard) = create_cluster(4, Tuning { stall_timeout: u64::MAX, ..create_tuning() }, 1);
     let (early_peer, late_peer) = (get_id(DESTINATION, 1), get_id(DESTINATION, 2));
     cluster.silent_ids.insert(get_id(DESTINATION, 3));
-    (4..6).for_each(|height| cluster.flush_all(&[early_peer], &Flush::new(height, &PARTITIONS, 20)));
+    (4..6).for_each(|height| cluster.flush_all(&[early_peer], &Flush::new(Height(height), &PARTITIONS, 20)));
     start_sync(&mut cluster, laggard);
     cluster.run_for(SECOND / 4);
-    (4..6).for_each(|height| cluster.flush_all(&[late_peer], &Flush::new(height, &PARTITIONS, 20)));
+    (4..6).for_each(|height| cluster.flush_all(&[late_peer], &Flush::new(Height(height), &PARTITIONS, 20)));
     assert!(!cluster.get_node(laggard).service.is_execution_blocked());
     cluster.run_for(30 * SECOND);
-    assert_eq!(cluster.get_node(laggard).flushed_height, 5);
+    assert_eq!(cluster.get_node(laggard).flushed_height, Height(5));
 }

@@ -56,15 +56,15 @@ pub struct Chain {
 
 impl ShardChain {
     pub fn get_height(&self) -> Height {
-        self.blocks.len() as Height
+        Height(self.blocks.len() as u64)
     }
 
     pub fn get_height_at(&self, time: Micros) -> Height {
-        self.blocks.partition_point(|block| block.received_at <= time) as Height
+        Height(self.blocks.partition_point(|block| block.received_at <= time) as u64)
     }
 
     pub fn count_entries(&self, start: Micros, end: Micros) -> u64 {
-        let blocks = &self.blocks[self.get_height_at(start) as usize..self.get_height_at(end) as usize];
+        let blocks = &self.blocks[self.get_height_at(start).0 as usize..self.get_height_at(end).0 as usize];
         blocks.iter().map(|block| u64::from(block.entry_count)).sum()
     }
 }

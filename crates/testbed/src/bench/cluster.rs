@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_network::LinkEmulation;
 use mojave_node::deployment::HostsFile;
-use mojave_types::{FORMAT_VERSION, Micros, Network, ValidatorId};
+use mojave_types::{DOCUMENT_VERSION, Micros, Network, ValidatorId};
 
 use super::recording::{Recording, check_files, list_files, read_file};
 use super::run::Run;
@@ -116,7 +116,7 @@ impl ClusterBench<'_> {
         has_dedicated_observer: bool,
     ) -> PartHeader {
         PartHeader {
-            format_version: FORMAT_VERSION,
+            format_version: DOCUMENT_VERSION,
             network_id: network.id,
             start_at,
             expected_request_count: self.workload.estimate_request_count() as u64,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_types::{
-    BucketId, CONTROL_SHARD, Micros, Network, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    BucketId, CONTROL_SHARD, Height, Micros, Network, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
 use super::follower::Follower;
@@ -314,7 +314,7 @@ impl FaultInjector {
         for shard in network.shards() {
             let get_height =
                 |index| context.monitor.views[&ValidatorId { shard, index }].status.certified_height;
-            let max_height = members.iter().map(get_height).max().unwrap_or(0);
+            let max_height = members.iter().map(get_height).max().unwrap_or(Height(0));
             let is_affected = |index: ValidatorIndex, is_relevant: fn(FaultKind) -> bool| {
                 self.records.iter().filter(|record| is_relevant(record.fault.kind)).any(|record| {
                     let affected = if record.is_active() { &record.validators } else { &record.recovering };

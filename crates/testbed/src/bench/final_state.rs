@@ -57,7 +57,7 @@ pub fn read_final_state(
 
 fn read_all(client: &Client, queries: Vec<Query>, clock: Clock) -> Result<(History, Vec<Height>)> {
     let mut history = History::default();
-    let mut heights = vec![0; client.network().shard_count()];
+    let mut heights = vec![Height(0); client.network().shard_count()];
     let mut queries = queries.into_iter();
     let mut in_flight: VecDeque<(Micros, Query, Pending<ReadResult>)> = VecDeque::new();
     loop {

@@ -178,7 +178,7 @@ fn follow_blocks(
             }
             if cursor.asked_at.is_none() {
                 let first_height = lock(&shared.chain).shards[shard.index()].get_height() + 1;
-                let frame = encode(&ClientMessage::GetBlocks { id: first_height, first_height });
+                let frame = encode(&ClientMessage::GetBlocks { id: first_height.0, first_height });
                 endpoint.send(
                     Peer::Validator(ValidatorId { shard, index: cursor.source }),
                     Lane::Data,

@@ -245,7 +245,7 @@ fn list_faults(recording: &Recording) -> Vec<FaultReport> {
 fn list_shards(network: &Network, recording: &Recording, gaps_ms: &[u32]) -> Vec<ShardReport> {
     let describe_shard = |(shard, chain): (ShardId, &ShardChain)| ShardReport {
         shard,
-        blocks: chain.get_height(),
+        blocks: chain.get_height().0,
         entries: chain.count_entries(0, Micros::MAX),
         cpu_s: recording
             .usage

@@ -10,8 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use mojave_crypto::Digest;
-use mojave_types::{AccountId, Amount, FORMAT_VERSION, RequestId, hash_value};
+use mojave_types::{AccountId, Amount, RequestId, hash_value};
 use serde::{Deserialize, Serialize};
+
+/// The format of a payout journal.
+const JOURNAL_VERSION: u16 = 1;
 
 /// Identifies a payment by its recipient and a number. It leaves out the amount and the line, so that editing or
 /// sorting the file does not pay a recipient again.
@@ -66,7 +69,7 @@ impl Journal {
             }
         } else {
             journal.append(&Line::Batch {
-                format_version: FORMAT_VERSION,
+                format_version: JOURNAL_VERSION,
                 network,
                 sender,
                 id: new_batch_id,
@@ -91,10 +94,10 @@ impl Journal {
     }
 
     fn read_batch(&mut self, line: &str, expected_network: Digest, expected_sender: AccountId) -> Result<()> {
-        let Ok(Line::Batch { format_version: FORMAT_VERSION, network, sender, id }) =
+        let Ok(Line::Batch { format_version: JOURNAL_VERSION, network, sender, id }) =
             serde_json::from_str(line)
         else {
-            bail!("its first line is not a batch of format version {FORMAT_VERSION}");
+            bail!("its first line is not a batch of format version {JOURNAL_VERSION}");
         };
         ensure!(
             network == expected_network,

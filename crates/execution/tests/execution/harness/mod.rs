@@ -134,7 +134,7 @@ impl TestNetwork {
         let state = &mut self.shards[usize::from(shard)];
         for commit in &state.commits[state.secondary.count_commits()..] {
             for block in state.secondary.execute(commit, &self.exports) {
-                let expected = &state.blocks[block.header.height as usize - 1];
+                let expected = &state.blocks[block.header.height.0 as usize - 1];
                 assert_eq!(block.header, expected.header);
                 assert_eq!((&block.refusals, &block.sent), (&expected.refusals, &expected.sent));
             }

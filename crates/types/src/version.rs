@@ -1,0 +1,85 @@
+//! The independent versions of documents, disks, connections and the protocol.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::PublicKey;
+use serde::{Deserialize, Serialize};
+
+/// The `format_version` of the files that users keep, such as genesis and key files.
+pub const DOCUMENT_VERSION: u16 = 1;
+/// The layout of a validator's data directory. An older directory is migrated on start.
+pub const DISK_VERSION: u16 = 1;
+/// The message formats that this release speaks. A connection uses the highest that both ends support.
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 2..=2;
+
+/// Selects every rule that decides the contents or the order of blocks. It is replicated state.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ProtocolVersion(pub u16);
+
+impl ProtocolVersion {
+    /// The rules of release 0.1.0.
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The highest version that this release supports. New networks start with it.
+    pub const LATEST: Self = Self(PROTOCOL_CONFIGS.len() as u16);
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns the rules of this version, or `None` if this release does not support it.
+    pub fn find_config(self) -> Option<&'static ProtocolConfig> {
+        PROTOCOL_CONFIGS.get(usize::from(self.0).checked_sub(1)?)
+    }
+
+    /// Returns the rules of a version that was checked with [`Self::find_config`].
+    pub fn get_config(self) -> &'static ProtocolConfig {
+        self.find_config().expect("an unsupported protocol version is never activated")
+    }
+}
+
+impl Default for ProtocolVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for ProtocolVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The rules that differ between protocol versions. Code tests these fields, never a version number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProtocolConfig {
+    pub version: ProtocolVersion,
+}
+
+/// Indexed by version, from 1. The entry of a released version never changes.
+const PROTOCOL_CONFIGS: &[ProtocolConfig] =
+    &[ProtocolConfig { version: ProtocolVersion::V1 }, ProtocolConfig { version: ProtocolVersion::V2 }];
+
+/// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SystemConfig {
+    pub protocol_version: ProtocolVersion,
+    /// The keys of revoked client credentials, each with the ledger time in milliseconds at which it is forgotten.
+    pub revoked_credentials: BTreeMap<PublicKey, u64>,
+}
