@@ -21,7 +21,7 @@ use mojave_crypto::SecretKey;
 use mojave_types::{
     ClientId, ClientMessage, Micros, Network, ServerMessage, ShardId, ValidatorId, ValidatorSet,
 };
-use mojave_validator::{Effect, PeerMessage};
+use mojave_validator::{Config, Effect, PeerMessage};
 pub use mutate_messages::mutate_bytes;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,12 @@ pub struct Adversary {
 }
 
 impl Adversary {
+    /// Wraps the validator that was opened with `config`.
+    pub fn from_config(behavior: Behavior, config: &Config) -> Self {
+        let seed = config.seed.iter().fold(0_u64, |seed, byte| seed.rotate_left(8) ^ u64::from(*byte));
+        Self::new(behavior, config.network.clone(), config.id, config.secret_key.clone(), seed)
+    }
+
     pub fn new(
         behavior: Behavior,
         network: Arc<Network>,

@@ -9,11 +9,13 @@ mod hex_bytes;
 mod merkle;
 mod multi_proof;
 mod signature;
+mod work;
 
 pub use hash::{Digest, hash_bulk, hash_parts};
 pub use merkle::{MerklePath, MerkleTree, hash_leaf, hash_leaves};
 pub use multi_proof::{MultiProof, PartialTree};
 pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature, VerificationBackend};
+pub use work::Work;
 
 #[doc(hidden)]
 pub use {hex, serde};

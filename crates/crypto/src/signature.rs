@@ -11,7 +11,7 @@ use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::CryptoRng;
 
-use crate::Digest;
+use crate::{Digest, Work};
 
 /// Below this many signatures, verifying one by one is faster than a batch.
 const MIN_BATCH_SIZE: usize = 6;
@@ -92,6 +92,7 @@ impl SecretKey {
     }
 
     pub fn sign(&self, domain: &Domain, digest: &Digest) -> Signature {
+        Work::Signing.add_count(1);
         let mut signature = Signature([0; 64]);
         signature.0.copy_from_slice(&self.key.sign(&domain.0, &digest.0));
         signature
@@ -139,6 +140,7 @@ impl Claim<'_> {
     }
 
     fn verify(&self, backend: VerificationBackend) -> bool {
+        Work::SingleVerification.add_count(1);
         match backend {
             VerificationBackend::Commonware => {
                 let (key, signature) = self.decode_for_commonware();
@@ -191,6 +193,7 @@ impl VerificationBackend {
         if claims.len() < MIN_BATCH_SIZE {
             return claims.iter().all(|claim| claim.verify(self));
         }
+        Work::BatchedVerification.add_count(claims.len());
         if self == Self::Zebra {
             let mut verifier = ed25519_zebra::batch::Verifier::new();
             claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));

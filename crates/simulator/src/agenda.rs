@@ -21,6 +21,13 @@ pub enum Input {
     Client(usize, Frame),
 }
 
+impl Input {
+    pub fn get_frame(&self) -> &Frame {
+        let (Self::Peer(_, frame) | Self::Client(_, frame)) = self;
+        frame
+    }
+}
+
 pub enum Event {
     DeliverToNode(NodeIndex, Input),
     DeliverToClient {

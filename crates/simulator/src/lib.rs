@@ -8,9 +8,11 @@
 
 mod agenda;
 mod client_host;
+mod cpu;
 mod ending;
 mod faults;
 mod focus;
+mod heap;
 mod leader_scheduler;
 mod links;
 mod node;
@@ -28,7 +30,9 @@ mod traffic;
 mod world;
 
 pub use agenda::NodeIndex;
+pub use cpu::Usage;
 pub use faults::Fault;
+pub use heap::{CountingAllocator, measure_retained_bytes};
 pub use links::Direction;
 #[cfg(feature = "planted-bugs")]
 pub use planted_bugs::{PlantedBug, simulate_with_bug};

@@ -1,32 +1,38 @@
 //! One simulated validator process with its disk, clock and job threads.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use mojave_byzantine::Adversary;
 use mojave_consensus::Message;
 use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
-use mojave_types::storage::{BlockArchive, Job, Log, LogPosition};
+use mojave_types::storage::{BlockArchive, Log, LogPosition};
 use mojave_types::{ClientId, Height, Micros, ValidatorId, ValidatorStatus, decode};
-use mojave_validator::{Completion, Config, Effect, JobQueue, PeerMessage, Storage, Validator};
+use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::{Agenda, Event, Input, NodeIndex, PollTimer};
+use crate::cpu::{CpuMeter, JobThread, Usage};
+use crate::heap::measure_retained_bytes;
 use crate::scenario::Role;
 
 /// The shortest time between two turns of one process.
 const TURN_DURATION: Micros = 1000;
+/// One turn reads no further frame from a connection after this many bytes, like the transport.
+const MAX_READ_BYTES: usize = 1 << 20;
 
 struct Process {
     validator: Validator,
     adversary: Option<Adversary>,
     inputs: Vec<Input>,
-    completions: Vec<Completion>,
-    jobs: BTreeMap<JobQueue, VecDeque<Job<Completion>>>,
+    job_threads: BTreeMap<JobQueue, JobThread>,
+    /// The end of the protocol thread's newest turn.
+    busy_until: Micros,
     is_sync_scheduled: bool,
-    /// A second handle on the validator's archive.
+    /// Second handles on the validator's archive and log.
     archive: MemoryArchive,
+    log: MemoryLog,
     /// The sequence and the signature of the newest proposal or vote that has left the process.
     newest_signature: Option<(u64, Signature)>,
     reported_sync_count: u64,
@@ -42,6 +48,7 @@ pub struct Node {
     pub is_stopped: bool,
     pub was_wiped: bool,
     pub incarnation: u64,
+    pub usage: Usage,
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
     pub crash_after_job_count: Option<u32>,
     config: Config,
@@ -58,6 +65,29 @@ fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
         Message::Votes(votes) => Some((votes.sequence, votes.signature)),
         _ => None,
     }
+}
+
+/// Removes and returns the frames that one turn reads.
+fn take_readable_inputs(inputs: &mut Vec<Input>) -> Vec<Input> {
+    let mut read_bytes = BTreeMap::new();
+    let is_readable = |input: &mut Input| {
+        let connection = match input {
+            Input::Peer(from, _) => (Some(*from), 0),
+            Input::Client(client, _) => (None, *client),
+        };
+        let total: &mut usize = read_bytes.entry(connection).or_default();
+        std::mem::replace(total, *total + input.get_frame().len()) < MAX_READ_BYTES
+    };
+    inputs.extract_if(.., is_readable).collect()
+}
+
+fn add_send_cost(effect: &Effect, meter: &mut CpuMeter) {
+    let (frame_count, frame_bytes) = match effect {
+        Effect::SendPeer { to, message, .. } => (to.len() as u64, borsh::object_length(message)),
+        Effect::SendClient { message, .. } => (1, borsh::object_length(message)),
+        _ => return,
+    };
+    meter.add_io(frame_count, frame_count * frame_bytes.unwrap_or(0) as u64);
 }
 
 fn contains_signature(log: &MemoryLog, start: LogPosition, signature: &Signature) -> bool {
@@ -86,6 +116,7 @@ impl Node {
             is_stopped: false,
             was_wiped: false,
             incarnation: 0,
+            usage: Usage::default(),
             crash_after_job_count: None,
             config,
             clock_offset,
@@ -118,25 +149,19 @@ impl Node {
         };
         let config = Config { seed: self.rng.random(), ..self.config.clone() };
         let adversary = match self.role {
-            Some(Role::Byzantine(behavior)) => Some(Adversary::new(
-                behavior,
-                config.network.clone(),
-                config.id,
-                config.secret_key.clone(),
-                self.rng.random(),
-            )),
+            Some(Role::Byzantine(behavior)) => Some(Adversary::from_config(behavior, &config)),
             _ => None,
         };
         let validator = Validator::open(config, storage, agenda.now + self.clock_offset);
-        let (inputs, completions, jobs) = Default::default();
         self.process = Some(Process {
             validator,
             adversary,
-            inputs,
-            completions,
-            jobs,
+            inputs: Vec::new(),
+            job_threads: BTreeMap::new(),
+            busy_until: 0,
             is_sync_scheduled: false,
             archive: self.disk.open().archive,
+            log: self.disk.open().log,
             newest_signature: None,
             reported_sync_count: 0,
         });
@@ -151,10 +176,12 @@ impl Node {
     /// signature that an honest validator has sent.
     pub fn crash(&mut self) -> Result<(), String> {
         let Some(process) = self.process.take() else { return Ok(()) };
+        let newest_signature = process.newest_signature;
+        self.usage.max_heap_bytes = self.usage.max_heap_bytes.max(measure_retained_bytes(process.validator));
         let previous_log = self.disk.open().log;
         self.disk.crash_keeping([0, 0, 1, 3, 10, usize::MAX][self.rng.random_range(0..6)]);
         let log = self.disk.open().log;
-        match process.newest_signature.filter(|_| self.is_honest()) {
+        match newest_signature.filter(|_| self.is_honest()) {
             Some((sequence, signature))
                 if contains_signature(&previous_log, log.get_end(), &signature)
                     && !contains_signature(&log, LogPosition(0), &signature) =>
@@ -206,8 +233,14 @@ impl Node {
         let Some(process) = self.process.as_mut().filter(|_| incarnation == self.incarnation) else {
             return false;
         };
-        let Some(job) = process.jobs.entry(queue).or_default().pop_front() else { return false };
-        process.completions.push(job());
+        let thread = process.job_threads.entry(queue).or_default();
+        if thread.busy_until > agenda.now {
+            agenda.schedule_at(thread.busy_until, Event::RunJob { node: self.index, incarnation, queue });
+            return false;
+        }
+        if !thread.run_job(&mut self.usage, agenda.now) {
+            return false;
+        }
         self.wake(agenda);
         if queue != JobQueue::Compute {
             if self.crash_after_job_count.take_if(|count| *count == 0).is_some() {
@@ -226,13 +259,21 @@ impl Node {
     pub fn poll(&mut self, agenda: &mut Agenda) -> Vec<Effect> {
         let is_due = self.poll_timer.fire(agenda.now) && !self.is_paused;
         let Some(process) = self.process.as_mut().filter(|_| is_due) else { return Vec::new() };
+        if process.busy_until > agenda.now {
+            self.poll_timer.request(process.busy_until, Event::PollNode(self.index), agenda);
+            return Vec::new();
+        }
         let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
         let now = agenda.now + self.clock_offset;
         let validator = &mut process.validator;
-        for completion in process.completions.drain(..) {
-            validator.handle_completion(completion, now);
+        let (mut meter, initial_log_end) = (CpuMeter::start(), process.log.get_end());
+        for thread in process.job_threads.values_mut() {
+            while let Some(completion) = thread.take_completion(agenda.now) {
+                validator.handle_completion(completion, now);
+            }
         }
-        for input in process.inputs.drain(..) {
+        for input in take_readable_inputs(&mut process.inputs) {
+            meter.add_io(1, input.get_frame().len() as u64);
             match input {
                 Input::Peer(from, frame) => {
                     if let Ok(message) = decode(&frame)
@@ -259,6 +300,13 @@ impl Node {
         validator.poll(now);
         let mut effects = validator.take_effects();
         let mut deadline = validator.next_deadline();
+        meter.add_io(0, process.log.get_end().0 - initial_log_end.0);
+        effects.iter().for_each(|effect| add_send_cost(effect, &mut meter));
+        // An adversary's own work takes no time.
+        let turn_time = meter.get_elapsed();
+        process.busy_until = agenda.now + turn_time;
+        self.usage.cpu_time += turn_time;
+        self.usage.max_turn_time = self.usage.max_turn_time.max(turn_time);
         if let Some(adversary) = &mut process.adversary {
             effects = adversary.filter(effects, now);
             deadline = deadline.into_iter().chain(adversary.next_deadline()).min();
@@ -268,9 +316,13 @@ impl Node {
         process.newest_signature = signatures.chain(process.newest_signature).max();
 
         let (node, incarnation) = (self.index, self.incarnation);
-        if let Some(deadline) = deadline {
-            let time = deadline.saturating_sub(self.clock_offset).max(agenda.now + TURN_DURATION);
-            self.poll_timer.request(time, Event::PollNode(node), agenda);
+        let deadlines = [
+            deadline.map(|deadline| deadline.saturating_sub(self.clock_offset)),
+            process.job_threads.values().filter_map(JobThread::next_deadline).min(),
+            (!process.inputs.is_empty()).then_some(agenda.now),
+        ];
+        if let Some(time) = deadlines.into_iter().flatten().min() {
+            self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);
         }
         if self.disk.has_pending_sync() && !std::mem::replace(&mut process.is_sync_scheduled, true) {
             agenda.schedule_after(
@@ -280,7 +332,7 @@ impl Node {
         }
         for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Run { .. })) {
             if let Effect::Run { queue, job } = effect {
-                process.jobs.entry(queue).or_default().push_back(job);
+                process.job_threads.entry(queue).or_default().submit_job(job);
                 agenda.schedule_after(
                     Self::draw_disk_delay(&mut self.rng),
                     Event::RunJob { node, incarnation, queue },

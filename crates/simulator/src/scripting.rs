@@ -4,13 +4,16 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use mojave_client::{ClientError, Outcome, ReadResult};
+use mojave_consensus::create_coin_base;
+use mojave_crypto::coin::CoinShare;
 use mojave_types::{
     CertifiedBlock, ClientMessage, Height, Micros, Network, Query, RequestKey, Round, ServerMessage, ShardId,
     SignedPlan, SignedRequest, ValidatorId, ValidatorStatus, encode,
 };
 use mojave_validator::PeerMessage;
 
-use crate::agenda::{Event, NodeIndex};
+use crate::agenda::{Event, Input, NodeIndex};
+use crate::cpu::Usage;
 use crate::links::Direction;
 use crate::summary::Counter;
 use crate::world::{CLIENT_COUNT, World};
@@ -39,6 +42,10 @@ impl World {
     /// Returns `None` while the node is down.
     pub fn get_status(&self, node: NodeIndex) -> Option<ValidatorStatus> {
         self.nodes[node].get_status(&self.agenda)
+    }
+
+    pub fn get_usage(&self, node: NodeIndex) -> Usage {
+        self.nodes[node].usage
     }
 
     pub fn is_ready(&self, node: NodeIndex) -> bool {
@@ -113,6 +120,23 @@ impl World {
             self.records.history.record_request(self.agenda.now, request);
         }
         self.send_client_frame(CLIENT_COUNT + connection, to, &Rc::new(encode(message)));
+    }
+
+    /// Delivers `message` to `to` after `delay`, as a message of the faulty validator `from`.
+    pub fn inject_peer_message(
+        &mut self,
+        from: ValidatorId,
+        to: ValidatorId,
+        message: &PeerMessage,
+        delay: Micros,
+    ) {
+        let input = Input::Peer(from, Rc::new(encode(message)));
+        self.agenda.schedule_after(delay, Event::DeliverToNode(self.get_node_index(to), input));
+    }
+
+    pub fn create_coin_share(&self, id: ValidatorId, round: Round) -> CoinShare {
+        let base = create_coin_base((self.network.id, id.shard), round);
+        self.coin_secrets[id.shard.index()][id.index.index()].create_share(&base).0
     }
 
     /// Hands `message` to the client that submits, as a reply of `from`.

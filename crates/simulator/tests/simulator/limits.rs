@@ -1,5 +1,5 @@
-//! Floods against one validator. Simulated work takes no time, so these tests count the work that a flood causes,
-//! and check that the validator still serves another connection as fast as usual.
+//! Floods against one validator. These tests count the work that a flood causes, and check that the validator still
+//! serves another connection as fast as usual.
 
 use mojave_simulator::get_account_id;
 use mojave_types::{ClientMessage, Height, Micros, Query, Refusal, ServerMessage, ShardId, Step};

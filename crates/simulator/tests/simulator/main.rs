@@ -3,6 +3,8 @@
 mod certification;
 mod congestion;
 mod decoders;
+#[allow(dead_code)]
+mod faulty_author;
 mod limits;
 mod moves;
 #[cfg(feature = "planted-bugs")]
@@ -12,3 +14,7 @@ mod relay;
 mod requests;
 mod seeds;
 mod support;
+
+#[global_allocator]
+static ALLOCATOR: mojave_simulator::CountingAllocator<std::alloc::System> =
+    mojave_simulator::CountingAllocator(std::alloc::System);
