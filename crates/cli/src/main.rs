@@ -3,6 +3,7 @@
 mod allocator;
 mod amount_text;
 mod commands;
+mod credential;
 mod csv_input;
 mod logging;
 mod output_file;

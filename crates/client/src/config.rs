@@ -1,6 +1,6 @@
 //! The limits and timeouts of a client.
 
-use mojave_types::Micros;
+use mojave_types::{ClientCredential, Micros};
 
 use crate::CertificateCache;
 
@@ -20,6 +20,8 @@ pub struct ClientConfig {
     pub min_retry_timeout: Micros,
     /// Clones of one configuration share this cache.
     pub certificates: CertificateCache,
+    /// A real network requires one. There, `None` stands for the file that `MOJAVE_CREDENTIAL` names.
+    pub credential: Option<ClientCredential>,
 }
 
 impl Default for ClientConfig {
@@ -31,6 +33,7 @@ impl Default for ClientConfig {
             initial_retry_timeout: 1_000_000,
             min_retry_timeout: 50_000,
             certificates: CertificateCache::default(),
+            credential: None,
         }
     }
 }

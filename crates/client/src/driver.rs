@@ -1,12 +1,16 @@
 //! Connects a [`ClientCore`] to sockets and a clock, on the caller's thread.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mojave_network::{Clock, Endpoint, EndpointConfig, Event, Limits, LinkEmulation, Peer, Waker};
-use mojave_types::{Lane, Micros, Network, ValidatorId};
+use mojave_network::{
+    Clock, ConnectionError, Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmulation, Peer, Waker,
+};
+use mojave_types::{CredentialError, Lane, Micros, Network, ShardId, ValidatorId};
 
+use crate::credential_file::load_environment_credential;
 use crate::{ClientConfig, ClientCore};
 
 pub struct Driver {
@@ -15,6 +19,8 @@ pub struct Driver {
     clock: Clock,
     /// The validator whose connection closed last.
     last_disconnected: Option<ValidatorId>,
+    /// The shards in which a validator has refused the credential since `take_credential_refusal`.
+    refused_shards: BTreeSet<ShardId>,
 }
 
 impl Driver {
@@ -32,10 +38,21 @@ impl Driver {
         emulation: Option<LinkEmulation>,
         limits: Limits,
     ) -> io::Result<Self> {
+        let credential = match config.credential.clone() {
+            None if !network.genesis.is_test_network => load_environment_credential()?,
+            credential => credential,
+        };
         let core = ClientCore::new(network.clone(), config, rand::random());
+        let identity = Identity::Client(credential);
         let endpoint =
-            Endpoint::new(EndpointConfig { network, identity: None, listener: None, emulation, limits })?;
-        Ok(Self { core, endpoint, clock: Clock::new(), last_disconnected: None })
+            Endpoint::new(EndpointConfig { network, identity, listener: None, emulation, limits })?;
+        Ok(Self {
+            core,
+            endpoint,
+            clock: Clock::new(),
+            last_disconnected: None,
+            refused_shards: BTreeSet::new(),
+        })
     }
 
     pub fn now(&self) -> Micros {
@@ -62,13 +79,30 @@ impl Driver {
         Some(format!("validator {validator} at {address}: {error}"))
     }
 
+    /// Returns the cause of a new refusal of the credential, once f+1 validators of one shard give it. Until then,
+    /// it asks the shard's other validators.
+    pub fn take_credential_refusal(&mut self) -> Option<CredentialError> {
+        let size = self.core.network().committee_size;
+        std::mem::take(&mut self.refused_shards).into_iter().find_map(|shard| {
+            let mut causes = Vec::new();
+            for validator in size.members().iter().map(|index| ValidatorId { shard, index }) {
+                match self.endpoint.get_last_error(validator, Lane::Data) {
+                    Some(ConnectionError::CredentialRefused(cause)) => causes.push(*cause),
+                    _ => self.endpoint.connect(validator, Lane::Data),
+                }
+            }
+            let count_refusals = |cause| causes.iter().filter(|other| **other == cause).count();
+            causes.iter().copied().find(|cause| count_refusals(*cause) > size.max_faulty())
+        })
+    }
+
     /// Sends what is queued, waits at most `max_wait` for input or a timer, and processes it. The caller then
     /// takes the events from `core`.
     pub fn run_once(&mut self, max_wait: Duration) -> io::Result<()> {
         self.send_frames();
         let deadline = if self.core.has_events() { Some(0) } else { self.core.next_deadline() };
         let timer_wait = deadline.map(|deadline| Duration::from_micros(deadline.saturating_sub(self.now())));
-        let Self { core, endpoint, clock, last_disconnected } = self;
+        let Self { core, endpoint, clock, last_disconnected, refused_shards } = self;
         let mut turn_time = None;
         endpoint.poll(Some(timer_wait.map_or(max_wait, |wait| wait.min(max_wait))), &mut |event| {
             let now = *turn_time.get_or_insert_with(|| clock.now());
@@ -79,6 +113,10 @@ impl Driver {
                 Event::Disconnected(Peer::Validator(validator)) => {
                     *last_disconnected = Some(validator);
                     core.handle_disconnect(validator, now);
+                }
+                Event::Refused(validator) => {
+                    *last_disconnected = Some(validator);
+                    refused_shards.insert(validator.shard);
                 }
                 _ => {}
             }

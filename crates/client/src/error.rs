@@ -1,6 +1,6 @@
 //! The ways in which a call fails.
 
-use mojave_types::{Height, Refusal, ShardId};
+use mojave_types::{CredentialError, Height, Refusal, ShardId};
 
 use crate::Outcome;
 
@@ -14,6 +14,9 @@ pub enum ClientError {
     /// Like `Timeout`, but the shard sent nothing at all during the call.
     #[error("no answer from shard {shard}; check that it runs at the addresses in genesis")]
     Unreachable { shard: ShardId },
+    /// f+1 validators of one shard refused the connection. The outcome of a write that was sent before is unknown.
+    #[error("access denied: {0}")]
+    CredentialRefused(CredentialError),
     /// The client itself confirms `BadSignature` and `Malformed`, so those bytes never execute. Any other refusal
     /// came from f+1 validators and proves only that they have not executed the request so far.
     #[error("refused: {0}")]

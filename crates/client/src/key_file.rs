@@ -37,35 +37,43 @@ impl KeyFile {
             public_key: self.secret_key.public_key(),
             secret_key: self.secret_key.to_seed(),
         };
-        let write = || {
-            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-            writeln!(file, "{}", serde_json::to_string_pretty(&document)?)?;
-            file.sync_all()?;
-            File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
-        };
-        write().map_err(|error| describe_error("create", path, &error))
+        create_secret_file(path, &document).map_err(|error| describe_error("create key", path, &error))
     }
 
     pub fn load(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = path.as_ref();
-        let read = || {
-            let document: KeyDocument = serde_json::from_slice(&fs::read(path)?)?;
-            if document.format_version != DOCUMENT_VERSION {
-                let version = document.format_version;
-                return Err(io::Error::other(format!(
-                    "format_version must be {DOCUMENT_VERSION}, got {version}"
-                )));
-            }
-            let secret_key = SecretKey::from_seed(&document.secret_key);
-            if secret_key.public_key() != document.public_key {
-                return Err(io::Error::other("public_key does not match secret_key"));
-            }
-            Ok(Self { account: document.account, secret_key })
-        };
-        read().map_err(|error| describe_error("read", path, &error))
+        let result = fs::read(&path).and_then(|bytes| Self::parse(&bytes));
+        result.map_err(|error| describe_error("read key", path.as_ref(), &error))
+    }
+
+    pub(crate) fn parse(bytes: &[u8]) -> io::Result<Self> {
+        let KeyDocument { format_version, account, public_key, secret_key } = serde_json::from_slice(bytes)?;
+        Ok(Self { account, secret_key: restore_secret_key(format_version, &secret_key, public_key)? })
     }
 }
 
-fn describe_error(verb: &str, path: &Path, error: &io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("cannot {verb} key file {}: {error}", path.display()))
+pub(crate) fn create_secret_file(path: &Path, document: &impl Serialize) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    writeln!(file, "{}", serde_json::to_string_pretty(document)?)?;
+    file.sync_all()?;
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+/// Checks the fields that key files and credential files have in common.
+pub(crate) fn restore_secret_key(
+    version: u16,
+    seed: &[u8; 32],
+    public_key: PublicKey,
+) -> io::Result<SecretKey> {
+    if version != DOCUMENT_VERSION {
+        return Err(io::Error::other(format!("format_version must be {DOCUMENT_VERSION}, got {version}")));
+    }
+    let secret_key = SecretKey::from_seed(seed);
+    if secret_key.public_key() != public_key {
+        return Err(io::Error::other("public_key does not match secret_key"));
+    }
+    Ok(secret_key)
+}
+
+pub(crate) fn describe_error(action: &str, path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot {action} file {}: {error}", path.display()))
 }

@@ -7,6 +7,7 @@ mod audit;
 mod call_table;
 mod client;
 mod config;
+mod credential_file;
 mod driver;
 mod error;
 mod event;
@@ -19,6 +20,7 @@ pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, InFlightReque
 pub use call_table::CallTable;
 pub use client::Client;
 pub use config::ClientConfig;
+pub use credential_file::{CREDENTIAL_VARIABLE, load_credential, save_credential};
 pub use driver::Driver;
 pub use error::ClientError;
 pub use event::{CallId, ClientCounters, ClientEvent, ReadResult, RequestRecord};

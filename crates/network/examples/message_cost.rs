@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use mojave_network::{Endpoint, EndpointConfig, Event, Limits, LinkEmulation, Peer};
+use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmulation, Peer};
 use mojave_types::testing::{build_genesis, derive_validator_key};
 use mojave_types::{Lane, Network, ValidatorId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -103,7 +103,7 @@ fn main() -> Result<()> {
     let spawn_validator = |(id, listener)| {
         let config = EndpointConfig {
             network: network.clone(),
-            identity: Some((id, derive_validator_key(id))),
+            identity: Identity::Validator(id, derive_validator_key(id)),
             listener: Some(listener),
             emulation: arguments.emulate_link,
             limits: Limits {

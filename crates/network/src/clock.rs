@@ -27,6 +27,6 @@ impl Default for Clock {
     }
 }
 
-pub(crate) fn read_wall_clock() -> Micros {
+pub fn read_wall_clock() -> Micros {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as Micros)
 }

@@ -4,15 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mojave_crypto::SecretKey;
-use mojave_types::{Network, ValidatorId};
+use mojave_types::{ClientCredential, Network, ValidatorId};
 
 use crate::LinkEmulation;
 
+/// What an endpoint proves to its peers.
+#[derive(Clone, Debug)]
+pub enum Identity {
+    Validator(ValidatorId, SecretKey),
+    /// Only a test network admits a client without a credential.
+    Client(Option<ClientCredential>),
+}
+
 pub struct EndpointConfig {
     pub network: Arc<Network>,
-    /// `None` for a client.
-    pub identity: Option<(ValidatorId, SecretKey)>,
-    /// Accepts validators and clients. It requires `identity`.
+    pub identity: Identity,
+    /// Accepts validators and clients. It requires a validator's `identity`.
     pub listener: Option<std::net::TcpListener>,
     /// Delays the frames that this endpoint sends. Test networks only.
     pub emulation: Option<LinkEmulation>,

@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use mojave_crypto::Digest;
+use mojave_types::CredentialError;
 use mojave_types::WIRE_VERSIONS;
 
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +23,8 @@ pub enum ConnectionError {
     WrongNetwork(Digest),
     #[error("the peer does not hold the key that genesis lists for it; check its address and key file")]
     WrongKey,
+    #[error("access denied: {0}")]
+    CredentialRefused(CredentialError),
     #[error("TLS error: {0}")]
     Tls(rustls::Error),
     #[error("a frame has {size} bytes, but the limit is {limit}")]

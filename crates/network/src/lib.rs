@@ -16,8 +16,8 @@ mod resolver;
 mod socket;
 mod tls;
 
-pub use clock::Clock;
-pub use config::{EndpointConfig, Limits};
+pub use clock::{Clock, read_wall_clock};
+pub use config::{EndpointConfig, Identity, Limits};
 pub use emulation::LinkEmulation;
 pub use endpoint::{Endpoint, Event, Peer, Statistics};
 pub use error::ConnectionError;

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use mojave_crypto::{Digest, MerkleTree, SecretKey, hash_leaf};
-use mojave_network::{Endpoint, EndpointConfig, Event, Limits, Peer};
+use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, Peer};
 use mojave_node::deployment::{HostsFile, Placement, derive_test_network};
 use mojave_types::*;
 use rand::RngExt;
@@ -182,7 +182,7 @@ fn main() -> Result<()> {
             let port = address.rsplit(':').next().unwrap_or_default().parse()?;
             let endpoint = Endpoint::new(EndpointConfig {
                 network: network.clone(),
-                identity: Some((id, keys.secret_key.clone())),
+                identity: Identity::Validator(id, keys.secret_key.clone()),
                 listener: Some(TcpListener::bind(("0.0.0.0", port))?),
                 emulation: None,
                 limits: Limits { uses_datagrams: false, ..Limits::default() },

@@ -11,7 +11,8 @@ use mojave_indexer::{DatabaseLocation, IndexReader};
 use mojave_testbed::{Interrupt, LocalNetwork};
 use mojave_types::Network;
 
-use crate::session::load_network;
+use crate::credential::CredentialArguments;
+use crate::session::{load_network, locate_network};
 
 pub const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,15 +36,22 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct ServerArguments {
-    /// The network directory, of which only genesis.json is read
+    /// The network directory, of which only genesis.json and the credential are read
     #[arg(long, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
     pub network: PathBuf,
+    #[command(flatten)]
+    credential: CredentialArguments,
     /// Accept this name in the Host header, besides localhost and IP addresses; may be repeated
     #[arg(long, value_name = "NAME")]
     allowed_host: Vec<String>,
 }
 
 impl ServerArguments {
+    pub fn build_client_config(&self, network: &Network) -> Result<ClientConfig> {
+        let credential = self.credential.load_credential(network, locate_network(&self.network).0)?;
+        Ok(ClientConfig { credential, ..ClientConfig::default() })
+    }
+
     /// Serves until Ctrl-C, or until `check_health` fails.
     pub fn serve_api(
         self,
@@ -56,8 +64,10 @@ impl ServerArguments {
         mojave_testbed::raise_file_limit();
         let interrupt = Interrupt::install()?;
         let index = database.map(|database| open_index(database, &network)).transpose()?;
-        let config =
-            ClientConfig { max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT, ..ClientConfig::default() };
+        let config = ClientConfig {
+            max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT,
+            ..self.build_client_config(&network)?
+        };
         let connect_client = || Ok(Client::connect(network.clone(), config.clone(), None)?);
         let gateway = Gateway::start(
             connect_client,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use mojave_client::{Client, ClientConfig};
+use mojave_client::Client;
 use mojave_indexer::{DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 
 use super::gateway::ServerArguments;
@@ -49,7 +49,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
     let network = load_network(&arguments.server.network)?;
-    let client = Client::connect(network.clone(), ClientConfig::default(), None)?;
+    let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
     let mut indexer = start_indexer(client, &database, options)?;
     arguments.server.serve_api(network, arguments.listen, Some(database), || Ok(indexer.require_running()?))
 }

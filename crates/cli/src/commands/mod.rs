@@ -37,6 +37,7 @@ mod verify;
 
 // Operators.
 mod ceremony;
+mod credential;
 mod genesis;
 mod host;
 mod keygen;
@@ -69,6 +70,7 @@ define_commands! {
     // Operators.
     Status => status,
     Plan => plan,
+    Credential => credential,
     Keygen => keygen,
     Ceremony => ceremony,
     Genesis => genesis,

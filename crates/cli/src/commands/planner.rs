@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Result, ensure};
 use mojave_client::{Client, ClientConfig, KeyFile, LinkEmulation};
 use mojave_planner::{PlannerConfig, run_planner};
+use mojave_types::ClientCredential;
 
 /// The time after which a read or a plan is given up and the planner starts from a new view.
 const CALL_TIMEOUT_MICROS: u64 = 10_000_000;
@@ -58,7 +59,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             std::process::exit(0);
         });
     }
-    let client_config = ClientConfig { timeout: CALL_TIMEOUT_MICROS, ..ClientConfig::default() };
+    let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
+    let client_config = ClientConfig { timeout: CALL_TIMEOUT_MICROS, credential, ..ClientConfig::default() };
     let client = Client::connect(network, client_config, arguments.emulate_link)?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };

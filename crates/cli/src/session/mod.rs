@@ -17,12 +17,16 @@ pub use outcome::{describe_entry, describe_status};
 pub use proof_file::{read_proof, write_proof};
 pub use signer::{SignerArguments, explain_error, report_outcome};
 
+use crate::credential::CredentialArguments;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
     /// The directory with genesis.json and the key files in keys/
     #[arg(long, global = true, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
     network: PathBuf,
+    #[command(flatten)]
+    pub credential: CredentialArguments,
     /// Stop waiting for an answer after this time
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
     timeout: u64,
@@ -54,8 +58,12 @@ impl NetworkArguments {
         load_network(&self.network)
     }
 
+    pub fn get_directory(&self) -> &Path {
+        locate_network(&self.network).0
+    }
+
     pub fn get_names(&self) -> Names {
-        Names::new(locate_network(&self.network).0.join("keys"))
+        Names::new(self.get_directory().join("keys"))
     }
 
     /// Prints `json` with `--json`, and `text` without.
@@ -69,9 +77,14 @@ impl NetworkArguments {
 
     /// Fails at once, instead of after the timeout, if no validator accepts a connection.
     pub fn connect(self) -> Result<Session> {
-        let config =
-            ClientConfig { timeout: self.timeout.saturating_mul(1_000_000), ..ClientConfig::default() };
-        let client = Client::connect(self.load_network()?, config, None)?;
+        let network = self.load_network()?;
+        let credential = self.credential.load_credential(&network, self.get_directory())?;
+        let config = ClientConfig {
+            timeout: self.timeout.saturating_mul(1_000_000),
+            credential,
+            ..ClientConfig::default()
+        };
+        let client = Client::connect(network, config, None)?;
         let is_unreachable =
             |id| matches!(client.get_validator_status(id).wait(), Err(ClientError::Unreachable { .. }));
         if client.network().validators().all(is_unreachable) {

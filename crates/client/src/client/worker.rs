@@ -154,6 +154,12 @@ impl Worker {
                     handler(Ok(event));
                 }
             }
+            if let Some(cause) = self.driver.take_credential_refusal() {
+                for call in self.calls.keys().copied().collect::<Vec<_>>() {
+                    self.driver.core.cancel(call);
+                    self.finish(call, Some(Err(ClientError::CredentialRefused(cause))));
+                }
+            }
         }
         // Dropping the handlers fails their calls with `ClientError::Stopped`.
         lock(&self.inbox).is_closed = true;

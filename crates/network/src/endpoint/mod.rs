@@ -30,7 +30,7 @@ use crate::poller::{Poller, Readiness};
 use crate::resolver::Resolver;
 use crate::socket::configure_listener;
 use crate::tls::TlsContext;
-use crate::{ConnectionError, EndpointConfig, Limits, LinkEmulation, Waker};
+use crate::{ConnectionError, EndpointConfig, Identity, Limits, LinkEmulation, Waker};
 
 const LISTENER_TOKEN: Token = Token(0);
 const DATAGRAM_TOKEN: Token = Token(1);
@@ -53,6 +53,8 @@ pub enum Event<'a> {
     Connected(ValidatorId),
     /// A client left, one lane to a validator lost its connection, or a dial failed. Frames may have been lost.
     Disconnected(Peer),
+    /// The validator refused this client's credential. [`Endpoint::get_last_error`] has the cause.
+    Refused(ValidatorId),
 }
 
 /// Counters start at 0 when the endpoint is created.
@@ -118,14 +120,14 @@ fn validate_config(config: &EndpointConfig) -> Result<(), String> {
         emulation.validate()?;
     }
     match &config.identity {
-        Some((id, secret_key)) => {
+        Identity::Validator(id, secret_key) => {
             let key = secret_key.public_key();
             let is_listed = config.network.get_validator(*id).is_some_and(|info| info.public_key == key);
             is_listed
                 .then_some(())
                 .ok_or_else(|| format!("genesis does not list key {key} for validator {id}"))
         }
-        None => Ok(()),
+        Identity::Client(_) => Ok(()),
     }
 }
 
@@ -133,6 +135,10 @@ impl Endpoint {
     pub fn new(config: EndpointConfig) -> io::Result<Self> {
         validate_config(&config).map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
         let EndpointConfig { network, identity, listener, emulation, limits } = config;
+        let identity = match identity {
+            Identity::Validator(id, secret_key) => Some((id, secret_key)),
+            Identity::Client(_) => None,
+        };
         let poller = Poller::new()?;
         let mut endpoint = Self {
             tls: TlsContext::new(&network, identity.as_ref().map(|(_, secret_key)| secret_key))?,

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use mojave_network::{ConnectionError, Endpoint, LinkEmulation};
+use mojave_network::{ConnectionError, Endpoint, Identity, LinkEmulation};
 use mojave_types::Lane;
 use mojave_types::testing::derive_key;
 
@@ -46,7 +46,7 @@ fn start_impostor(fixture: &Fixture, index: u8) -> Recorder {
     let key = derive_key("impostor");
     let network = std::sync::Arc::get_mut(&mut config.network).expect("the network is not shared");
     network.genesis.committees[0].validators[usize::from(index)].public_key = key.public_key();
-    config.identity = Some((make_id(index), key));
+    config.identity = Identity::Validator(make_id(index), key);
     Recorder::new(config)
 }
 

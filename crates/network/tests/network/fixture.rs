@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mojave_network::{Endpoint, EndpointConfig, Event, Limits, LinkEmulation, Peer};
+use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmulation, Peer};
 use mojave_types::testing::{build_genesis, derive_validator_key};
 use mojave_types::{Genesis, Network, ShardId, ValidatorId, ValidatorIndex};
 
@@ -50,7 +50,9 @@ impl Fixture {
     pub fn make_config(&self, index: Option<u8>) -> EndpointConfig {
         EndpointConfig {
             network: Arc::new(Network::new(self.genesis.clone()).expect("valid genesis")),
-            identity: index.map(|index| (make_id(index), derive_validator_key(make_id(index)))),
+            identity: index
+                .map(make_id)
+                .map_or(Identity::Client(None), |id| Identity::Validator(id, derive_validator_key(id))),
             listener: index.map(|index| self.listeners[usize::from(index)].try_clone().expect("clone")),
             emulation: self.emulation,
             limits: self.limits.clone(),
@@ -72,12 +74,19 @@ pub struct Recorder {
     pub frames: Vec<(Peer, Vec<u8>)>,
     pub connected: Vec<ValidatorId>,
     pub disconnected: Vec<Peer>,
+    pub refused: Vec<ValidatorId>,
 }
 
 impl Recorder {
     pub fn new(config: EndpointConfig) -> Self {
         let endpoint = Endpoint::new(config).expect("valid configuration");
-        Self { endpoint, frames: Vec::new(), connected: Vec::new(), disconnected: Vec::new() }
+        Self {
+            endpoint,
+            frames: Vec::new(),
+            connected: Vec::new(),
+            disconnected: Vec::new(),
+            refused: Vec::new(),
+        }
     }
 
     pub fn poll_once(&mut self) {
@@ -86,6 +95,7 @@ impl Recorder {
             Event::Frame { from, bytes } => self.frames.push((from, bytes.to_vec())),
             Event::Connected(validator) => self.connected.push(validator),
             Event::Disconnected(peer) => self.disconnected.push(peer),
+            Event::Refused(validator) => self.refused.push(validator),
         };
         self.endpoint.poll(Some(Duration::from_micros(200)), &mut record).expect("poll");
     }

@@ -97,7 +97,7 @@ impl EventLoop {
                     Err(_) => malformed_clients.push(client),
                 },
                 Event::Disconnected(Peer::Client(client)) => validator.handle_client_closed(client),
-                Event::Connected(_) | Event::Disconnected(Peer::Validator(_)) => {}
+                Event::Connected(_) | Event::Refused(_) | Event::Disconnected(Peer::Validator(_)) => {}
             }
         };
         endpoint.poll(timeout, &mut handle_event).context("cannot poll the sockets")?;

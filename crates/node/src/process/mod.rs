@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use mojave_network::{Clock, Endpoint, EndpointConfig, Limits, LinkEmulation};
+use mojave_network::{Clock, Endpoint, EndpointConfig, Identity, Limits, LinkEmulation};
 use mojave_types::{Lane, Network, ValidatorId};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -83,7 +83,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let listen_address = options.listen_address.map_or_else(|| choose_listen_address(&network, id), Ok)?;
     let mut endpoint = Endpoint::new(EndpointConfig {
         network: network.clone(),
-        identity: Some((id, secret_key.clone())),
+        identity: Identity::Validator(id, secret_key.clone()),
         listener: None,
         emulation: options.emulation,
         limits: fit_limits_to_descriptors(options.limits, &network),

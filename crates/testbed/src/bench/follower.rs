@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use borsh::BorshDeserialize;
 use mojave_checker::BlockLog;
-use mojave_network::{Clock, Endpoint, EndpointConfig, Event, Limits, Peer};
+use mojave_network::{Clock, Endpoint, EndpointConfig, Event, Identity, Limits, Peer};
 use mojave_types::{
     CertifiedBlock, ClientMessage, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId,
     ValidatorIndex, ValidatorSet, decode, encode,
@@ -35,8 +35,13 @@ const MIN_TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// Returns an endpoint for observing a network. What it sends is not delayed by link emulation.
 pub fn open_observer_endpoint(network: &Arc<Network>) -> Result<Endpoint> {
     let limits = Limits { min_turn_interval: MIN_TURN_INTERVAL, ..Limits::default() };
-    let config =
-        EndpointConfig { network: network.clone(), identity: None, listener: None, emulation: None, limits };
+    let config = EndpointConfig {
+        network: network.clone(),
+        identity: Identity::Client(None),
+        listener: None,
+        emulation: None,
+        limits,
+    };
     Ok(Endpoint::new(config)?)
 }
 

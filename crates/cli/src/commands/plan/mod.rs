@@ -151,7 +151,8 @@ fn move_buckets(session: &Session, signer: &str, routes: &[BucketMove], waits: b
     session.options.print(text, json!({ "result": result, "moves": routes }))
 }
 
-pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
+pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
+    network.credential.set_default_path(network.get_names().get_key_path(&from));
     let session = network.connect()?;
     let view = session.client.get_control_view().wait()?;
     let action = match command {
