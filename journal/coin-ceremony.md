@@ -7,9 +7,10 @@ made by operators who can only be expected to copy files. Nothing here is on a c
 
 ## Choices
 
-- **FROST's key generation, from `frost-ristretto255`.** Its shares are values of a polynomial at `i + 1` in the coin's group, so
-  they are coin secrets as they are. It brings a second version of `curve25519-dalek`; a hundred lines of our own would have avoided
-  that, at the price of unreviewed cryptography. A test checks that five of seven shares give one coin and that four do not.
+- **FROST's key generation, from `frost-core`.** Its shares are values of a polynomial at `i + 1` in the coin's group, so
+  they are coin secrets as they are. At first we used `frost-ristretto255`, but its newest release needs `curve25519-dalek` 4.1.3 and
+  `heapless` 0.7, which have RustSec advisories. The ciphersuite is now a hundred lines of ours that name the group and the hash; the protocol is still the
+  library's, and the files are unchanged. A test checks that five of seven shares give one coin and that four do not.
 - **No complaint round.** A bad dealer aborts the ceremony and is named. Tolerating it needs a broadcast channel and more
   exchanges, and a founding member that cheats should be replaced anyway. By aborting and retrying, a member can bias the public
   key, which does not help it predict a coin.

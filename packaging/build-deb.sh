@@ -35,7 +35,7 @@ Version: $version
 Architecture: $architecture
 Maintainer: ${DEBFULLNAME:-The mojave authors} <${DEBEMAIL:-mojave@localhost}>
 Installed-Size: $(du -sk --exclude=DEBIAN "$package" | cut -f1)
-Depends: $libraries, passwd
+Depends: $libraries, ca-certificates, passwd
 Section: net
 Priority: optional
 Description: sharded asynchronous BFT ledger for payments and tickets

@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use frost_ristretto255::Identifier;
-use frost_ristretto255::keys::dkg::{self, round1, round2};
+use frost_core::keys::dkg::{self, round1, round2};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
@@ -19,10 +18,14 @@ use mojave_crypto::{Digest, SecretKey};
 use mojave_types::{Committee, CommitteeSize, Network, ValidatorId, ValidatorInfo, encode, hash_value};
 use serde::{Deserialize, Serialize};
 
+use super::ciphersuite::Ristretto255;
 use super::exchange::{Confirmation, EncryptedShare, HexBytes, Identity, Shares, Signed};
 use super::{ExchangeDirectory, HostDirectory, HostsFile, Placement};
 use crate::files::{Access, FormatVersion, read_json, write_json};
 use crate::keys::{KeyFile, SecretBytes};
+
+type Identifier = frost_core::Identifier<Ristretto255>;
+type Share = round2::Package<Ristretto255>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CeremonyProgress {
@@ -37,7 +40,7 @@ pub enum CeremonyProgress {
 struct CeremonySecret {
     format_version: FormatVersion,
     encryption_seed: SecretBytes,
-    polynomial: round1::SecretPackage,
+    polynomial: round1::SecretPackage<Ristretto255>,
     commitment: HexBytes,
     /// Set before the shares are published. Dealing again to another roster would reveal further shares.
     roster: Option<Digest>,
@@ -61,7 +64,7 @@ impl Roster {
     }
 
     /// Names the member that a FROST error blames.
-    fn explain_error(&self, error: frost_ristretto255::Error) -> anyhow::Error {
+    fn explain_error(&self, error: frost_core::Error<Ristretto255>) -> anyhow::Error {
         match self.members.iter().find(|(id, _)| error.culprits().contains(&get_identifier(*id))) {
             Some((id, _)) => anyhow!("validator {id} published invalid ceremony data: {error}"),
             None => anyhow!("invalid ceremony data: {error}"),
@@ -83,7 +86,7 @@ impl CeremonySecret {
         }
     }
 
-    fn decrypt_share(&self, share: &EncryptedShare, context: &[u8]) -> Result<round2::Package> {
+    fn decrypt_share(&self, share: &EncryptedShare, context: &[u8]) -> Result<Share> {
         let (decryption_key, _) = X25519HkdfSha256::derive_keypair(&self.encryption_seed.0);
         let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
             &OpModeR::Base,
@@ -93,17 +96,17 @@ impl CeremonySecret {
             &share.ciphertext.0,
             &[],
         )?;
-        Ok(round2::Package::deserialize(&plaintext)?)
+        Ok(postcard::from_bytes(&plaintext)?)
     }
 }
 
-fn encrypt_share(share: &round2::Package, recipient: &Identity, context: &[u8]) -> Result<EncryptedShare> {
+fn encrypt_share(share: &Share, recipient: &Identity, context: &[u8]) -> Result<EncryptedShare> {
     let (encapsulated_key, ciphertext) =
         hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519HkdfSha256>(
             &OpModeS::Base,
             &Deserializable::from_bytes(&recipient.encryption_key.0)?,
             context,
-            &share.serialize()?,
+            &postcard::to_allocvec(share)?,
             &[],
         )?;
     let encapsulated_key = HexBytes(encapsulated_key.to_bytes().to_vec());
@@ -125,7 +128,7 @@ pub fn generate_validator_keys(
             format_version: FormatVersion,
             encryption_seed: SecretBytes(rand::random()),
             polynomial,
-            commitment: HexBytes(commitment.serialize()?),
+            commitment: HexBytes(postcard::to_allocvec(&commitment)?),
             roster: None,
         };
         write_json(&secret_path, &secret, Access::Private)?;
@@ -172,7 +175,7 @@ pub fn advance_ceremony(
 
     let mut commitments = BTreeMap::new();
     for (member, identity) in roster.list_others(id) {
-        let commitment = round1::Package::deserialize(&identity.body.commitment.0);
+        let commitment = postcard::from_bytes(&identity.body.commitment.0);
         commitments
             .insert(get_identifier(*member), commitment.with_context(|| format!("commitment of {member}"))?);
     }
@@ -208,7 +211,7 @@ fn publish_shares(
     id: ValidatorId,
     key: &SecretKey,
     roster: &Roster,
-    shares: &BTreeMap<Identifier, round2::Package>,
+    shares: &BTreeMap<Identifier, Share>,
     exchange: &ExchangeDirectory,
 ) -> Result<()> {
     let encrypted_shares = roster.members.iter().map(|(member, identity)| {
@@ -231,7 +234,7 @@ fn receive_shares(
     secret: &CeremonySecret,
     roster: &Roster,
     exchange: &ExchangeDirectory,
-) -> Result<BTreeMap<Identifier, round2::Package>> {
+) -> Result<BTreeMap<Identifier, Share>> {
     let receive_share = |(author, identity): &(ValidatorId, Signed<Identity>)| {
         let shares: Shares = exchange.read_body(*author, &identity.public_key)?;
         ensure!(shares.roster == roster.digest, "validators {author} and {id} have different identity files");

@@ -1,6 +1,7 @@
 //! The path from a list of hosts to a genesis file and the keys of each host.
 
 mod ceremony;
+mod ciphersuite;
 mod dealer;
 mod directory;
 mod exchange;
