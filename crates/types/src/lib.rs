@@ -20,6 +20,7 @@ mod request;
 pub mod storage;
 pub mod testing;
 mod version;
+pub mod volume;
 mod wire;
 
 pub use block::*;

@@ -9,10 +9,12 @@ use mojave_crypto::Digest;
 use mojave_sync::StateStore;
 use mojave_types::ValidatorId;
 use mojave_types::storage::{DiskCondition, Log};
+use mojave_types::volume::SharedVolumeStore;
 
 use super::error::{Context, Result, StorageError};
 use super::records::RecordSequence;
 use super::store::{DiskStore, list_genesis_tables};
+use super::volumes::DiskVolumes;
 use super::{DiskArchive, DiskLog, files};
 
 const IDENTITY_NAME: &str = "identity";
@@ -20,6 +22,7 @@ const LOCK_NAME: &str = "lock";
 const LOG_NAME: &str = "log";
 const STATE_NAME: &str = "state";
 const ARCHIVE_NAME: &str = "archive";
+const VOLUMES_NAME: &str = "volumes";
 
 pub struct DataDirectory {
     pub condition: DiskCondition,
@@ -27,6 +30,7 @@ pub struct DataDirectory {
     pub log: DiskLog,
     pub store: Arc<dyn StateStore>,
     pub archive: DiskArchive,
+    pub volumes: SharedVolumeStore,
 }
 
 /// The first-start record. It is written last, so a directory that has it is complete.
@@ -133,12 +137,13 @@ fn open_intact(
     let log = DiskLog::open(&path.join(LOG_NAME), lock, on_durable)?;
     let store = Arc::new(DiskStore::open(&path.join(STATE_NAME), identity_path)?);
     let archive = DiskArchive::open(&path.join(ARCHIVE_NAME))?;
+    let volumes = Arc::new(DiskVolumes::open(&path.join(VOLUMES_NAME))?);
     let is_lost = identity.was_reset && log.get_end().0 == 0;
     let condition = if is_lost { DiskCondition::Lost } else { DiskCondition::Intact };
-    Ok(DataDirectory { condition, log, store, archive })
+    Ok(DataDirectory { condition, log, store, archive, volumes })
 }
 
-/// Keeps the block archive: its blocks are certified, and state sync would not restore them.
+/// Keeps the block archive and the volumes: they can be verified, and state sync would not restore them.
 fn reset_directory(path: &Path, genesis_tables: &[PathBuf], identity: &Identity) -> Result<()> {
     files::remove_path(&path.join(IDENTITY_NAME))?;
     files::sync_directory(path)?;

@@ -8,6 +8,7 @@ mod log;
 mod records;
 mod store;
 mod system;
+mod volumes;
 
 pub use archive::DiskArchive;
 pub use directory::{DataDirectory, initialize, open};

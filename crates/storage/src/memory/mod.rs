@@ -3,10 +3,12 @@
 mod archive;
 mod log;
 mod store;
+mod volumes;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use mojave_types::storage::{ChangeSet, DiskCondition};
+use mojave_types::volume::SharedVolumeStore;
 
 pub use archive::MemoryArchive;
 pub use log::MemoryLog;
@@ -18,6 +20,7 @@ pub struct MemoryDirectory {
     pub log: MemoryLog,
     pub store: Arc<MemoryStore>,
     pub archive: MemoryArchive,
+    pub volumes: SharedVolumeStore,
 }
 
 /// The disk of one validator. A clone is an independent copy, such as a backup.
@@ -26,6 +29,7 @@ pub struct MemoryDisk {
     log: Shared<log::LogState>,
     store: Shared<store::StoreState>,
     archive: Shared<archive::ArchiveState>,
+    volumes: Shared<volumes::Volumes>,
 }
 
 impl MemoryDisk {
@@ -41,6 +45,7 @@ impl MemoryDisk {
             log: Shared::new(log::LogState::new(is_lost)),
             store: Shared::new(store::StoreState::new(genesis.clone())),
             archive: Shared::default(),
+            volumes: Shared::default(),
             genesis,
         }
     }
@@ -51,6 +56,7 @@ impl MemoryDisk {
             log: MemoryLog(self.log.share()),
             store: Arc::new(MemoryStore(self.store.share())),
             archive: MemoryArchive(self.archive.share()),
+            volumes: Arc::new(volumes::MemoryVolumes(self.volumes.share())),
         }
     }
 
@@ -95,6 +101,7 @@ impl Clone for MemoryDisk {
             log: self.log.copy(),
             store: self.store.copy(),
             archive: self.archive.copy(),
+            volumes: self.volumes.copy(),
         }
     }
 }

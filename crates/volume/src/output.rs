@@ -1,0 +1,66 @@
+//! What the volume service asks of its validator.
+
+use mojave_crypto::Digest;
+use mojave_types::storage::Job;
+use mojave_types::volume::{ProvenPages, RecordWitness};
+use mojave_types::{BucketId, Height, RequestKey, ValidatorId};
+
+use crate::file::VolumeWriter;
+use crate::message::{Message, PageRequest};
+
+pub enum Output {
+    Send {
+        to: ValidatorId,
+        message: Message,
+    },
+    /// Jobs must run in order, on one background thread.
+    Run(Job<Completion>),
+    /// The volume of the pending seal at `height` is durable.
+    Sealed {
+        height: Height,
+        root: Digest,
+    },
+    /// A look-up has ended, without a `witness` if nobody answered in time. A witness may still follow later.
+    LookedUp {
+        bucket: BucketId,
+        key: RequestKey,
+        witness: Option<RecordWitness>,
+    },
+}
+
+/// The result of a job.
+pub struct Completion(pub(crate) JobResult);
+
+/// A volume after one step of writing it.
+pub(crate) enum Progress<Cursor> {
+    Partial(Box<VolumeWriter>, Cursor),
+    Committed(Digest),
+}
+
+/// The first record that a seal has not read.
+#[derive(Default)]
+pub(crate) struct SealCursor {
+    pub source_index: usize,
+    /// `None` at the start of the source.
+    pub row_key: Option<Vec<u8>>,
+}
+
+pub(crate) enum JobResult {
+    Sealed(Progress<SealCursor>),
+    Repaired(Progress<()>),
+    Read { requester: ValidatorId, request: PageRequest, proof: Option<ProvenPages> },
+    Deleted,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox(pub Vec<Output>);
+
+impl Outbox {
+    pub fn send(&mut self, to: ValidatorId, message: Message) {
+        self.0.push(Output::Send { to, message });
+    }
+
+    pub fn run(&mut self, job: impl FnOnce() -> JobResult + Send + 'static) {
+        self.0.push(Output::Run(Box::new(|| Completion(job()))));
+    }
+}

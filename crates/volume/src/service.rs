@@ -1,0 +1,160 @@
+//! The volume service: its inputs, and which volumes a validator keeps.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use mojave_crypto::Digest;
+use mojave_types::storage::SharedReader;
+use mojave_types::volume::{SealTask, SealedRange, SharedVolumeStore, Volume};
+use mojave_types::{BucketId, Height, Micros, Network, RequestKey, ValidatorId};
+
+use crate::file::Extent;
+use crate::lookups::Lookups;
+use crate::message::Message;
+use crate::output::{Completion, JobResult, Outbox, Output};
+use crate::repair::Repair;
+use crate::sealer::Sealer;
+use crate::server::Server;
+
+pub struct VolumeService {
+    id: ValidatorId,
+    outbox: Outbox,
+    sealer: Sealer,
+    server: Server,
+    lookups: Lookups,
+    repair: Repair,
+    /// The volumes of the executed state.
+    volumes: Arc<Vec<Volume>>,
+    /// The height of the seal that is pending in the executed state, and the root of its volume once that is durable.
+    pending_seal: Option<(Height, Option<Digest>)>,
+    /// Whether the stored volumes must be compared with `volumes` again.
+    needs_reconciliation: bool,
+}
+
+impl VolumeService {
+    /// Lists the stored volumes, so it blocks. `state` is the flushed state.
+    pub fn open(network: &Network, id: ValidatorId, state: SharedReader, store: SharedVolumeStore) -> Self {
+        let seal_duration = network.genesis.parameters.snapshot_interval_ms.saturating_mul(800);
+        Self {
+            id,
+            outbox: Outbox::default(),
+            sealer: Sealer::new(state, store.clone(), seal_duration),
+            server: Server::open(id, store.clone()),
+            lookups: Lookups::new(id, network.committee_size),
+            repair: Repair::new(id, network.committee_size, store),
+            volumes: Arc::default(),
+            pending_seal: None,
+            needs_reconciliation: true,
+        }
+    }
+
+    /// Must be called whenever the executed state has changed.
+    pub fn set_tasks(&mut self, seal: Option<&Arc<SealTask>>, volumes: &Arc<Vec<Volume>>) {
+        if !Arc::ptr_eq(volumes, &self.volumes) {
+            (self.volumes, self.needs_reconciliation) = (volumes.clone(), true);
+        }
+        if seal.map(|task| task.height) != self.pending_seal.map(|(height, _)| height) {
+            self.pending_seal = seal.map(|task| (task.height, None));
+            seal.into_iter().for_each(|task| self.sealer.add_task(task.clone()));
+        }
+    }
+
+    /// Starts fetching the witness of `key` in `bucket`. [`Output::LookedUp`] follows within two seconds.
+    pub fn look_up(&mut self, bucket: BucketId, key: RequestKey, range: SealedRange, now: Micros) {
+        self.lookups.start((bucket, key), range, &mut self.server, &mut self.outbox, now);
+    }
+
+    /// Returns the number of the shard's volumes that this validator has yet to download.
+    pub fn count_missing_volumes(&self) -> usize {
+        self.repair.count_missing()
+    }
+
+    pub fn handle_message(&mut self, from: ValidatorId, message: Message, now: Micros) {
+        match message {
+            Message::GetPages(request) => self.server.handle_request(from, request, &mut self.outbox, now),
+            Message::Pages { request, proof } if request.extent == Extent::Page => {
+                self.lookups.handle_reply(from, request.key, proof, &mut self.outbox, now)
+            }
+            Message::Pages { request, proof } if from.shard == self.id.shard => {
+                self.repair.handle_reply(from.index, request, proof, &mut self.outbox)
+            }
+            Message::Pages { .. } => {}
+        }
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
+        match completion.0 {
+            JobResult::Sealed(progress) => {
+                let Some((height, root)) = self.sealer.handle_step(progress) else { return };
+                self.add_volume(root);
+                if self.pending_seal == Some((height, None)) {
+                    self.pending_seal = Some((height, Some(root)));
+                    self.outbox.0.push(Output::Sealed { height, root });
+                }
+            }
+            JobResult::Repaired(progress) => {
+                self.repair.handle_written(progress, now).into_iter().for_each(|root| self.add_volume(root))
+            }
+            JobResult::Read { requester, request, proof } => {
+                self.server.finish_read(requester);
+                // The file stays until the repair replaces it, since its other pages may be the last copies.
+                if proof.is_none() && self.server.damaged_roots.insert(request.root) {
+                    tracing::warn!(root = %request.root, "a volume is damaged; downloading it again");
+                    self.needs_reconciliation = true;
+                }
+                if requester == self.id {
+                    self.lookups.handle_reply(requester, request.key, proof, &mut self.outbox, now);
+                } else {
+                    self.outbox.send(requester, Message::Pages { request, proof });
+                }
+            }
+            JobResult::Deleted => {}
+        }
+    }
+
+    fn add_volume(&mut self, root: Digest) {
+        self.server.stored_roots.insert(root);
+        self.server.damaged_roots.remove(&root);
+        self.needs_reconciliation = true;
+    }
+
+    /// `is_current` tells whether the executed state is at least as new as any that this disk has had. An older one
+    /// does not list every volume that must be kept.
+    pub fn poll(&mut self, flushed_height: Height, is_current: bool, now: Micros) {
+        if is_current && std::mem::take(&mut self.needs_reconciliation) {
+            self.reconcile_volumes();
+        }
+        self.sealer.poll(flushed_height, &mut self.outbox, now);
+        self.lookups.poll(&mut self.outbox, now);
+        self.repair.poll(&mut self.outbox, now);
+    }
+
+    fn reconcile_volumes(&mut self) {
+        let is_missing = |volume: &&Volume| {
+            (!self.server.stored_roots.contains(&volume.root)
+                || self.server.damaged_roots.contains(&volume.root))
+                && self.sealer.list_task_heights().all(|height| height != volume.height)
+        };
+        self.repair
+            .set_missing(self.volumes.iter().rev().filter(is_missing).map(|volume| volume.root).collect());
+        // Until its root is known, any stored volume may be the one that this validator attested to before a restart.
+        let pending_root = match self.pending_seal {
+            Some((_, None)) => return,
+            pending_seal => pending_seal.and_then(|(_, root)| root),
+        };
+        let used_roots: BTreeSet<_> =
+            self.volumes.iter().map(|volume| volume.root).chain(pending_root).collect();
+        self.server.delete_volumes(|root| !used_roots.contains(root), &mut self.outbox);
+    }
+
+    pub fn next_deadline(&self) -> Option<Micros> {
+        [self.sealer.next_deadline(), self.lookups.next_deadline(), self.repair.next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outbox.0)
+    }
+}

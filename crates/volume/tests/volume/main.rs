@@ -1,0 +1,6 @@
+//! Volumes as files, and as the shared duty of a committee.
+
+#![allow(clippy::unwrap_used)]
+
+mod committee;
+mod file;
