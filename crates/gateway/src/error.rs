@@ -148,7 +148,7 @@ impl From<Refusal> for ApiError {
         let (code, delay_ms) = match refusal {
             Refusal::WrongShard { .. } => (Code::Unavailable, None),
             Refusal::Migrating { retry_after_ms } => (Code::Unavailable, Some(retry_after_ms)),
-            Refusal::Overloaded { retry_after_ms } => (Code::Overloaded, Some(retry_after_ms)),
+            Refusal::Overloaded { retry_after_ms, .. } => (Code::Overloaded, Some(retry_after_ms)),
             Refusal::UnknownKey => (Code::UnknownKey, None),
             Refusal::BadSignature => (Code::BadSignature, None),
             Refusal::Malformed => (Code::Malformed, None),

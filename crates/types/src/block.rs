@@ -95,6 +95,10 @@ pub enum ProofError {
     WrongContents,
 }
 
+/// The most `Certificate::descendants` that a validator creates, or accepts from a peer. Verification itself has no
+/// limit, so that stored proofs and archived blocks stay valid.
+pub const MAX_CERTIFICATE_DESCENDANTS: usize = 256;
+
 /// 2f+1 signatures that certify `header`, directly or through a descendant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Certificate {

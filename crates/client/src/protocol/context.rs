@@ -235,7 +235,7 @@ impl Context {
                 MOVE_POLL_DELAY * u64::from(earlier_count > 0)
             }
             // One validator may be alone in being behind, so the first retry goes to another at once.
-            Refusal::Overloaded { retry_after_ms } if earlier_count > 0 => {
+            Refusal::Overloaded { retry_after_ms, .. } if earlier_count > 0 => {
                 (Micros::from(retry_after_ms) * 1000).clamp(backoff, 2 * backoff)
             }
             Refusal::Migrating { retry_after_ms } => {

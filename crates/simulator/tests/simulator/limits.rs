@@ -34,7 +34,7 @@ fn count_refusals(script: &Script, connection: usize, is_counted: impl Fn(Refusa
 
 fn count_retry_hints(script: &Script, connection: usize) -> usize {
     count_refusals(script, connection, |refusal| {
-        matches!(refusal, Refusal::Overloaded { retry_after_ms: 1.. })
+        matches!(refusal, Refusal::Overloaded { retry_after_ms: 1.., .. })
     })
 }
 
