@@ -6,7 +6,7 @@ use std::time::Duration;
 use mojave_crypto::SecretKey;
 use mojave_types::{ClientCredential, Network, ValidatorId};
 
-use crate::LinkEmulation;
+use crate::emulation::LinkEmulation;
 
 /// What an endpoint proves to its peers.
 #[derive(Clone, Debug)]
@@ -34,7 +34,7 @@ pub struct Limits {
     pub max_validator_buffer_bytes: usize,
     /// The same for all client connections.
     pub max_client_buffer_bytes: usize,
-    /// Above this count, the least recently active client of the address with the most clients is closed.
+    /// Above this count, the least recently active client of the credential with the most clients is closed.
     pub max_clients: usize,
     /// The same for inbound connections that have not completed their handshake.
     pub max_handshakes: usize,
@@ -42,11 +42,13 @@ pub struct Limits {
     pub max_validator_read_bytes: usize,
     /// The bytes that one turn reads from all clients together, in round-robin order.
     pub max_client_read_bytes: usize,
-    /// The time for TCP and TLS setup together.
+    /// The interval between the attempts of a dial, and the initial time for an inbound connection's TLS hello. A
+    /// whole handshake may take 32 times as long. Both limits double when they expire.
     pub handshake_timeout: Duration,
     /// The longest delay between dials of one validator.
     pub max_dial_backoff: Duration,
-    /// The kernel closes a connection whose peer acknowledges nothing for this long plus 6 s of keepalive probes.
+    /// The kernel closes a connection whose peer acknowledges nothing for this long plus 8 round trips. It doubles
+    /// when it ends a new connection.
     pub dead_peer_timeout: Duration,
     /// Arriving frames and timeouts end a wait no sooner than this after the previous turn began. It trades
     /// latency for fewer wake-ups; see `journal/transport-wake-ups.md`.
@@ -67,7 +69,7 @@ impl Default for Limits {
             max_client_read_bytes: 512 << 10,
             handshake_timeout: Duration::from_secs(5),
             max_dial_backoff: Duration::from_millis(250),
-            dead_peer_timeout: Duration::from_secs(10),
+            dead_peer_timeout: Duration::from_secs(16),
             min_turn_interval: Duration::ZERO,
             uses_datagrams: true,
         }

@@ -4,8 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use mojave_crypto::Digest;
-use mojave_types::CredentialError;
-use mojave_types::WIRE_VERSIONS;
+use mojave_types::{CredentialError, WIRE_VERSIONS};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -15,7 +14,7 @@ pub enum ConnectionError {
     Io(#[from] io::Error),
     #[error("the peer closed the connection")]
     Closed,
-    #[error("the handshake did not complete within {0:?}")]
+    #[error("the handshake did not complete within {0:.0?}")]
     HandshakeTimeout(Duration),
     #[error(
         "the peer is not on network {0} with a wire version in {WIRE_VERSIONS:?}; compare the genesis files and releases"
@@ -27,6 +26,8 @@ pub enum ConnectionError {
     CredentialRefused(CredentialError),
     #[error("TLS error: {0}")]
     Tls(rustls::Error),
+    #[error("the first frame is not a credential or a verdict")]
+    MalformedGreeting,
     #[error("a frame has {size} bytes, but the limit is {limit}")]
     FrameTooLarge { size: usize, limit: usize },
     #[error("{name} exceeded its limit of {limit}")]
@@ -36,8 +37,19 @@ pub enum ConnectionError {
 }
 
 impl ConnectionError {
-    /// Returns whether the error persists until an operator corrects a genesis file, an address or a key.
-    pub fn is_misconfiguration(&self) -> bool {
-        matches!(self, Self::WrongNetwork(_) | Self::WrongKey | Self::Resolution(_))
+    pub(crate) fn is_timeout(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == io::ErrorKind::TimedOut,
+            other => matches!(other, Self::HandshakeTimeout(_)),
+        }
+    }
+
+    /// Returns whether a peer that stops or has not started yet causes this error.
+    pub(crate) fn is_expected_in_restart(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
+        match self {
+            Self::Io(error) => matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset),
+            other => matches!(other, Self::Closed | Self::Replaced),
+        }
     }
 }

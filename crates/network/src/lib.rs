@@ -2,23 +2,35 @@
 //!
 //! An [`Endpoint`] delivers frames on a best-effort basis: a frame may be lost when a connection closes, a queue is
 //! full or datagrams are lost, and frames between validators may be reordered. A frame is never altered or duplicated.
+//!
+//! | Component | State |
+//! |---|---|
+//! | `sockets` | The kernel's sockets and the wait for them. `emulation` wraps it on a test network. |
+//! | `sessions` | TLS connections, their buffers, limits and timeouts |
+//! | `links` | Which session carries each lane to each validator, and the dials |
+//! | `admission` | The credentials of connected clients, and the revocations |
+//! | `datagram` | The UDP paths between validators |
 
+mod admission;
+mod buffer;
 mod clock;
 mod config;
-mod connection;
 mod datagram;
 mod emulation;
 mod endpoint;
 mod error;
+mod event;
 mod framing;
-mod poller;
+mod links;
 mod resolver;
-mod socket;
+mod sessions;
+mod sockets;
 mod tls;
 
-pub use clock::{Clock, read_wall_clock};
+pub use clock::{Clock, ClockOffset, read_wall_clock};
 pub use config::{EndpointConfig, Identity, Limits};
 pub use emulation::LinkEmulation;
-pub use endpoint::{Endpoint, Event, Peer, Statistics};
+pub use endpoint::Endpoint;
 pub use error::ConnectionError;
-pub use poller::Waker;
+pub use event::{Event, Peer, Statistics};
+pub use sockets::{Waker, bind_all_interfaces};

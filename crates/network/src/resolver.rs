@@ -5,7 +5,7 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc;
 
-use crate::Waker;
+use crate::sockets::Waker;
 
 /// Several, so that one unresponsive name server does not delay every other lookup.
 const MAX_LOOKUP_THREADS: usize = 8;
@@ -34,6 +34,9 @@ impl<K: Copy + Send + 'static> Resolver<K> {
 
     /// Returns one finished lookup. IPv4 addresses come first.
     pub fn take_result(&mut self) -> Option<Lookup<K>> {
+        if self.running_count == 0 {
+            return None;
+        }
         let result = self.receiver.try_recv().ok()?;
         self.running_count -= 1;
         self.spawn_lookups();
@@ -63,5 +66,5 @@ impl<K: Copy + Send + 'static> Resolver<K> {
 fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     let mut addresses: Vec<_> = address.to_socket_addrs()?.collect();
     addresses.sort_by_key(SocketAddr::is_ipv6);
-    Ok(addresses)
+    if addresses.is_empty() { Err(io::Error::other("it has no address")) } else { Ok(addresses) }
 }

@@ -1,14 +1,14 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that are pinned to genesis.
 //!
-//! The ALPN protocol name is `mojave/<format version>/<network id>/<lane>`, so the handshake also checks the network
-//! and selects the lane. A dialer that presents a key is a validator, and one that presents none is a client.
+//! The ALPN protocol name is `mojave/<wire version>/<network id>/<lane or "client">`, so the handshake also checks the
+//! network, selects the lane and negotiates the highest common version.
 
-use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use mojave_crypto::{Digest, PublicKey, SecretKey};
-use mojave_types::{Lane, Network, ValidatorId, WIRE_VERSIONS};
+use mojave_types::{Lane, Network, ValidatorId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
@@ -21,29 +21,51 @@ use rustls::{
     DistinguishedName, Error, ServerConfig, ServerConnection, SignatureScheme,
 };
 
-use crate::ConnectionError;
+use crate::config::Identity;
+use crate::error::ConnectionError;
+use crate::event::LinkKey;
 
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER encoding of an Ed25519 PKCS #8 key up to the seed (RFC 8410).
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-const LANE_NAMES: [(Lane, &str); 3] =
-    [(Lane::Control, "control"), (Lane::Data, "data"), (Lane::Bulk, "bulk")];
+const LANE_NAMES: [(Option<Lane>, &str); 4] = [
+    (Some(Lane::Control), "control"),
+    (Some(Lane::Data), "data"),
+    (Some(Lane::Bulk), "bulk"),
+    (None, "client"),
+];
+
+pub(crate) struct Protocol {
+    pub version: u16,
+    /// `None` if the dialer is a client.
+    lane: Option<Lane>,
+    name: Vec<u8>,
+}
+
+/// What the other end of a completed handshake has proved.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum RemoteIdentity {
+    Validator(LinkKey),
+    Client(Option<PublicKey>),
+}
 
 pub(crate) struct TlsContext {
     network_id: Digest,
     verifier: Arc<GenesisVerifier>,
-    protocols: [(Lane, Vec<u8>); 3],
+    /// Highest version first, since a listener selects the first that the dialer offers.
+    protocols: Vec<Protocol>,
     client_config: Arc<ClientConfig>,
+    /// `None` for a client.
     server_config: Option<Arc<ServerConfig>>,
 }
 
 impl TlsContext {
-    pub fn new(network: &Network, secret_key: Option<&SecretKey>) -> io::Result<Self> {
-        Self::build(network, secret_key).map_err(io::Error::other)
-    }
-
-    fn build(network: &Network, secret_key: Option<&SecretKey>) -> Result<Self, Error> {
+    pub fn new(
+        network: &Network,
+        identity: &Identity,
+        wire_versions: RangeInclusive<u16>,
+    ) -> Result<Self, Error> {
         #[allow(deprecated, reason = "a post-quantum key exchange would not protect Ed25519 signatures")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -55,9 +77,20 @@ impl TlsContext {
             validators: network.validators().filter_map(list_key).collect(),
             algorithms: provider.signature_verification_algorithms,
         });
-        let protocols = LANE_NAMES.map(|(lane, name)| {
-            (lane, format!("mojave/{}/{}/{name}", WIRE_VERSIONS.end(), network.id).into())
-        });
+        let list_protocols = |version| {
+            LANE_NAMES.map(|(lane, name)| Protocol {
+                version,
+                lane,
+                name: format!("mojave/{version}/{}/{name}", network.id).into(),
+            })
+        };
+        let protocols: Vec<_> = wire_versions.rev().flat_map(list_protocols).collect();
+        let (secret_key, is_validator) = match identity {
+            Identity::Validator(_, secret_key) => (Some(secret_key), true),
+            Identity::Client(credential) => {
+                (credential.as_ref().map(|credential| &credential.secret_key), false)
+            }
+        };
         let key = secret_key.map(convert_secret_key).transpose()?;
 
         let mut client_config = ClientConfig::builder_with_provider(provider.clone())
@@ -73,12 +106,12 @@ impl TlsContext {
                 .with_protocol_versions(&[&rustls::version::TLS13])?
                 .with_client_cert_verifier(verifier.clone())
                 .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-            config.alpn_protocols = protocols.iter().map(|(_, protocol)| Vec::clone(protocol)).collect();
+            config.alpn_protocols = protocols.iter().map(|protocol| protocol.name.clone()).collect();
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
             Ok::<_, Error>(Arc::new(config))
         };
-        let server_config = key.map(build_server_config).transpose()?;
+        let server_config = key.filter(|_| is_validator).map(build_server_config).transpose()?;
         Ok(Self {
             network_id: network.id,
             verifier,
@@ -89,32 +122,33 @@ impl TlsContext {
     }
 
     pub fn start_dial(&self, lane: Lane) -> Result<Connection, ConnectionError> {
-        let protocols = self.protocols.iter().filter(|(candidate, _)| *candidate == lane);
-        let protocols = protocols.map(|(_, protocol)| protocol.clone()).collect();
+        let lane = self.server_config.is_some().then_some(lane);
+        let protocols = self.protocols.iter().filter(|protocol| protocol.lane == lane);
+        let protocols = protocols.map(|protocol| protocol.name.clone()).collect();
         // The key alone identifies a validator, so the server name is neither sent nor checked.
         let name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
         let connection = ClientConnection::new_with_alpn(self.client_config.clone(), name, protocols);
         connection.map(Connection::from).map_err(ConnectionError::Tls)
     }
 
-    pub fn start_accept(&self) -> Result<Connection, ConnectionError> {
-        let config = self.server_config.clone().expect("an endpoint with a listener has an identity");
-        ServerConnection::new(config).map(Connection::from).map_err(ConnectionError::Tls)
+    pub fn start_accept(&self) -> Connection {
+        let config = self.server_config.clone().expect("only a validator has a listener");
+        ServerConnection::new(config).expect("only a custom max_fragment_size can be invalid").into()
     }
 
-    /// Returns the validator that a completed handshake authenticated, or `None` for a client, and the lane.
-    pub fn identify_peer(
-        &self,
-        connection: &Connection,
-    ) -> Result<(Option<ValidatorId>, Lane), ConnectionError> {
-        let (lane, _) = self
-            .protocols
-            .iter()
-            .find(|(_, protocol)| connection.alpn_protocol() == Some(protocol))
-            .ok_or(ConnectionError::WrongNetwork(self.network_id))?;
-        let key = connection.peer_certificates().and_then(<[_]>::first);
-        let validator = key.map(|key| self.verifier.find_validator(key)).transpose();
-        Ok((validator.map_err(|_| ConnectionError::WrongKey)?, *lane))
+    pub fn find_protocol(&self, connection: &Connection) -> Option<&Protocol> {
+        self.protocols.iter().find(|protocol| connection.alpn_protocol() == Some(&protocol.name))
+    }
+
+    pub fn identify_peer(&self, connection: &Connection) -> Result<RemoteIdentity, ConnectionError> {
+        let lane = self.find_protocol(connection).ok_or(ConnectionError::WrongNetwork(self.network_id))?.lane;
+        let key = connection.peer_certificates().and_then(|keys| decode_public_key(keys.first()?));
+        if let (None, Connection::Server(_)) = (lane, connection) {
+            return Ok(RemoteIdentity::Client(key));
+        }
+        let validator =
+            key.and_then(|key| self.verifier.validators.get(&key)).ok_or(ConnectionError::WrongKey)?;
+        Ok(RemoteIdentity::Validator((*validator, lane.unwrap_or(Lane::Data))))
     }
 
     /// Replaces the TLS errors that a misconfiguration causes with ones that name it.
@@ -127,6 +161,10 @@ impl TlsContext {
             other => other,
         }
     }
+}
+
+fn decode_public_key(encoded_key: &[u8]) -> Option<PublicKey> {
+    encoded_key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok().map(PublicKey)
 }
 
 /// TLS signs bytes that start with 64 spaces, and no protocol signature does, so one key can serve both.
@@ -154,19 +192,12 @@ impl ResolvesClientCert for OptionalClientKey {
     }
 }
 
-/// Accepts any validator's key. A dialer checks that it is the expected validator before it sends a frame.
+/// Accepts any validator's key from a listener, and any Ed25519 key from a dialer. No frame passes before
+/// `TlsContext::identify_peer` has shown whose it is.
 #[derive(Debug)]
 struct GenesisVerifier {
     validators: HashMap<PublicKey, ValidatorId>,
     algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl GenesisVerifier {
-    fn find_validator(&self, encoded_key: &[u8]) -> Result<ValidatorId, Error> {
-        let key = encoded_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
-        let validator = key.and_then(|key| self.validators.get(&PublicKey(key)));
-        validator.copied().ok_or(Error::InvalidCertificate(CertificateError::UnknownIssuer))
-    }
 }
 
 /// The methods that the client's and the server's verifier traits have in common.
@@ -212,7 +243,8 @@ impl ServerCertVerifier for GenesisVerifier {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.find_validator(key).map(|_| ServerCertVerified::assertion())
+        let key = decode_public_key(key).filter(|key| self.validators.contains_key(key));
+        key.map(|_| ServerCertVerified::assertion()).ok_or(CertificateError::UnknownIssuer.into())
     }
 }
 
@@ -233,6 +265,35 @@ impl ClientCertVerifier for GenesisVerifier {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.find_validator(key).map(|_| ClientCertVerified::assertion())
+        decode_public_key(key)
+            .map(|_| ClientCertVerified::assertion())
+            .ok_or(CertificateError::BadEncoding.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::testing::{build_genesis, derive_validator_key};
+
+    use super::*;
+
+    fn negotiate_version(dialer: RangeInclusive<u16>, listener: RangeInclusive<u16>) -> Option<u16> {
+        let network = Network::new(build_genesis(1, 4)).unwrap();
+        let id = network.validators().next().unwrap();
+        let dialer = TlsContext::new(&network, &Identity::Client(None), dialer).unwrap();
+        let listener =
+            TlsContext::new(&network, &Identity::Validator(id, derive_validator_key(id)), listener).unwrap();
+        let (mut hello, mut connection) = (Vec::new(), listener.start_accept());
+        dialer.start_dial(Lane::Data).unwrap().write_tls(&mut hello).unwrap();
+        connection.read_tls(&mut &hello[..]).unwrap();
+        connection.process_new_packets().ok()?;
+        Some(listener.find_protocol(&connection).unwrap().version)
+    }
+
+    #[test]
+    fn highest_common_wire_version_is_selected() {
+        assert_eq!(negotiate_version(2..=4, 1..=3), Some(3));
+        assert_eq!(negotiate_version(1..=3, 2..=5), Some(3));
+        assert_eq!(negotiate_version(1..=1, 2..=3), None);
     }
 }

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Child;
 
-use mojave_client::{Client, ClientConfig, KeyFile};
+use mojave_client::{Client, ClientConfig, KeyFile, load_credential};
 use mojave_node::load_network;
 use mojave_types::{Operation, Status};
 use rustix::process::Signal;
@@ -111,7 +111,9 @@ impl Deployment {
     /// Transfers 10 units, and returns the recipient's balance afterwards.
     fn transfer_money(&self, sender: &KeyFile, recipient: &KeyFile) -> u64 {
         let network = load_network(self.root.path().join("h1/genesis.json")).unwrap();
-        let client = Client::connect(network, ClientConfig::default(), None).unwrap();
+        let credential = load_credential(self.root.path().join("h1/credential.key")).ok();
+        let client =
+            Client::connect(network, ClientConfig { credential, ..ClientConfig::default() }, None).unwrap();
         let (from, to) = sender.account.zip(recipient.account).unwrap();
         let request = client.sign(from, &sender.secret_key, Operation::Transfer { to, amount: 10 });
         assert_eq!(client.submit(request).wait().unwrap().status(), Status::Settled);
@@ -172,6 +174,8 @@ fn real_network_runs_from_a_ceremony_and_survives_restarts() {
     deployment.assert_command_fails(&format!("{validator} --supervised"), "require a test network");
     deployment.assert_command_fails(&format!("{validator} --emulate-link 50,0,0"), "is_test_network");
 
+    deployment
+        .run_command("credential issue test --network h1 --from operator.key --output h1/credential.key");
     let (alice, bob) = (deployment.load_key("alice.key"), deployment.load_key("bob.key"));
     let hosts = deployment.start_hosts();
     assert_eq!(deployment.transfer_money(&alice, &bob), 110);

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::MAX_WRITE_BYTES;
-
+/// With its parity, a write has at most 128 packets of the smallest size.
+pub(super) const MAX_WRITE_BYTES: usize = 116_000;
 /// At 0.5% loss, a full group fails once in 1,100 times.
 const MAX_GROUP_SIZE: usize = 8;
 /// The bits of `Assembly::received_bits`.

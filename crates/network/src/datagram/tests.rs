@@ -1,10 +1,15 @@
 //! Two paths, with the test as the network and the clock.
 
+use std::time::{Duration, Instant};
+
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::*;
+use super::cipher::Cipher;
+use super::fragments::MAX_WRITE_BYTES;
+use super::path::{Path, ReceiverState};
+use super::window;
 
 const STATE: ReceiverState = ReceiverState { max_window_bytes: 512 << 10, needs_parity: true };
 const PACKET_BYTES: usize = 1448;
@@ -95,6 +100,27 @@ fn unreported_writes_fill_the_window_and_then_close_it_until_a_probe_arrives() {
     assert!(pair.receiver.has_due_packet(pair.now));
     pair.send_report(STATE);
     assert_eq!(pair.sender.compute_capacity(pair.now), window::INITIAL_WINDOW_BYTES);
+}
+
+#[test]
+fn report_timeout_and_destination_follow_the_answered_probe() {
+    let (mut pair, round_trip) = (Pair::open(), Duration::from_secs(60));
+    pair.transmit(b"vote", Vec::clear);
+    pair.now += round_trip;
+    assert_eq!(pair.sender.compute_capacity(pair.now), 0);
+    for index in 0..4 {
+        pair.now += round_trip / 3;
+        pair.transmit(&[], |packets| packets.truncate(usize::from(index == 1)));
+        assert_eq!(pair.sender.get_probe_index(), index);
+    }
+    pair.now += round_trip / 3;
+    for _ in 0..3 {
+        pair.send_report(STATE);
+        pair.transmit(b"vote", |_| {});
+        pair.now += round_trip;
+        assert!(pair.sender.compute_capacity(pair.now) > 0 && pair.sender.get_probe_index() == 1);
+    }
+    assert_eq!(pair.sender.compute_capacity(pair.now + 2 * round_trip), 0);
 }
 
 #[test]

@@ -17,8 +17,12 @@ const MAX_WINDOW_BYTES: usize = 512 << 10;
 const WINDOW_INCREMENT_BYTES: usize = 1400;
 /// A write counts as at least this much, which bounds the number of writes in flight.
 const MIN_WRITE_COST_BYTES: usize = 256;
-/// A write that is unreported for this long closes the window. It exceeds `REPORT_DELAY` plus a round trip.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A receiver that has no write to carry its report sends one alone after this time.
+pub(super) const REPORT_DELAY: Duration = Duration::from_millis(400);
+/// A write closes the window if it is unreported for this long, and for `REPORT_DELAY` plus two round trips.
+const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// They cover a round trip of 16 minutes. The report of an older probe is ignored.
+const MAX_UNANSWERED_PROBES: usize = 64;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(16);
 /// A window that was open for this long resets the probe interval.
@@ -44,6 +48,12 @@ struct Write {
     sent_at: Instant,
 }
 
+struct Probe {
+    number: u64,
+    index: usize,
+    sent_at: Instant,
+}
+
 pub(super) struct SendWindow {
     /// Zero while closed.
     limit_bytes: usize,
@@ -53,8 +63,12 @@ pub(super) struct SendWindow {
     last_report: Report,
     /// The packet sizes of the writes that count toward `MAX_LOST_WRITES`.
     lost_packet_sizes: Vec<usize>,
-    /// The number of the first probe since the window closed.
-    probe_number: Option<u64>,
+    /// The least since the window opened.
+    round_trip: Duration,
+    /// Those sent since the window closed, oldest first.
+    probes: VecDeque<Probe>,
+    /// It advances with each probe that follows an unanswered one, and returns to that of the answered one.
+    pub probe_index: usize,
     next_probe_at: Instant,
     probe_interval: Duration,
 }
@@ -68,7 +82,9 @@ impl SendWindow {
             in_flight_bytes: 0,
             last_report: Report::default(),
             lost_packet_sizes: Vec::new(),
-            probe_number: None,
+            round_trip: Duration::ZERO,
+            probes: VecDeque::new(),
+            probe_index: 0,
             next_probe_at: now,
             probe_interval: MIN_PROBE_INTERVAL,
         }
@@ -79,7 +95,7 @@ impl SendWindow {
     }
 
     fn close(&mut self, now: Instant) {
-        (self.limit_bytes, self.in_flight_bytes, self.probe_number) = (0, 0, None);
+        (self.limit_bytes, self.in_flight_bytes) = (0, 0);
         self.in_flight.clear();
         self.lost_packet_sizes.clear();
         if now.duration_since(self.opened_at) >= MIN_STABLE_LIFETIME {
@@ -89,10 +105,16 @@ impl SendWindow {
     }
 
     pub fn compute_capacity(&mut self, now: Instant) -> usize {
-        if self.in_flight.front().is_some_and(|write| now.duration_since(write.sent_at) >= REPORT_TIMEOUT) {
+        let timeout = MIN_REPORT_TIMEOUT.max(REPORT_DELAY + 2 * self.round_trip);
+        if self.in_flight.front().is_some_and(|write| now.duration_since(write.sent_at) >= timeout) {
             self.close(now);
         }
         self.limit_bytes.saturating_sub(self.in_flight_bytes)
+    }
+
+    pub fn measure_unanswered_time(&self) -> Duration {
+        let bounds = self.probes.front().zip(self.probes.back());
+        bounds.map_or(Duration::ZERO, |(first, last)| last.sent_at - first.sent_at)
     }
 
     pub fn is_probe_due(&self, now: Instant) -> bool {
@@ -103,7 +125,11 @@ impl SendWindow {
     pub fn start_probe(&mut self, number: u64, now: Instant) -> bool {
         let is_due = self.is_probe_due(now);
         if is_due {
-            self.probe_number.get_or_insert(number);
+            self.probe_index += usize::from(!self.probes.is_empty());
+            if self.probes.len() == MAX_UNANSWERED_PROBES {
+                self.probes.pop_front();
+            }
+            self.probes.push_back(Probe { number, index: self.probe_index, sent_at: now });
             self.next_probe_at = now + self.probe_interval;
             self.probe_interval = MAX_PROBE_INTERVAL.min(2 * self.probe_interval);
         }
@@ -133,7 +159,9 @@ impl SendWindow {
         self.last_report = report;
         let max_bytes = (report.max_window_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         if !self.is_open() {
-            if self.probe_number.is_some_and(|number| number < report.end_number) {
+            if let Some(probe) = self.probes.iter().rfind(|probe| probe.number < report.end_number) {
+                (self.probe_index, self.round_trip) = (probe.index, now - probe.sent_at);
+                self.probes = VecDeque::new();
                 (self.limit_bytes, self.opened_at) = (INITIAL_WINDOW_BYTES.min(max_bytes), now);
             }
             return;
@@ -142,6 +170,7 @@ impl SendWindow {
         let mut largest = None;
         while let Some(write) = self.in_flight.pop_front_if(|write| write.end_number <= report.end_number) {
             self.in_flight_bytes -= write.cost_bytes;
+            self.round_trip = self.round_trip.min(now - write.sent_at);
             largest = largest.max(Some((write.packet_bytes, write.packet_count)));
         }
         let arrived_count = report.packet_count.saturating_sub(previous.packet_count);

@@ -1,172 +1,103 @@
-//! The endpoint: its state and its public methods. The submodules hold the steps of the event loop.
+//! The endpoint, which composes the components, and the methods that send. `turn` has those that receive.
 
-mod accept;
-mod datagrams;
-mod link;
-mod receive;
-mod session;
+mod handshake;
 mod turn;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use foldhash::HashMap;
-use mio::net::TcpListener;
-use mio::{Interest, Token};
+use mio::Token;
+use mojave_crypto::PublicKey;
 use mojave_types::{
-    ClientId, Lane, MAX_CLIENT_FRAME_BYTES, MAX_PEER_FRAME_BYTES, MAX_REPLY_FRAME_BYTES, Micros, Network,
-    ValidatorId,
+    ClientId, Lane, MAX_CLIENT_FRAME_BYTES, MAX_PEER_FRAME_BYTES, MAX_REPLY_FRAME_BYTES, Network,
+    ValidatorId, encode,
 };
 
-use self::datagrams::Datagrams;
-use self::link::{Link, LinkKey};
-use self::session::{Role, Session};
-use self::turn::Timer;
-use crate::framing::append_frame;
-use crate::poller::{Poller, Readiness};
-use crate::resolver::Resolver;
-use crate::socket::configure_listener;
+use crate::admission::Admission;
+use crate::config::{EndpointConfig, Identity};
+use crate::datagram::Routes;
+use crate::emulation::wrap_sockets;
+use crate::error::ConnectionError;
+use crate::event::{LinkKey, Peer, Statistics};
+use crate::links::Links;
+use crate::sessions::{Class, ReadQueue, Sessions};
+use crate::sockets::{KernelSockets, Readiness, Sockets, Waker};
 use crate::tls::TlsContext;
-use crate::{ConnectionError, EndpointConfig, Identity, Limits, LinkEmulation, Waker};
-
-const LISTENER_TOKEN: Token = Token(0);
-const DATAGRAM_TOKEN: Token = Token(1);
-/// The most bytes in one `read` call.
-const READ_BUFFER_BYTES: usize = 256 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Peer {
-    Validator(ValidatorId),
-    Client(ClientId),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event<'a> {
-    Frame {
-        from: Peer,
-        bytes: &'a [u8],
-    },
-    /// One lane to the validator has a new connection.
-    Connected(ValidatorId),
-    /// A client left, one lane to a validator lost its connection, or a dial failed. Frames may have been lost.
-    Disconnected(Peer),
-    /// The validator refused this client's credential. [`Endpoint::get_last_error`] has the cause.
-    Refused(ValidatorId),
-}
-
-/// Counters start at 0 when the endpoint is created.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Statistics {
-    pub turn_count: u64,
-    pub sent_frame_count: u64,
-    pub sent_bytes: u64,
-    pub received_frame_count: u64,
-    pub received_bytes: u64,
-    /// Frames that `send` did not queue.
-    pub dropped_frame_count: u64,
-    /// Sent frames that took a datagram path.
-    pub datagram_frame_count: u64,
-    /// Gaps in the numbers of received datagrams.
-    pub lost_packet_count: u64,
-    /// The current number of connections to validators, on all lanes.
-    pub validator_connection_count: usize,
-    pub client_connection_count: usize,
-    pub validator_buffer_bytes: usize,
-    pub client_buffer_bytes: usize,
-}
 
 /// All connections of one validator or client. One thread alternates between `poll`, `send` and `flush`.
 pub struct Endpoint {
     network: Arc<Network>,
     local_id: Option<ValidatorId>,
-    limits: Limits,
-    emulation: Option<LinkEmulation>,
+    /// A client's first frame on each connection.
+    greeting: Option<Vec<u8>>,
     tls: TlsContext,
-    poller: Poller,
-    resolver: Resolver<LinkKey>,
-    listener: Option<TcpListener>,
-    is_listener_ready: bool,
-    datagrams: Option<Datagrams>,
-    /// Tokens are never reused, so a stale token in any queue refers to no session.
-    next_token: usize,
-    sessions: HashMap<Token, Session>,
-    handshake_count: usize,
-    links: HashMap<LinkKey, Link>,
-    unreachable: BTreeSet<ValidatorId>,
-    /// Sessions with frames to flush.
-    dirty_sessions: Vec<Token>,
-    /// Sessions whose sockets may have unread bytes.
-    readable_validators: VecDeque<Token>,
-    readable_clients: VecDeque<Token>,
-    /// Sessions whose next frame waits for its emulated delivery time.
-    held_sessions: BinaryHeap<Reverse<(Micros, Token)>>,
-    timers: BinaryHeap<Reverse<(Instant, Timer)>>,
-    pending_events: Vec<Event<'static>>,
+    waker: Waker,
+    sockets: Box<dyn Sockets>,
+    sessions: Sessions,
+    read_queue: ReadQueue,
+    links: Links,
+    admission: Admission,
+    routes: Option<Routes>,
+    /// The clients whose departure the caller has yet to see.
+    closed_clients: Vec<Peer>,
+    ready_streams: Vec<Readiness>,
     turn_start: Instant,
-    last_socket_poll: Instant,
-    ready_sockets: Vec<Readiness>,
-    read_buffer: Box<[u8]>,
+    /// Only the counters of turns and frames are kept here.
     statistics: Statistics,
 }
 
-fn validate_config(config: &EndpointConfig) -> Result<(), String> {
-    if let Some(emulation) = &config.emulation {
-        if !config.network.genesis.is_test_network {
-            return Err("link emulation requires a genesis with is_test_network set".to_owned());
-        }
-        emulation.validate()?;
-    }
-    match &config.identity {
-        Identity::Validator(id, secret_key) => {
-            let key = secret_key.public_key();
-            let is_listed = config.network.get_validator(*id).is_some_and(|info| info.public_key == key);
-            is_listed
-                .then_some(())
-                .ok_or_else(|| format!("genesis does not list key {key} for validator {id}"))
-        }
-        Identity::Client(_) => Ok(()),
+/// Returns the limit on a frame between ends that are each a validator or a client.
+fn get_max_frame_bytes(is_from_validator: bool, is_to_validator: bool) -> usize {
+    match (is_from_validator, is_to_validator) {
+        (true, true) => MAX_PEER_FRAME_BYTES,
+        (true, false) => MAX_REPLY_FRAME_BYTES,
+        (false, _) => MAX_CLIENT_FRAME_BYTES,
     }
 }
 
+fn create_input_error(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, message.into())
+}
+
 impl Endpoint {
-    pub fn new(config: EndpointConfig) -> io::Result<Self> {
-        validate_config(&config).map_err(|message| io::Error::new(io::ErrorKind::InvalidInput, message))?;
-        let EndpointConfig { network, identity, listener, emulation, limits } = config;
-        let identity = match identity {
-            Identity::Validator(id, secret_key) => Some((id, secret_key)),
-            Identity::Client(_) => None,
+    pub fn new(
+        EndpointConfig { network, identity, listener, emulation, limits }: EndpointConfig,
+    ) -> io::Result<Self> {
+        let (local_id, greeting) = match &identity {
+            Identity::Validator(id, secret_key) => {
+                let key = secret_key.public_key();
+                if network.get_validator(*id).is_none_or(|info| info.public_key != key) {
+                    return Err(create_input_error(format!(
+                        "genesis does not list key {key} for validator {id}"
+                    )));
+                }
+                (Some(*id), None)
+            }
+            Identity::Client(credential) => {
+                (None, Some(encode(&credential.as_ref().and_then(|credential| credential.signed.as_ref()))))
+            }
         };
-        let poller = Poller::new()?;
+        let kernel = KernelSockets::new()?;
+        let waker = kernel.get_waker();
         let mut endpoint = Self {
-            tls: TlsContext::new(&network, identity.as_ref().map(|(_, secret_key)| secret_key))?,
-            network,
-            local_id: identity.map(|(id, _)| id),
-            limits,
-            emulation,
-            resolver: Resolver::new(poller.get_waker()),
-            poller,
-            listener: None,
-            is_listener_ready: false,
-            datagrams: None,
-            next_token: DATAGRAM_TOKEN.0 + 1,
-            sessions: HashMap::default(),
-            handshake_count: 0,
-            links: HashMap::default(),
-            unreachable: BTreeSet::new(),
-            dirty_sessions: Vec::new(),
-            readable_validators: VecDeque::new(),
-            readable_clients: VecDeque::new(),
-            held_sessions: BinaryHeap::new(),
-            timers: BinaryHeap::new(),
-            pending_events: Vec::new(),
+            tls: TlsContext::new(&network, &identity, mojave_types::WIRE_VERSIONS)
+                .map_err(io::Error::other)?,
+            sockets: wrap_sockets(kernel, &network, emulation).map_err(create_input_error)?,
+            sessions: Sessions::new(limits.clone()),
+            read_queue: ReadQueue::default(),
+            links: Links::new(network.clone(), local_id, limits, waker.clone()),
+            admission: Admission::new(network.clone()),
+            routes: None,
+            closed_clients: Vec::new(),
+            ready_streams: Vec::new(),
             turn_start: Instant::now(),
-            last_socket_poll: Instant::now(),
-            ready_sockets: Vec::new(),
-            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
             statistics: Statistics::default(),
+            network,
+            local_id,
+            greeting,
+            waker,
         };
         listener.map(|listener| endpoint.start_listening(listener)).transpose()?;
         Ok(endpoint)
@@ -175,34 +106,29 @@ impl Endpoint {
     /// Accepts connections from `listener`, for a validator that was not ready to do so when it created the endpoint.
     pub fn start_listening(&mut self, listener: std::net::TcpListener) -> io::Result<()> {
         if self.local_id.is_none() {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidInput,
-                "a listener requires a validator identity",
-            ));
+            return Err(create_input_error("a listener requires a validator identity"));
         }
-        let address = listener.local_addr()?;
-        if self.limits.uses_datagrams
-            && let Err(error) = self.bind_datagram_socket(address)
-        {
-            tracing::warn!(%address, %error, "cannot bind the UDP port, so all frames will use TCP");
+        let (address, kernel) = (listener.local_addr()?, self.sockets.get_kernel());
+        if self.sessions.get_limits().uses_datagrams {
+            match kernel.bind_datagram_socket(address) {
+                Ok(max_window_bytes) => self.routes = Some(Routes::new(max_window_bytes, self.waker.clone())),
+                Err(error) => {
+                    tracing::warn!(%address, %error, "cannot bind the UDP port, so all frames will use TCP")
+                }
+            }
         }
-        let mut listener = configure_listener(listener, self.limits.dead_peer_timeout)?;
-        self.poller.get_registry().register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
-        self.listener = Some(listener);
-        Ok(())
+        kernel.start_listening(listener)
     }
 
     /// Queues `frame` for the next `flush`, and dials if there is no connection. It drops the frame if the queue is
     /// full, the frame is too large or the peer is unknown. Between a client and a validator, `lane` is ignored.
     pub fn send(&mut self, to: Peer, lane: Lane, frame: &[u8]) {
-        let max_frame_bytes = match to {
-            Peer::Client(_) => MAX_REPLY_FRAME_BYTES,
-            Peer::Validator(_) if self.local_id.is_some() => MAX_PEER_FRAME_BYTES,
-            Peer::Validator(_) => MAX_CLIENT_FRAME_BYTES,
-        };
+        let max_frame_bytes = get_max_frame_bytes(self.local_id.is_some(), matches!(to, Peer::Validator(_)));
         if frame.len() > max_frame_bytes {
             tracing::error!(?to, size = frame.len(), max_frame_bytes, "dropped an oversized frame");
-        } else if self.queue_frame(to, lane, frame) {
+        } else if self.queue_datagram_frame(to, lane, frame).is_some()
+            || self.queue_stream_frame(to, lane, frame)
+        {
             self.statistics.sent_frame_count += 1;
             self.statistics.sent_bytes += frame.len() as u64;
             return;
@@ -210,31 +136,23 @@ impl Endpoint {
         self.statistics.dropped_frame_count += 1;
     }
 
-    fn queue_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> bool {
-        if let Peer::Validator(validator) = to {
-            if self.unreachable.contains(&validator) {
-                return false;
-            }
-            if self.queue_datagram_frame(validator, lane, frame).is_some() {
-                return true;
-            }
+    /// Returns `None` if the frame must take its lane's stream.
+    fn queue_datagram_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> Option<()> {
+        let Peer::Validator(validator) = to else { return None };
+        let routes = self.routes.as_mut().filter(|_| lane != Lane::Bulk)?;
+        let token = self.links.get_active_token((validator, Lane::Data))?;
+        // A proposal must not overtake the batch that did not fit.
+        if lane == Lane::Data && self.sessions.get(token)?.connection.count_unsent_bytes() > 0 {
+            return None;
         }
-        let session =
-            self.find_sending_token(to, lane).and_then(|token| Some((token, self.sessions.get_mut(&token)?)));
-        match (session, to) {
-            (Some((token, session)), _) => {
-                let connection = &mut session.connection;
-                if connection.count_unsent_bytes() >= self.limits.max_queue_bytes {
-                    return false;
-                }
-                if connection.plaintext.is_empty() {
-                    self.dirty_sessions.push(token);
-                }
-                append_frame(&mut connection.plaintext, frame);
-                true
-            }
+        routes.queue_frame(token, frame, self.turn_start).then(|| self.statistics.datagram_frame_count += 1)
+    }
+
+    fn queue_stream_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> bool {
+        match (self.find_sending_token(to, lane), to) {
+            (Some(token), _) => self.sessions.queue_frame(token, frame),
             (None, Peer::Validator(validator)) => {
-                self.queue_until_connected(self.make_link_key(validator, lane), frame)
+                self.links.queue_until_connected(self.make_link_key(validator, lane), frame)
             }
             (None, Peer::Client(_)) => false,
         }
@@ -246,10 +164,10 @@ impl Endpoint {
 
     fn find_sending_token(&self, to: Peer, lane: Lane) -> Option<Token> {
         match to {
-            Peer::Validator(validator) => self.links.get(&self.make_link_key(validator, lane))?.active,
+            Peer::Validator(validator) => self.links.get_active_token(self.make_link_key(validator, lane)),
             Peer::Client(ClientId(id)) => {
                 let token = Token(id as usize);
-                (self.sessions.get(&token)?.role == Role::Client).then_some(token)
+                (self.sessions.get(token)?.role.get_class() == Class::Client).then_some(token)
             }
         }
     }
@@ -257,53 +175,72 @@ impl Endpoint {
     /// Makes one write on each connection with queued frames. `poll` writes what the socket does not take.
     pub fn flush(&mut self) {
         self.flush_datagrams();
-        let mut tokens = std::mem::take(&mut self.dirty_sessions);
-        for token in tokens.drain(..) {
-            self.flush_session(token);
+        self.sessions.flush_queued_frames(&mut *self.sockets);
+        self.release_closed_sessions();
+    }
+
+    fn flush_datagrams(&mut self) {
+        if let Some(routes) = &mut self.routes {
+            routes.flush_writes(&mut *self.sockets, self.turn_start);
         }
-        tokens.append(&mut self.dirty_sessions);
-        self.dirty_sessions = tokens;
     }
 
     /// Dials `validator` once, unless `lane` is connected, so that a later frame need not wait for the handshake.
     pub fn connect(&mut self, validator: ValidatorId, lane: Lane) {
-        self.request_dial(self.make_link_key(validator, lane));
+        self.links.request_dial(self.make_link_key(validator, lane));
     }
 
     pub fn is_connected(&self, peer: Peer, lane: Lane) -> bool {
         self.find_sending_token(peer, lane).is_some()
     }
 
+    /// Returns the highest of `WIRE_VERSIONS` that a connected peer supports.
+    pub fn get_wire_version(&self, peer: Peer, lane: Lane) -> Option<u16> {
+        let session = self.sessions.get(self.find_sending_token(peer, lane)?)?;
+        Some(self.tls.find_protocol(&session.connection.tls)?.version)
+    }
+
     /// Returns the bytes for `peer` that the kernel has not yet taken.
     pub fn count_queued_bytes(&self, peer: Peer, lane: Lane) -> usize {
-        match (self.find_sending_token(peer, lane).and_then(|token| self.sessions.get(&token)), peer) {
+        match (self.find_sending_token(peer, lane).and_then(|token| self.sessions.get(token)), peer) {
             (Some(session), _) => session.connection.count_unsent_bytes(),
-            (None, Peer::Validator(validator)) => self
-                .links
-                .get(&self.make_link_key(validator, lane))
-                .map_or(0, |link| link.queued_frames.len()),
+            (None, Peer::Validator(validator)) => {
+                self.links.count_queued_bytes(self.make_link_key(validator, lane))
+            }
             (None, Peer::Client(_)) => 0,
         }
     }
 
     /// Returns why `lane` to `validator` last failed, unless it has connected since.
     pub fn get_last_error(&self, validator: ValidatorId, lane: Lane) -> Option<&ConnectionError> {
-        self.links.get(&self.make_link_key(validator, lane))?.last_error.as_ref()
+        self.links.get_last_error(self.make_link_key(validator, lane))
+    }
+
+    /// Replaces the revoked keys with `SystemConfig::revoked_credentials`, and disconnects their clients.
+    pub fn set_revoked_credentials(&mut self, revocations: &BTreeMap<PublicKey, u64>) {
+        for (token, cause) in self.admission.set_revocations(revocations) {
+            self.sessions.close_session(token, ConnectionError::CredentialRefused(cause));
+        }
+        self.release_closed_sessions();
     }
 
     pub fn get_waker(&self) -> Waker {
-        self.poller.get_waker()
+        self.waker.clone()
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        self.statistics
-    }
-
-    /// Emulates a partition: drops all frames to and from `validators`. It replaces the previous set, and has no
-    /// effect unless this is a test network.
-    pub fn set_unreachable(&mut self, validators: BTreeSet<ValidatorId>) {
-        if self.network.genesis.is_test_network {
-            self.unreachable = validators;
+        let [validators, clients, handshakes] =
+            [Class::Validator, Class::Client, Class::Handshake].map(|class| self.sessions.get_usage(class));
+        Statistics {
+            lost_packet_count: self.routes.as_ref().map_or(0, Routes::get_lost_packet_count),
+            refused_client_count: self.admission.get_refused_count(),
+            validator_connection_count: validators.session_count,
+            client_connection_count: clients.session_count,
+            handshake_count: handshakes.session_count,
+            validator_buffer_bytes: validators.buffered_bytes,
+            client_buffer_bytes: clients.buffered_bytes,
+            next_credential_expiry_ms: self.admission.get_next_expiry_ms(),
+            ..self.statistics
         }
     }
 }

@@ -1,41 +1,41 @@
-//! One turn of the event loop: waiting, then timers, sockets and held frames.
+//! One turn of the event loop: waiting, then new connections, streams, datagrams and timers.
 
-use std::cmp::Reverse;
 use std::io;
 use std::time::{Duration, Instant};
 
 use mio::Token;
+use mojave_types::CredentialError;
 
-use super::datagrams::Datagrams;
-use super::link::LinkKey;
-use super::{DATAGRAM_TOKEN, Endpoint, Event, LISTENER_TOKEN};
-use crate::ConnectionError;
-use crate::clock::read_wall_clock;
-use crate::poller::Readiness;
+use super::{Endpoint, get_max_frame_bytes};
+use crate::datagram::Routes;
+use crate::error::ConnectionError;
+use crate::event::{Event, Handler, Peer};
+use crate::framing::decode_frames;
+use crate::sessions::Role;
+use crate::sockets::Readiness;
 
-/// With a shorter emulated delay, sleeping through socket events saves nothing.
-const MIN_DEFERRED_READ_DELAY: Duration = Duration::from_millis(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Timer {
-    Handshake(Token),
-    Dial(LinkKey),
-    Accept,
-}
+/// Bounds the time that one turn spends on new handshakes.
+const MAX_ACCEPTS_PER_TURN: usize = 16;
 
 impl Endpoint {
     /// Passes events to `handle`. It returns after a turn with events, a call of a waker or `timeout`.
     pub fn poll(&mut self, timeout: Option<Duration>, handle: &mut dyn FnMut(Event<'_>)) -> io::Result<()> {
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         loop {
-            let is_woken = self.wait_for_work(deadline)?;
+            let is_woken = self.wait_for_work(deadline, timeout == Some(Duration::ZERO))?;
             self.turn_start = Instant::now();
-            self.statistics.turn_count += 1;
-            let mut has_events = false;
+            let (mut has_events, mut frame_count, mut byte_count) = (false, 0, 0);
             self.run_turn(&mut |event| {
                 has_events = true;
+                if let Event::Frame { bytes, .. } = event {
+                    frame_count += 1;
+                    byte_count += bytes.len() as u64;
+                }
                 handle(event);
             });
+            self.statistics.turn_count += 1;
+            self.statistics.received_frame_count += frame_count;
+            self.statistics.received_bytes += byte_count;
             if has_events || is_woken || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
                 return Ok(());
             }
@@ -43,103 +43,128 @@ impl Endpoint {
         }
     }
 
-    fn run_turn(&mut self, handle: &mut dyn FnMut(Event<'_>)) {
-        let mut ready_sockets = std::mem::take(&mut self.ready_sockets);
-        for readiness in ready_sockets.drain(..) {
-            self.handle_readiness(readiness);
-        }
-        self.ready_sockets = ready_sockets;
-        while let Some((key, addresses)) = self.resolver.take_result() {
-            self.dial_addresses(key, addresses);
-        }
-        self.accept_connections();
-        self.read_sockets(handle);
-        self.release_held_frames(handle);
-        self.read_datagrams(handle);
-        self.fire_timers();
-        self.emit_pending_events(handle);
-    }
-
     /// Returns whether a waker was called.
-    fn wait_for_work(&mut self, caller_deadline: Option<Instant>) -> io::Result<bool> {
-        let now = Instant::now();
-        let datagrams = self.datagrams.as_ref();
-        let has_backlog = self.is_listener_ready
-            || datagrams.is_some_and(|datagrams| datagrams.is_readable)
-            || !(self.pending_events.is_empty()
-                && self.readable_validators.is_empty()
-                && self.readable_clients.is_empty());
-        let next_timer = self.timers.peek().map(|Reverse((time, _))| *time);
-        let next_report = datagrams.and_then(Datagrams::get_report_deadline);
-        let stream_delivery = self.held_sessions.peek().map(|Reverse((wall_time, _))| *wall_time);
-        let deliveries = stream_delivery.into_iter().chain(datagrams.and_then(Datagrams::get_delivery_time));
-        let next_delivery = deliveries.min().and_then(|wall_time| {
-            now.checked_add(Duration::from_micros(wall_time.saturating_sub(read_wall_clock())))
-        });
-        let deadline = [caller_deadline, next_timer, next_report, next_delivery].into_iter().flatten().min();
-        let is_immediate = has_backlog || caller_deadline.is_some_and(|deadline| deadline <= now);
-        let earliest_turn = if is_immediate { now } else { self.turn_start + self.limits.min_turn_interval };
-        let deadline =
-            if is_immediate { Some(now) } else { deadline.map(|deadline| deadline.max(earliest_turn)) };
-
-        // On an emulated link, a frame is written at least `min_delay` before its delivery time. While frames are
-        // held, which schedules a wake-up anyway, the sockets need only be read once per `min_delay`.
-        let min_delay = self.emulation.map(|emulation| emulation.get_min_delay());
-        if let Some(min_delay) = min_delay.filter(|delay| *delay >= MIN_DEFERRED_READ_DELAY)
-            && let Some(deadline) = deadline.filter(|_| next_delivery.is_some())
-        {
-            let deadline = deadline.min(self.last_socket_poll + min_delay);
-            let is_woken = self.poller.sleep(deadline.duration_since(now));
-            let is_poll_due = self.last_socket_poll.elapsed() >= min_delay / 2;
-            return Ok(is_woken | (is_poll_due && self.poll_sockets(Some(Instant::now()))?));
+    fn wait_for_work(&mut self, caller_deadline: Option<Instant>, is_immediate: bool) -> io::Result<bool> {
+        let has_backlog =
+            !(self.read_queue.is_empty() && self.links.events.is_empty() && self.closed_clients.is_empty());
+        if is_immediate || has_backlog {
+            return self.sockets.wait_for_readiness(
+                self.turn_start,
+                Some(self.turn_start),
+                &mut self.ready_streams,
+            );
         }
-        let is_woken = earliest_turn > now && self.poller.sleep(earliest_turn - now);
-        Ok(is_woken | self.poll_sockets(if is_woken { Some(now) } else { deadline })?)
+        let deadlines = [
+            caller_deadline,
+            self.sessions.get_deadline(),
+            self.links.get_deadline(),
+            self.admission.get_deadline(),
+            self.routes.as_ref().and_then(Routes::get_deadline),
+        ];
+        let earliest_turn = self.turn_start + self.sessions.get_limits().min_turn_interval;
+        self.sockets.wait_for_readiness(
+            earliest_turn,
+            deadlines.into_iter().flatten().min(),
+            &mut self.ready_streams,
+        )
     }
 
-    fn poll_sockets(&mut self, deadline: Option<Instant>) -> io::Result<bool> {
-        let timeout = deadline.map(|deadline| deadline.duration_since(Instant::now()));
-        let result = self.poller.poll_sockets(timeout, &mut self.ready_sockets);
-        self.last_socket_poll = Instant::now();
-        result
+    fn run_turn(&mut self, handle: &mut Handler<'_>) {
+        let now = self.turn_start;
+        while let Some(token) = self.admission.take_expired_client() {
+            self.sessions.close_session(token, ConnectionError::CredentialRefused(CredentialError::Expired));
+        }
+        self.apply_readiness();
+        self.accept_connections();
+        self.read_queue.start_turn(self.sessions.get_limits());
+        while let Some((token, max_bytes)) = self.read_queue.take_next(self.sessions.get_limits()) {
+            let mut byte_count = 0;
+            if let Err(error) = self.read_session(token, max_bytes, &mut byte_count, handle) {
+                self.sessions.close_session(token, error);
+            }
+            self.read_queue.finish_read(self.sessions.get_mut(token), byte_count);
+        }
+        if let Some(routes) = &mut self.routes {
+            routes.receive_frames(&mut *self.sockets, now, handle);
+        }
+        self.sessions.expire_handshakes(now);
+        self.links.advance_dials(&self.tls, &mut self.sessions, &mut *self.sockets, now);
+        self.emit_connection_events(handle);
     }
 
-    fn handle_readiness(&mut self, Readiness { token, is_readable, is_writable, is_closed }: Readiness) {
-        self.is_listener_ready |= token == LISTENER_TOKEN;
-        if let (DATAGRAM_TOKEN, Some(datagrams)) = (token, &mut self.datagrams) {
-            datagrams.is_readable = true;
-        }
-        let Some(session) = self.sessions.get_mut(&token) else { return };
-        session.is_closing |= is_closed;
-        session.is_readable |= is_readable || is_closed;
-        if is_writable && !is_closed {
-            session.connection.is_write_blocked = false;
-            if session.connection.tls.wants_write() {
-                self.flush_session(token);
+    fn apply_readiness(&mut self) {
+        for Readiness { token, is_readable, is_writable } in self.ready_streams.drain(..) {
+            let Some(session) = self.sessions.get_mut(token) else { continue };
+            session.connection.is_readable |= is_readable;
+            session.connection.is_writable |= is_writable;
+            self.read_queue.push_session(session);
+            if is_writable && session.connection.tls.wants_write() {
+                self.sessions.flush_session(token, &mut *self.sockets);
             }
         }
-        self.queue_read(token);
     }
 
-    fn fire_timers(&mut self) {
-        while let Some(Reverse((time, timer))) = self.timers.peek().copied() {
-            let is_obsolete = matches!(timer, Timer::Handshake(token)
-                if self.sessions.get(&token).is_none_or(|session| session.get_peer(token).is_some()));
-            if time > self.turn_start && !is_obsolete {
+    fn accept_connections(&mut self) {
+        for _ in 0..MAX_ACCEPTS_PER_TURN {
+            let Some((token, address)) = self.sockets.get_kernel().accept_stream(self.turn_start) else {
                 return;
-            }
-            self.timers.pop();
-            match timer {
-                Timer::Handshake(_) if is_obsolete => {}
-                Timer::Handshake(token) => {
-                    self.close_session(
-                        token,
-                        ConnectionError::HandshakeTimeout(self.limits.handshake_timeout),
-                    );
-                }
-                Timer::Dial(key) => self.start_dial(key),
-                Timer::Accept => self.is_listener_ready = true,
-            }
+            };
+            self.sessions.open_session(
+                token,
+                self.tls.start_accept(),
+                Role::Accepting,
+                address,
+                self.turn_start,
+            );
+            self.release_closed_sessions();
         }
+    }
+
+    /// Reads until `byte_count` reaches `max_bytes`, and delivers the complete frames.
+    fn read_session(
+        &mut self,
+        token: Token,
+        max_bytes: usize,
+        byte_count: &mut usize,
+        handle: &mut Handler<'_>,
+    ) -> Result<(), ConnectionError> {
+        let mut is_readable = true;
+        while is_readable
+            && *byte_count < max_bytes
+            && let Some(session) = self.sessions.get_mut(token)
+        {
+            *byte_count += session.connection.read_socket(&mut *self.sockets, max_bytes - *byte_count)?;
+            is_readable = session.connection.is_readable;
+            session.last_read_at = self.turn_start;
+            if session.get_peer().is_none() || session.connection.tls.wants_write() {
+                self.advance_handshake(token)?;
+                self.sessions.flush_session(token, &mut *self.sockets);
+                self.emit_connection_events(handle);
+            }
+            self.deliver_frames(token, handle)?;
+        }
+        Ok(())
+    }
+
+    fn deliver_frames(&mut self, token: Token, handle: &mut Handler<'_>) -> Result<(), ConnectionError> {
+        let Some(session) = self.sessions.get_mut(token) else { return Ok(()) };
+        let Some(from) = session.get_peer() else { return Ok(()) };
+        let max_frame_bytes =
+            get_max_frame_bytes(matches!(from, Peer::Validator(_)), self.local_id.is_some());
+        let received = &mut session.connection.received;
+        let byte_count =
+            decode_frames(received, max_frame_bytes, |bytes| handle(Event::Frame { from, bytes }))?;
+        received.consume(byte_count);
+        self.sessions.update_buffered_bytes(token);
+        Ok(())
+    }
+
+    fn emit_connection_events(&mut self, handle: &mut Handler<'_>) {
+        self.release_closed_sessions();
+        self.links
+            .events
+            .drain(..)
+            .chain(self.closed_clients.drain(..).map(Event::Disconnected))
+            .for_each(handle);
     }
 }

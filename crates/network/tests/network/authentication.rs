@@ -81,24 +81,3 @@ fn real_network_refuses_emulation() {
     let error = Endpoint::new(fixture.make_config(None)).err().unwrap();
     assert!(error.to_string().contains("is_test_network"), "{error}");
 }
-
-#[test]
-fn partition_drops_both_directions_until_it_ends() {
-    let fixture = Fixture::new();
-    let (mut first, mut second) = (fixture.start_validator(0), fixture.start_validator(1));
-    first.endpoint.set_unreachable([make_id(1)].into());
-    first.endpoint.send(make_peer(1), Lane::Data, b"lost");
-    second.endpoint.send(make_peer(0), Lane::Data, b"lost");
-    poll_until([&mut first, &mut second], |[first, _]| !first.connected.is_empty());
-    // The end of the stream follows the frame, so the frame has been read when the close is seen.
-    assert_eq!(second.frames, []);
-    drop(second);
-    poll_until([&mut first], |[first]| !first.disconnected.is_empty());
-    assert_eq!((first.frames.len(), first.endpoint.get_statistics().dropped_frame_count), (0, 1));
-
-    let mut second = fixture.start_validator(1);
-    first.endpoint.set_unreachable([].into());
-    first.endpoint.send(make_peer(1), Lane::Data, b"healed");
-    poll_until([&mut first, &mut second], |[_, second]| !second.frames.is_empty());
-    assert_eq!(second.frames, [(make_peer(0), b"healed".to_vec())]);
-}

@@ -64,3 +64,20 @@ fn emulated_link_delays_datagrams() {
     assert!(transmit_frame(&mut sender, &mut receiver, Lane::Data, &[3; 5000]));
     assert!(start.elapsed() >= Duration::from_millis(9));
 }
+
+#[test]
+fn datagrams_reach_a_host_name_whose_connections_come_from_another_address() {
+    // The dialer's connections come from 127.0.0.1. Only the resolver accepts the short form of its address.
+    let mut fixture = create_fixture();
+    fixture.listeners[0] = std::net::TcpListener::bind("127.0.0.2:0").unwrap();
+    *fixture.get_address(0) = format!("127.2:{}", fixture.listeners[0].local_addr().unwrap().port());
+    open_path(&mut fixture.start_validator(0), &mut fixture.start_validator(1));
+}
+
+#[test]
+fn datagrams_pass_between_ipv4_and_dual_stack_listeners() {
+    let mut fixture = create_fixture();
+    fixture.listeners[1] = mojave_network::bind_all_interfaces(0).unwrap();
+    *fixture.get_address(1) = format!("localhost:{}", fixture.listeners[1].local_addr().unwrap().port());
+    open_path(&mut fixture.start_validator(0), &mut fixture.start_validator(1));
+}

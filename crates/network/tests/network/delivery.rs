@@ -34,8 +34,23 @@ fn one_connection_carries_both_directions_in_order() {
 
 #[test]
 fn emulated_link_keeps_order() {
-    let emulation = Some(LinkEmulation { rtt_ms: 10.0, jitter_ms: 10.0, loss_percent: 5.0 });
+    let emulation =
+        Some(LinkEmulation { rtt_ms: 10.0, jitter_ms: 10.0, loss_percent: 5.0, link_mbit_s: None });
     exchange_frames(&Fixture { emulation, ..Fixture::new() });
+}
+
+#[test]
+fn bandwidth_cap_is_shared_by_all_connections() {
+    let mut fixture = Fixture::new();
+    let mut receivers = [1, 2].map(|index| fixture.start_validator(index));
+    fixture.emulation = Some(LinkEmulation { link_mbit_s: Some(8.0), ..Default::default() });
+    let (mut sender, start) = (fixture.start_validator(0), Instant::now());
+    (1..=2).for_each(|index| sender.endpoint.send(make_peer(index), Lane::Bulk, &[0; 100_000]));
+    let [first, second] = &mut receivers;
+    poll_until([&mut sender, first, second], |[_, first, second]| {
+        first.frames.len() + second.frames.len() == 2
+    });
+    assert!(start.elapsed() >= Duration::from_millis(200));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Endpoints on loopback.
 
 mod authentication;
+mod credentials;
 mod datagrams;
 mod delivery;
 mod fixture;
 mod limits;
+mod timeouts;

@@ -5,42 +5,46 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
-use mojave_byzantine::Adversary;
 use mojave_network::{Clock, Endpoint, Event, Peer};
 use mojave_types::{ClientId, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
-use mojave_validator::{Config, Effect, Validator};
+use mojave_validator::Effect;
 
-use super::StopReason;
 use super::input::Input;
 use super::jobs::JobThreads;
-use super::monitor::{Monitor, Sample};
-use crate::FaultCommand;
+use super::metrics::Sample;
+use super::monitor::Monitor;
+use super::protocol::Protocol;
 
 /// The capacity that the encoding buffer keeps between messages.
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    /// A signal arrived or standard input closed.
+    Requested,
+    /// The validator's state differs from its committee's, so it must not be restarted.
+    Halted(String),
+}
 
 /// Fields drop in order: peers and clients see the connections close before the jobs and the disk finish.
 pub(super) struct EventLoop {
     endpoint: Endpoint,
     jobs: JobThreads,
-    validator: Validator,
-    config: Config,
+    protocol: Box<dyn Protocol>,
     clock: Clock,
     monitor: Option<Monitor>,
-    adversary: Option<Adversary>,
     buffer: Vec<u8>,
 }
 
 impl EventLoop {
     pub fn new(
-        config: Config,
-        validator: Validator,
+        protocol: Box<dyn Protocol>,
         endpoint: Endpoint,
         clock: Clock,
         jobs: JobThreads,
         monitor: Option<Monitor>,
     ) -> Self {
-        Self { endpoint, jobs, validator, config, clock, monitor, adversary: None, buffer: Vec::new() }
+        Self { endpoint, jobs, protocol, clock, monitor, buffer: Vec::new() }
     }
 
     pub fn run(mut self, inputs: &Receiver<Input>) -> Result<StopReason> {
@@ -48,55 +52,47 @@ impl EventLoop {
             let now = self.clock.now();
             for input in inputs.try_iter() {
                 match input {
-                    Input::Completion(completion) => self.validator.handle_completion(completion, now),
-                    Input::Fault(command) => self.inject_fault(command),
+                    Input::Completion(completion) => {
+                        self.protocol.get_validator().handle_completion(completion, now)
+                    }
                     Input::Stop => return Ok(StopReason::Requested),
                 }
             }
-            self.validator.poll(now);
             if let Err(reason) = self.apply_effects(now) {
                 return Ok(reason);
             }
             self.endpoint.flush();
             if let Some(monitor) = &mut self.monitor {
-                let transport = self.endpoint.get_statistics();
-                monitor.answer_requests(|| Sample { status: self.validator.get_status(now), transport });
+                monitor.answer_requests(|| Sample {
+                    status: self.protocol.get_validator().get_status(now),
+                    transport: self.endpoint.get_statistics(),
+                });
             }
             self.receive_frames()?;
         }
     }
 
     fn receive_frames(&mut self) -> Result<()> {
-        let Self { endpoint, validator, adversary, clock, .. } = self;
-        let deadlines = [validator.next_deadline(), adversary.as_ref().and_then(Adversary::next_deadline)];
-        let deadline = deadlines.into_iter().flatten().min();
-        let timeout = deadline.map(|deadline| Duration::from_micros(deadline.saturating_sub(clock.now())));
+        let Self { endpoint, protocol, clock, .. } = self;
+        let timeout = protocol
+            .get_deadline()
+            .map(|deadline| Duration::from_micros(deadline.saturating_sub(clock.now())));
         let mut arrival_time = None;
         let mut malformed_clients = Vec::<ClientId>::new();
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
                 Event::Frame { from: Peer::Validator(from), bytes } => match decode(bytes) {
-                    Ok(message) => {
-                        if adversary.as_mut().is_none_or(|adversary| adversary.accepts_peer_message(&message))
-                        {
-                            validator.handle_peer_message(from, message, now);
-                        }
-                    }
+                    Ok(message) => protocol.handle_peer_message(from, message, now),
                     Err(error) => tracing::debug!(%from, %error, "dropped a frame"),
                 },
                 Event::Frame { from: Peer::Client(client), bytes } => match decode(bytes) {
-                    Ok(message) => {
-                        if adversary
-                            .as_mut()
-                            .is_none_or(|adversary| adversary.accepts_client_message(&message))
-                        {
-                            validator.handle_client_message(client, message, now);
-                        }
-                    }
+                    Ok(message) => protocol.handle_client_message(client, message, now),
                     Err(_) => malformed_clients.push(client),
                 },
-                Event::Disconnected(Peer::Client(client)) => validator.handle_client_closed(client),
+                Event::Disconnected(Peer::Client(client)) => {
+                    protocol.get_validator().handle_client_closed(client)
+                }
                 Event::Connected(_) | Event::Refused(_) | Event::Disconnected(Peer::Validator(_)) => {}
             }
         };
@@ -108,11 +104,7 @@ impl EventLoop {
     }
 
     fn apply_effects(&mut self, now: Micros) -> Result<(), StopReason> {
-        let mut effects = self.validator.take_effects();
-        if let Some(adversary) = &mut self.adversary {
-            effects = adversary.filter(effects, now);
-        }
-        for effect in effects {
+        for effect in self.protocol.poll_effects(now) {
             match effect {
                 Effect::SendPeer { shard, to, message } => {
                     let peers = to.iter().map(|index| Peer::Validator(ValidatorId { shard, index }));
@@ -140,21 +132,5 @@ impl EventLoop {
         }
         self.buffer.clear();
         self.buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
-    }
-
-    fn inject_fault(&mut self, command: FaultCommand) {
-        match command {
-            FaultCommand::SetBehavior(behavior) => {
-                let Config { network, id, secret_key, .. } = &self.config;
-                self.adversary = behavior.map(|behavior| {
-                    tracing::info!(?behavior, "injecting Byzantine behavior");
-                    Adversary::new(behavior, network.clone(), *id, secret_key.clone(), rand::random())
-                });
-            }
-            FaultCommand::SetUnreachable(validators) => {
-                tracing::info!(unreachable_count = validators.len(), "injecting a partition");
-                self.endpoint.set_unreachable(validators.into_iter().collect());
-            }
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! What other threads pass to the protocol thread.
 
 use std::io::BufRead;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use anyhow::Result;
 use mojave_network::Waker;
@@ -9,12 +9,8 @@ use mojave_validator::Completion;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use super::StandardInput;
-use crate::FaultCommand;
-
 pub(super) enum Input {
     Completion(Completion),
-    Fault(FaultCommand),
     Stop,
 }
 
@@ -45,17 +41,14 @@ impl InputSender {
         Ok(())
     }
 
-    pub fn forward_standard_input(&self, mode: StandardInput) -> Result<()> {
-        if mode == StandardInput::Ignored {
-            return Ok(());
-        }
+    /// Stops the validator when standard input ends. Until then, it passes each line to `lines`.
+    pub fn forward_standard_input(&self, lines: Option<SyncSender<String>>) -> Result<()> {
         let inputs = self.clone();
         let forward = move || {
-            let lines = std::io::stdin().lock().lines().map_while(Result::ok);
-            for line in lines.filter(|line| mode == StandardInput::FaultCommands && !line.is_empty()) {
-                match serde_json::from_str(&line) {
-                    Ok(command) => inputs.send(Input::Fault(command)),
-                    Err(error) => tracing::error!(line, %error, "invalid fault command"),
+            for line in std::io::stdin().lock().lines().map_while(Result::ok).filter(|line| !line.is_empty())
+            {
+                if lines.as_ref().is_some_and(|lines| lines.send(line).is_ok()) {
+                    inputs.waker.wake();
                 }
             }
             inputs.send(Input::Stop);

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use mojave_types::ValidatorId;
+use mojave_network::Statistics;
+use mojave_types::{ValidatorId, ValidatorStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -10,9 +11,13 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use super::monitor::Sample;
-
 const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000, 2000, 5000, 10_000];
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sample {
+    pub status: ValidatorStatus,
+    pub transport: Statistics,
+}
 
 pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
     let labels = [("shard", id.shard.to_string()), ("validator", id.to_string())];
@@ -43,6 +48,9 @@ impl Collector for Sample {
             ("max_commit_gap_milliseconds", "The longest stall since the start.", status.max_commit_gap_ms),
             ("validator_connections", "Connections to validators.", transport.validator_connection_count as u64),
             ("client_connections", "Connections from clients.", transport.client_connection_count as u64),
+            ("inbound_handshakes", "Connections whose peer is not authenticated.", transport.handshake_count as u64),
+            ("next_credential_expiry_seconds", "When the credential of a connected client next expires, or 0.",
+                transport.next_credential_expiry_ms.unwrap_or(0) / 1000),
             ("validator_buffer_bytes", "Bytes buffered for validators.", transport.validator_buffer_bytes as u64),
             ("client_buffer_bytes", "Bytes buffered for clients.", transport.client_buffer_bytes as u64),
         ];
@@ -64,6 +72,7 @@ impl Collector for Sample {
             ("received_bytes", "Bytes in received frames.", transport.received_bytes),
             ("datagram_frames", "Sent frames that took UDP.", transport.datagram_frame_count),
             ("lost_packets", "UDP packets from peers that did not arrive.", transport.lost_packet_count),
+            ("refused_clients", "Clients without a valid credential.", transport.refused_client_count),
             ("dropped_frames", "Frames for a full queue or a closed client.", transport.dropped_frame_count),
         ];
         for (name, help, value) in counters {

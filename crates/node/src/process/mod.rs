@@ -1,32 +1,33 @@
 //! The validator process: its start-up, threads and shutdown.
 
 mod event_loop;
+mod faults;
 mod input;
 mod jobs;
 mod memory;
 mod metrics;
 mod monitor;
+mod protocol;
+mod sockets;
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use mojave_network::{Clock, Endpoint, EndpointConfig, Identity, Limits, LinkEmulation};
-use mojave_types::{Lane, Network, ValidatorId};
+use mojave_types::Network;
 use mojave_validator::{Config, Storage, Tuning, Validator};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::event_loop::EventLoop;
-use self::input::{Input, InputSender};
+pub use self::event_loop::StopReason;
+use self::faults::FaultyValidator;
+use self::input::InputSender;
 use self::jobs::JobThreads;
 use self::monitor::Monitor;
-use crate::{Behavior, FaultCommand, ValidatorKeys, build_missing_genesis_store};
-
-/// The file descriptors that are kept for state tables, log segments and snapshots.
-const STORAGE_DESCRIPTOR_COUNT: usize = 4096;
-/// The fewest clients and handshakes that are admitted, however low the descriptor limit is.
-const MIN_CONNECTION_LIMIT: usize = 32;
+use self::protocol::Protocol;
+use self::sockets::{bind_listener, dial_regular_peers, fit_limits_to_descriptors};
+use crate::{Behavior, ValidatorKeys, build_missing_genesis_store};
 
 pub struct ProcessOptions {
     pub network: Arc<Network>,
@@ -56,16 +57,8 @@ pub enum StandardInput {
     Ignored,
     /// The validator stops when it closes, so it does not outlive its supervisor.
     StopAtEnd,
-    /// The same, and each line is a [`FaultCommand`]. Test networks only.
+    /// The same, and each line is a [`crate::FaultCommand`]. Test networks only.
     FaultCommands,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StopReason {
-    /// A signal arrived or standard input closed.
-    Requested,
-    /// The validator's state differs from its committee's, so it must not be restarted.
-    Halted(String),
 }
 
 /// Runs a validator on the calling thread until it stops. It installs the handlers of SIGTERM and SIGINT.
@@ -80,7 +73,6 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let (id, ValidatorKeys { secret_key, coin_secret }) =
         ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
-    let listen_address = options.listen_address.map_or_else(|| choose_listen_address(&network, id), Ok)?;
     let mut endpoint = Endpoint::new(EndpointConfig {
         network: network.clone(),
         identity: Identity::Validator(id, secret_key.clone()),
@@ -109,18 +101,27 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let validator = Validator::open(config.clone(), storage, clock.now());
     prefault_heap(options.prefaulted_heap_bytes);
 
-    let listener =
-        TcpListener::bind(listen_address).with_context(|| format!("cannot listen on {listen_address}"))?;
+    let genesis_address = config.network.get_validator(id).map_or("", |validator| &validator.address);
+    let listener = bind_listener(genesis_address, options.listen_address)?;
+    let listen_address = listener.local_addr()?;
     endpoint.start_listening(listener)?;
     dial_regular_peers(&mut endpoint, &config.network, id);
-    inputs.send(Input::Fault(FaultCommand::SetBehavior(options.behavior)));
     inputs.forward_signals()?;
-    inputs.forward_standard_input(options.standard_input)?;
+    let (line_sender, lines) = std::sync::mpsc::sync_channel(1);
+    if options.standard_input != StandardInput::Ignored {
+        let has_commands = options.standard_input == StandardInput::FaultCommands;
+        inputs.forward_standard_input(has_commands.then_some(line_sender))?;
+    }
     let jobs = JobThreads::spawn(&inputs)?;
     tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition,
         account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
-    let reason = EventLoop::new(config, validator, endpoint, clock, jobs, monitor).run(&input_receiver)?;
+    let protocol: Box<dyn Protocol> = if has_faults {
+        Box::new(FaultyValidator::new(validator, config, options.behavior, lines))
+    } else {
+        Box::new(validator)
+    };
+    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor).run(&input_receiver)?;
     tracing::info!("stopped");
     Ok(reason)
 }
@@ -130,57 +131,4 @@ fn prefault_heap(size_bytes: usize) {
     // mimalloc places only one piece of 16 MiB in each chunk of 32 MiB, which leaves half of the heap untouched.
     const PIECE_BYTES: usize = 32 << 10;
     std::hint::black_box(vec![vec![1_u8; PIECE_BYTES.min(size_bytes)]; size_bytes.div_ceil(PIECE_BYTES)]);
-}
-
-fn choose_listen_address(network: &Network, id: ValidatorId) -> Result<SocketAddr> {
-    let address = network.get_validator(id).map_or("", |validator| &validator.address);
-    let (host, port) =
-        (address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?))))
-            .with_context(|| format!("the address of validator {id} must be HOST:PORT, got {address:?}"))?;
-    // A public address may belong to a NAT gateway, so it cannot be bound.
-    let ip: IpAddr = match address.parse().map(|address: SocketAddr| address.ip()) {
-        Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    };
-    Ok(SocketAddr::new(ip, port))
-}
-
-/// Raises the descriptor limit, and lowers the client limits if need be, so that clients cannot take the descriptors
-/// that storage and validator connections need.
-fn fit_limits_to_descriptors(mut limits: Limits, network: &Network) -> Limits {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    // Two connections on each of three lanes, to the own committee and to one validator of each other shard.
-    let reserved_count = STORAGE_DESCRIPTOR_COUNT + 6 * (network.committee_size.0 + network.shard_count());
-    let required_count = reserved_count + limits.max_clients + limits.max_handshakes;
-    if descriptor_limit < required_count {
-        let spare_count = descriptor_limit.saturating_sub(reserved_count);
-        limits.max_handshakes = limits.max_handshakes.min((spare_count / 4).max(MIN_CONNECTION_LIMIT));
-        let client_count = spare_count.saturating_sub(limits.max_handshakes).max(MIN_CONNECTION_LIMIT);
-        limits.max_clients = limits.max_clients.min(client_count);
-        tracing::warn!(
-            descriptor_limit,
-            required_count,
-            limits.max_clients,
-            "the limit on open files is low"
-        );
-    }
-    limits
-}
-
-/// Dials the own committee, and the validators of other shards with the same index, which relay to this one.
-fn dial_regular_peers(endpoint: &mut Endpoint, network: &Network, id: ValidatorId) {
-    for peer in network.validators() {
-        if peer.shard == id.shard {
-            endpoint.connect(peer, Lane::Control);
-        }
-        if peer.shard == id.shard || peer.index == id.index {
-            endpoint.connect(peer, Lane::Data);
-        }
-    }
 }

@@ -17,6 +17,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use indicatif::HumanBytes;
+use mojave_network::LinkEmulation;
 use mojave_types::Micros;
 
 pub use self::chain::ObservedMove;
@@ -141,7 +142,11 @@ impl Bench {
                 part_count: 1,
                 traffic_share: 1.0,
                 cpus: cpus.get_launcher_cpus().to_vec(),
-                emulation: self.workload.get_emulation(),
+                // The load generator stands for many machines, so its bandwidth has no cap.
+                emulation: self
+                    .workload
+                    .get_emulation()
+                    .map(|link| LinkEmulation { link_mbit_s: None, ..link }),
                 clock_error: 0,
                 output_directory: self.local.directory.get_recording_path(),
             },

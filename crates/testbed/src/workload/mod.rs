@@ -124,6 +124,8 @@ pub struct Wan {
     pub rtt_ms: f64,
     pub jitter_ms: f64,
     pub loss_percent: f64,
+    /// Caps what each validator sends.
+    pub link_mbit_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -285,10 +287,11 @@ impl Workload {
     }
 
     pub fn get_emulation(&self) -> Option<LinkEmulation> {
-        self.wan.map(|Wan { rtt_ms, jitter_ms, loss_percent }| LinkEmulation {
+        self.wan.map(|Wan { rtt_ms, jitter_ms, loss_percent, link_mbit_s }| LinkEmulation {
             rtt_ms,
             jitter_ms,
             loss_percent,
+            link_mbit_s,
         })
     }
 

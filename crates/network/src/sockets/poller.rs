@@ -32,7 +32,7 @@ struct Shared {
     poll_waker: mio::Waker,
 }
 
-/// Ends the current or the next [`Endpoint::poll`](crate::Endpoint::poll) from another thread.
+/// Ends the current or the next `Endpoint::poll` from another thread.
 #[derive(Clone)]
 pub struct Waker(Arc<Shared>);
 
@@ -59,12 +59,12 @@ impl Waker {
 
 pub(crate) struct Readiness {
     pub token: Token,
+    /// It is also set by an error and by the end of the stream.
     pub is_readable: bool,
     pub is_writable: bool,
-    pub is_closed: bool,
 }
 
-pub(crate) struct Poller {
+pub(super) struct Poller {
     poll: Poll,
     events: Events,
     waker: Waker,
@@ -98,13 +98,9 @@ impl Poller {
         std::mem::take(&mut *state).is_woken
     }
 
-    /// Blocks until a socket is ready, a waker is called or about `timeout` has passed, and appends the ready
-    /// sockets to `ready`. It may return up to a millisecond early. Returns whether a waker was called.
-    pub fn poll_sockets(
-        &mut self,
-        mut timeout: Option<Duration>,
-        ready: &mut Vec<Readiness>,
-    ) -> io::Result<bool> {
+    /// Blocks until a socket is ready, a waker is called or about `timeout` has passed. It may return up to a
+    /// millisecond early. Returns whether a waker was called.
+    pub fn poll_sockets(&mut self, mut timeout: Option<Duration>) -> io::Result<bool> {
         let mut state = self.waker.lock_state();
         if state.is_woken {
             timeout = Some(Duration::ZERO);
@@ -115,18 +111,15 @@ impl Poller {
         self.events.clear();
         let result = self.wait_for_events(timeout);
         let is_woken = std::mem::take(&mut *self.waker.lock_state()).is_woken;
-        ready.extend(self.events.iter().filter(|event| event.token() != WAKER_TOKEN).map(|event| {
-            Readiness {
-                token: event.token(),
-                is_readable: event.is_readable(),
-                is_writable: event.is_writable(),
-                is_closed: event.is_read_closed() || event.is_error(),
-            }
-        }));
         match result {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
             _ => Ok(is_woken),
         }
+    }
+
+    /// Returns the socket events of the last poll.
+    pub fn list_events(&self) -> impl Iterator<Item = &mio::event::Event> {
+        self.events.iter().filter(|event| event.token() != WAKER_TOKEN)
     }
 
     /// `epoll_wait` takes whole milliseconds and mio rounds up, so a shorter timeout uses `ppoll` on the epoll

@@ -1,0 +1,12 @@
+//! Emulated wide-area links for test networks, as a wrapper around the kernel's sockets.
+//!
+//! The sender writes at once and stamps each write and packet with its delivery time, and the receiver holds the bytes
+//! until then. The stamp is wall-clock time, so both ends must share a clock. See `journal/transport-wake-ups.md`.
+
+mod model;
+mod packets;
+mod stream;
+mod wrapper;
+
+pub use self::model::LinkEmulation;
+pub(crate) use self::wrapper::wrap_sockets;

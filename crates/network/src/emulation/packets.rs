@@ -1,0 +1,60 @@
+//! Stamped datagrams: each starts with a marker and its 8-byte delivery time.
+
+use std::collections::VecDeque;
+
+use mojave_types::Micros;
+
+use crate::sockets::PacketHandler;
+
+/// An unstamped packet starts with a random path id of this size.
+const PACKET_MARKER: [u8; 8] = [0xff; 8];
+pub(super) const STAMP_BYTES: usize = PACKET_MARKER.len() + 8;
+/// Further packets are dropped while this many groups wait for their delivery time.
+const MAX_HELD_GROUPS: usize = 8192;
+
+pub(super) fn append_stamped_packet(buffer: &mut Vec<u8>, packet: &[u8], delivery_time: Micros) {
+    buffer.extend_from_slice(&PACKET_MARKER);
+    buffer.extend_from_slice(&delivery_time.to_le_bytes());
+    buffer.extend_from_slice(packet);
+}
+
+/// The packets of one system call, without their stamps.
+struct PacketGroup {
+    delivery_time: Micros,
+    packets: Vec<u8>,
+    packet_bytes: usize,
+}
+
+/// Received packets, by delivery time and then in order of arrival.
+#[derive(Default)]
+pub(super) struct HeldPackets(VecDeque<PacketGroup>);
+
+impl HeldPackets {
+    /// Takes `packets`, each of `size` bytes, if they are stamped, and returns whether they are.
+    pub fn hold_packets(&mut self, packets: &[u8], size: usize) -> bool {
+        let stamp = packets.strip_prefix(&PACKET_MARKER).and_then(<[u8]>::first_chunk);
+        let Some(delivery_time) = stamp.map(|stamp| Micros::from_le_bytes(*stamp)) else { return false };
+        if size > STAMP_BYTES && self.0.len() < MAX_HELD_GROUPS {
+            let mut group = PacketGroup {
+                delivery_time,
+                packets: Vec::with_capacity(packets.len()),
+                packet_bytes: size - STAMP_BYTES,
+            };
+            for packet in packets.chunks_exact(size) {
+                group.packets.extend_from_slice(&packet[STAMP_BYTES..]);
+            }
+            self.0.insert(self.0.partition_point(|other| other.delivery_time <= delivery_time), group);
+        }
+        true
+    }
+
+    pub fn get_delivery_time(&self) -> Option<Micros> {
+        self.0.front().map(|group| group.delivery_time)
+    }
+
+    pub fn release_packets(&mut self, wall_time: Micros, handle: &mut PacketHandler<'_>) {
+        while let Some(mut group) = self.0.pop_front_if(|group| group.delivery_time <= wall_time) {
+            handle(&mut group.packets, group.packet_bytes);
+        }
+    }
+}

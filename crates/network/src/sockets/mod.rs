@@ -1,0 +1,11 @@
+//! The kernel's sockets, and the interface through which a wrapper can alter their traffic.
+
+mod kernel;
+mod options;
+mod poller;
+mod udp;
+
+pub(crate) use self::kernel::{KernelSockets, PacketHandler, Sockets};
+pub use self::options::bind_all_interfaces;
+pub(crate) use self::poller::Readiness;
+pub use self::poller::Waker;

@@ -1,0 +1,136 @@
+//! Socket creation and TCP options. No timeout of the kernel ends a handshake before the endpoint's own does.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+const LISTEN_BACKLOG: i32 = 4096;
+/// The kernel's maximum, which lasts 4 hours. Its default gives up after 131 s.
+const SYN_RETRY_COUNT: i32 = 127;
+/// They last 10 minutes, and the default 63 s. A flood fills at most the backlog, beyond which SYN cookies apply.
+const SYN_ACK_RETRY_COUNT: i32 = 10;
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// BBR cuts its window to 4 packets for a round trip every 10 s, so on a longer path it hardly sends anything else.
+const MAX_BBR_ROUND_TRIP: Duration = Duration::from_secs(2);
+
+/// An IPv6 socket also carries IPv4, whatever `net.ipv6.bindv6only` says.
+pub(super) fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), socket_type.nonblocking(), None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
+/// Listens on every IPv4 address and, unless the kernel lacks IPv6, on every IPv6 address.
+pub fn bind_all_interfaces(port: u16) -> io::Result<std::net::TcpListener> {
+    let address = SocketAddr::from((Ipv6Addr::UNSPECIFIED, port));
+    let Ok(socket) = create_socket(address, Type::STREAM) else {
+        return std::net::TcpListener::bind((Ipv4Addr::UNSPECIFIED, port));
+    };
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_SYNCNT")]
+fn set_syn_retry_count(socket: &Socket, count: i32) -> io::Result<()> {
+    let (value, size) = ((&raw const count).cast(), size_of_val(&count) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `value` points to `size` readable bytes.
+    let result =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_SYNCNT, value, size) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Returns the kernel's smoothed round trip, which is zero if it has no sample.
+#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
+pub(super) fn read_round_trip(socket: &Socket) -> io::Result<Duration> {
+    // SAFETY: the struct consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (value, mut size) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `value` points to `size` writable bytes.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut size)
+    };
+    if result == 0 {
+        Ok(Duration::from_micros(info.tcpi_rtt.into()))
+    } else {
+        Err(io::Error::last_os_error())
+    }
+}
+
+fn configure_socket(socket: &Socket, syn_retry_count: i32) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    // CUBIC carries only 400 kB/s at 0.5% loss and a 50 ms round trip; see journal/many-machines.md. If the kernel
+    // lacks BBR or does not allow it for this user, the socket keeps the system's default.
+    let _ = socket.set_tcp_congestion(b"bbr");
+    set_syn_retry_count(socket, syn_retry_count)
+}
+
+/// Makes the kernel detect a dead peer, which costs an idle process no wake-up.
+pub(super) fn configure_established(
+    socket: &Socket,
+    round_trip: Duration,
+    dead_peer_timeout: Duration,
+) -> io::Result<()> {
+    if round_trip > MAX_BBR_ROUND_TRIP {
+        // Every kernel allows Reno.
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
+    }
+    let interval = dead_peer_timeout.saturating_sub(KEEPALIVE_IDLE_TIME) / KEEPALIVE_PROBE_COUNT;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
+    socket.set_tcp_keepalive(&keepalive.with_interval(interval.max(Duration::from_secs(1))))?;
+    // It limits both the retransmission of data and the keepalive probes.
+    socket.set_tcp_user_timeout(Some(dead_peer_timeout))
+}
+
+/// Accepted sockets inherit the options of the listener.
+pub(super) fn configure_listener(listener: std::net::TcpListener) -> io::Result<TcpListener> {
+    let socket = SockRef::from(&listener);
+    socket.set_nonblocking(true)?;
+    configure_socket(&socket, SYN_ACK_RETRY_COUNT)?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(listener))
+}
+
+/// Starts a non-blocking connection attempt.
+pub(super) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address, Type::STREAM)?;
+    configure_socket(&socket, SYN_RETRY_COUNT)?;
+    // The ephemeral port may be the listening port of a stopped validator, which must be able to bind it again.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dead_peer_timeout_applies_only_after_the_handshake() {
+        let listener = configure_listener(std::net::TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
+        let dialed = start_connect(listener.local_addr().unwrap()).unwrap();
+        SockRef::from(&listener).set_nonblocking(false).unwrap();
+        for stream in [listener.accept().unwrap().0, dialed] {
+            let socket = SockRef::from(&stream);
+            assert!(socket.tcp_nodelay().unwrap() && !socket.keepalive().unwrap());
+            assert_eq!(socket.tcp_user_timeout().unwrap(), None);
+            let round_trip = read_round_trip(&socket).unwrap();
+            assert!(!round_trip.is_zero());
+            configure_established(&socket, round_trip, Duration::from_secs(16)).unwrap();
+            assert!(socket.keepalive().unwrap());
+            assert_eq!(socket.tcp_keepalive_time().unwrap(), Duration::from_secs(10));
+            assert_eq!(socket.tcp_keepalive_interval().unwrap(), Duration::from_secs(2));
+            assert_eq!(socket.tcp_user_timeout().unwrap(), Some(Duration::from_secs(16)));
+        }
+    }
+}

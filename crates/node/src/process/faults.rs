@@ -1,0 +1,95 @@
+//! A validator of a test network, behind the Byzantine behavior and the partition that its supervisor injects.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc::Receiver;
+
+use mojave_byzantine::{Adversary, Behavior};
+use mojave_types::{ClientId, ClientMessage, Micros, ValidatorId};
+use mojave_validator::{Config, Effect, PeerMessage, Validator};
+
+use super::protocol::Protocol;
+use crate::fault::FaultCommand;
+
+pub(super) struct FaultyValidator {
+    validator: Validator,
+    config: Config,
+    /// Each is one [`FaultCommand`].
+    command_lines: Receiver<String>,
+    adversary: Option<Adversary>,
+    unreachable: BTreeSet<ValidatorId>,
+}
+
+fn create_adversary(behavior: Behavior, config: &Config) -> Adversary {
+    tracing::info!(?behavior, "injecting Byzantine behavior");
+    Adversary::new(behavior, config.network.clone(), config.id, config.secret_key.clone(), rand::random())
+}
+
+impl FaultyValidator {
+    pub fn new(
+        validator: Validator,
+        config: Config,
+        behavior: Option<Behavior>,
+        command_lines: Receiver<String>,
+    ) -> Self {
+        let adversary = behavior.map(|behavior| create_adversary(behavior, &config));
+        Self { validator, config, command_lines, adversary, unreachable: BTreeSet::new() }
+    }
+
+    fn apply_commands(&mut self) {
+        for line in self.command_lines.try_iter() {
+            match serde_json::from_str(&line) {
+                Ok(FaultCommand::SetBehavior(behavior)) => {
+                    self.adversary = behavior.map(|behavior| create_adversary(behavior, &self.config));
+                }
+                Ok(FaultCommand::SetUnreachable(validators)) => {
+                    tracing::info!(unreachable_count = validators.len(), "injecting a partition");
+                    self.unreachable = validators.into_iter().collect();
+                }
+                Err(error) => tracing::error!(line, %error, "invalid fault command"),
+            }
+        }
+    }
+}
+
+impl Protocol for FaultyValidator {
+    fn get_validator(&mut self) -> &mut Validator {
+        &mut self.validator
+    }
+
+    fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
+        if !self.unreachable.contains(&from)
+            && self.adversary.as_mut().is_none_or(|adversary| adversary.accepts_peer_message(&message))
+        {
+            self.validator.handle_peer_message(from, message, now);
+        }
+    }
+
+    fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
+        if self.adversary.as_mut().is_none_or(|adversary| adversary.accepts_client_message(&message)) {
+            self.validator.handle_client_message(client, message, now);
+        }
+    }
+
+    fn poll_effects(&mut self, now: Micros) -> Vec<Effect> {
+        self.apply_commands();
+        let mut effects = self.validator.poll_effects(now);
+        if let Some(adversary) = &mut self.adversary {
+            effects = adversary.filter(effects, now);
+        }
+        if !self.unreachable.is_empty() {
+            for effect in &mut effects {
+                if let Effect::SendPeer { shard, to, .. } = effect {
+                    let is_reachable =
+                        |index: &_| !self.unreachable.contains(&ValidatorId { shard: *shard, index: *index });
+                    *to = to.iter().filter(is_reachable).collect();
+                }
+            }
+        }
+        effects
+    }
+
+    fn get_deadline(&self) -> Option<Micros> {
+        let adversary_deadline = self.adversary.as_ref().and_then(Adversary::next_deadline);
+        self.validator.next_deadline().into_iter().chain(adversary_deadline).min()
+    }
+}
