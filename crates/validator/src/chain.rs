@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use borsh::BorshDeserialize;
-use mojave_crypto::MerkleTree;
+use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_execution::EntryList;
 use mojave_types::storage::BlockArchive;
 use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode, encode_into};
@@ -17,6 +17,13 @@ pub(crate) struct CertifiedTip {
     pub certificate: Certificate,
     pub channel_states: Vec<ChannelState>,
     pub channel_tree: MerkleTree,
+}
+
+impl CertifiedTip {
+    pub fn new(certificate: Certificate, channel_states: Vec<ChannelState>) -> Self {
+        let leaves = channel_states.iter().map(|state| hash_leaf(&encode(state))).collect();
+        Self { certificate, channel_states, channel_tree: MerkleTree::new(leaves) }
+    }
 }
 
 pub(crate) struct RecentBlock {

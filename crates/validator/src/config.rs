@@ -7,7 +7,7 @@ use mojave_crypto::coin::CoinSecret;
 use mojave_execution::CacheConfig;
 use mojave_sync::StateStore;
 use mojave_types::storage::{BlockArchive, DiskCondition, Log};
-use mojave_types::{Micros, Network, ValidatorId};
+use mojave_types::{Micros, Network, ShardId, ValidatorId};
 
 #[derive(Clone)]
 pub struct Config {
@@ -18,6 +18,13 @@ pub struct Config {
     pub tuning: Tuning,
     /// Secret and fresh in each process: it randomizes batch verification and the recovery nonce.
     pub seed: [u8; 32],
+}
+
+impl Config {
+    pub(crate) fn list_other_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        let own_shard = self.id.shard;
+        self.network.shards().filter(move |shard| *shard != own_shard)
+    }
 }
 
 /// Local settings. None of them affects safety, and validators need not agree on them.
@@ -32,10 +39,10 @@ pub struct Tuning {
     pub certificate_timeout: Micros,
     /// How long execution may wait for batches or certificates before it seeks a snapshot.
     pub stall_timeout: Micros,
-    /// How long after its arrival a large batch waits for attestations before it is verified locally. A small one waits
+    /// How long after its arrival a large batch waits for peers' verdicts before it is verified locally. A small one waits
     /// a third of it.
     pub attestation_timeout: Micros,
-    /// How long an attestation waits for another message to share a write with.
+    /// How long a verdict waits for another message to share a write with.
     pub attestation_delay: Micros,
     /// How long requests wait for enough others to fill a job before the protocol thread verifies them.
     pub verification_delay: Micros,

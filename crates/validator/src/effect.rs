@@ -4,9 +4,9 @@ use mojave_execution::Prefetched;
 use mojave_types::storage::Job;
 use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorSet};
 
-use crate::PeerMessage;
-use crate::admission::CheckedSubmissions;
+use crate::message::PeerMessage;
 use crate::prepared_batch::PreparedBatch;
+use crate::submission::CheckedSubmissions;
 
 /// Each queue runs its jobs in order on a thread of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

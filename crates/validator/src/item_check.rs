@@ -5,7 +5,7 @@ use mojave_execution::VerifiedItem;
 use mojave_types::{Item, Network, ShardId};
 use rand::CryptoRng;
 
-/// Pairs an item with its digest. It may be executed only after [`check_items`] or f+1 attestations accept it.
+/// Pairs an item with its digest. It may be executed only after [`check_items`] or the verdicts of f+1 validators accept it.
 pub(crate) fn attach_digest(item: Item) -> VerifiedItem {
     let digest = match &item {
         Item::Request(signed) => signed.request.compute_digest(),

@@ -1,31 +1,29 @@
 //! One validator as a state machine: events and time go in, effects come out.
 //!
-//! [`Validator`] composes consensus, execution and state transfer, and adds admission, signature verification, block
-//! certification, relay between shards and the client interface. The same code runs in a process and in the simulator.
+//! [`Validator`] connects components that each own their state: consensus, state transfer, the mempool, the pipeline
+//! from a commit to a certified block, the relay between shards and the client service. The same code runs in a
+//! process and in the simulator.
 
 #![deny(clippy::disallowed_methods)]
 
-mod admission;
-mod certification;
 mod chain;
-mod client_interface;
+mod clients;
+mod commit_time;
 mod config;
-mod credit;
 mod effect;
-mod inbound_relay;
 mod item_check;
+mod mempool;
 mod message;
-mod outbound_relay;
 mod outbox;
 mod payload;
-mod peer_interface;
 mod pipeline;
 mod prepared_batch;
-mod query_queue;
+mod readiness;
+mod relay;
 mod statistics;
+mod submission;
 mod validator;
 mod verification;
-mod watches;
 
 pub use config::{Config, Storage, Tuning};
 pub use effect::{Completion, Effect, JobQueue};

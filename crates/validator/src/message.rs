@@ -56,6 +56,19 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
+    /// Returns whether a member of the recipient's committee may send it, or else a validator of another shard.
+    pub(crate) fn is_allowed(&self, is_from_member: bool) -> bool {
+        match self {
+            Self::Consensus(_)
+            | Self::BatchesVerified(_)
+            | Self::BlockSignature(_)
+            | Self::GetCertificate { .. }
+            | Self::Certificate(_) => is_from_member,
+            Self::Bundle { .. } | Self::ChannelPull(_) => !is_from_member,
+            Self::Sync(_) => true,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Consensus(message) => message.lane(),

@@ -5,8 +5,9 @@ use mojave_types::{
     AccountId, ClientId, Lane, Refusal, RequestKey, ServerMessage, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
-use crate::effect::JobResult;
-use crate::{Completion, Config, Effect, JobQueue, PeerMessage};
+use crate::config::Config;
+use crate::effect::{Completion, Effect, JobQueue, JobResult};
+use crate::message::PeerMessage;
 
 pub(crate) struct Outbox {
     id: ValidatorId,

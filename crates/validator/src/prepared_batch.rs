@@ -8,7 +8,7 @@ use mojave_execution::VerifiedItem;
 use mojave_types::{Item, decode};
 use rand_chacha::ChaCha20Rng;
 
-use crate::Config;
+use crate::config::Config;
 use crate::item_check::{attach_digest, check_items, retain_valid};
 
 /// A batch with more items is invalid. This bounds its decoded size, since an item can be a single byte.

@@ -1,57 +1,14 @@
-//! What a validator measures about itself: for monitoring, and to scale its relay timeouts.
+//! What a validator measures about its commits, for monitoring.
 
 use std::collections::BTreeMap;
 
 use mojave_types::Micros;
 
-use crate::Tuning;
-
 /// Commit latencies above this are counted as this.
 const MAX_RECORDED_LATENCY_MS: u64 = 60_000;
 
-/// A moving average of the time from proposing a batch to its commit, about three one-way delays.
-#[derive(Clone, Copy)]
-pub(crate) struct CommitTime {
-    average: Micros,
-    bounds: (Micros, Micros),
-}
-
-impl CommitTime {
-    pub fn new(tuning: &Tuning) -> Self {
-        let bounds = tuning.commit_time_bounds;
-        Self { average: 100_000.clamp(bounds.0, bounds.1), bounds }
-    }
-
-    pub fn record(&mut self, sample: Micros) {
-        self.average =
-            (self.average - self.average / 8).saturating_add(sample.clamp(self.bounds.0, self.bounds.1) / 8);
-    }
-
-    /// How long a backup waits to see the primary's proposal: one round and one delay, with a margin.
-    pub fn get_backup_delay(self) -> Micros {
-        self.average
-    }
-
-    /// How long a proposed item may take to be executed.
-    pub fn get_execution_timeout(self) -> Micros {
-        self.average.saturating_mul(3)
-    }
-
-    /// How long an acknowledgement may take on reverse traffic: a hop in each direction, with a margin.
-    pub fn get_acknowledgement_timeout(self) -> Micros {
-        self.average.saturating_mul(6)
-    }
-
-    /// How long one validator has to repair a channel before the next one tries.
-    pub fn get_turn_delay(self) -> Micros {
-        self.average.saturating_mul(2)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Statistics {
-    pub executed_entry_count: u64,
-    pub overloaded_refusal_count: u64,
     commit_latency_counts: BTreeMap<u32, u64>,
     /// Since when requests have been pending without a new certified block.
     waiting_since: Option<Micros>,

@@ -11,13 +11,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor, VerifiedItem};
-use mojave_types::{Bundle, Item, Micros, ShardId, ValidatorId};
+use mojave_types::{Bundle, Item, Micros, RateLimiters, ShardId, ValidatorId};
 use rand_chacha::ChaCha20Rng;
 
-use crate::credit::Credits;
+use crate::commit_time::CommitTime;
+use crate::config::Config;
 use crate::item_check::{attach_digest, check_items, retain_valid};
-use crate::statistics::CommitTime;
-use crate::{BundlePurpose, Config};
+use crate::message::BundlePurpose;
 
 const MAX_HELD_BUNDLES_PER_SENDER: usize = 64;
 const MAX_HELD_BYTES_PER_SENDER: usize = 2 << 20;
@@ -25,7 +25,7 @@ const MAX_HELD_BYTES_PER_SENDER: usize = 2 << 20;
 const MAX_PROPOSED_BYTES: usize = 1 << 20;
 
 /// How long a sender is ignored after an invalid bundle.
-const INVALID_BUNDLE_PENALTY: Micros = 10_000_000;
+const INVALID_BUNDLE_PENALTY_S: u64 = 10;
 
 /// The primary's next vertex arrives before the second next of the backup.
 const BACKUP_DELAY_VERTICES: u64 = 2;
@@ -102,7 +102,7 @@ pub(crate) struct InboundRelay {
     rng: ChaCha20Rng,
     commit_time: CommitTime,
     held: BTreeMap<ValidatorId, VecDeque<HeldBundle>>,
-    invalid_bundles: Credits<ValidatorId>,
+    invalid_bundles: RateLimiters<ValidatorId>,
     /// Indexed by source shard.
     proposals: Vec<Proposals>,
     /// The own vertices that could carry bundles.
@@ -117,7 +117,7 @@ impl InboundRelay {
             config,
             rng,
             held: BTreeMap::new(),
-            invalid_bundles: Credits::new(),
+            invalid_bundles: RateLimiters::new(1, 0),
             proposals,
             vertex_count: 0,
         }
@@ -259,7 +259,7 @@ impl InboundRelay {
         let validity = check_items(&self.config.network, self.config.id.shard, items.iter(), &mut self.rng);
         for (sender, _) in senders.into_iter().zip(&validity).filter(|(_, is_valid)| !**is_valid) {
             self.held.remove(&sender);
-            self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY, now);
+            self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY_S, now);
         }
         retain_valid(&mut items, &validity);
         items.retain(

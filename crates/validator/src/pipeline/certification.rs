@@ -7,18 +7,23 @@ use std::sync::Arc;
 
 use mojave_crypto::{BatchVerifier, Digest};
 use mojave_execution::ExecutedBlock;
-use mojave_types::storage::{LogPosition, StateChanges};
-use mojave_types::{Certificate, Height, Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::storage::{Log, LogPosition, StateChanges};
+use mojave_types::{Certificate, Height, Micros, RateLimiters, ValidatorIndex, ValidatorSet};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::chain::Chain;
+use crate::config::Config;
+use crate::message::{BlockSignature, PeerMessage};
 use crate::outbox::Outbox;
-use crate::{BlockSignature, Config, PeerMessage};
 
 /// Execution pauses while this many blocks lack a certificate. Certifying them needs no further rounds.
 const MAX_UNCERTIFIED_BLOCKS: usize = 64;
 /// Signatures further above the certified height are dropped.
 const MAX_SIGNATURE_LEAD: u64 = 512;
+
+/// Per peer.
+const MAX_REQUESTS_PER_S: u64 = 200;
 
 /// State to flush once its block is certified.
 pub(crate) struct PendingSnapshot {
@@ -49,6 +54,7 @@ pub(crate) struct Certification {
     last_request_at: Micros,
     request_count: usize,
     certified: Vec<(Certificate, PendingBlock)>,
+    request_limiters: RateLimiters<ValidatorIndex>,
     pub misbehaving: ValidatorSet,
 }
 
@@ -66,8 +72,14 @@ impl Certification {
             last_request_at: 0,
             request_count: 0,
             certified: Vec::new(),
+            request_limiters: RateLimiters::new(MAX_REQUESTS_PER_S, MAX_REQUESTS_PER_S / 2),
             misbehaving: ValidatorSet::default(),
         }
+    }
+
+    /// Drops all blocks and signatures, and continues from a snapshot at `certified_height`.
+    pub fn restart(&mut self, certified_height: Height) {
+        *self = Self::new(self.config.clone(), certified_height, ChaCha20Rng::from_rng(&mut self.rng));
     }
 
     pub fn count_pending(&self) -> usize {
@@ -104,12 +116,16 @@ impl Certification {
     }
 
     pub fn handle_request(
-        &self,
+        &mut self,
         from: ValidatorIndex,
         (certified, executed): (Height, Height),
         chain: &Chain,
         outbox: &mut Outbox,
+        now: Micros,
     ) {
+        if !self.request_limiters.try_spend(from, 1, now) {
+            return;
+        }
         if let Some(signature) = self.get_own_signature(executed.min(self.signed_height)) {
             outbox.send_to_member(from, PeerMessage::BlockSignature(signature));
         }
@@ -168,11 +184,6 @@ impl Certification {
         self.signatures = self.signatures.split_off(&(height + 1));
         self.waiting_since = (!self.pending.is_empty()).then_some(now);
         self.request_count = 0;
-    }
-
-    /// Returns the log position that must be durable before every pending block can be signed.
-    pub fn get_required_durable_end(&self) -> Option<LogPosition> {
-        self.pending.back().map(|(_, pending)| pending.durable_after)
     }
 
     fn sign_durable_blocks(&mut self, durable_end: LogPosition, outbox: &mut Outbox) {
@@ -257,8 +268,17 @@ impl Certification {
         self.request_count += 1;
     }
 
-    pub fn poll(&mut self, durable_end: LogPosition, outbox: &mut Outbox, now: Micros) {
-        self.sign_durable_blocks(durable_end, outbox);
+    /// Signs, collects and requests, and returns the blocks that were certified since the last call.
+    pub fn poll(
+        &mut self,
+        log: &mut dyn Log,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) -> Vec<(Certificate, PendingBlock)> {
+        if let Some((_, newest)) = self.pending.back() {
+            outbox.require_durable(newest.durable_after, log);
+        }
+        self.sign_durable_blocks(log.get_durable_end(), outbox);
         if std::mem::take(&mut self.has_changed) {
             for height in (self.certified_height + 1).iter_through(self.get_executed_height()) {
                 if let Some(certificate) = self.assemble_certificate(height, outbox) {
@@ -269,6 +289,7 @@ impl Certification {
         if self.next_deadline().is_some_and(|deadline| deadline <= now) {
             self.request_certificate(outbox, now);
         }
+        std::mem::take(&mut self.certified)
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
@@ -277,9 +298,5 @@ impl Certification {
         let is_urgent = self.is_full() && self.request_count == 0;
         let timeout = if is_urgent { 0 } else { self.config.tuning.certificate_timeout.max(1) };
         Some(since.max(self.last_request_at).saturating_add(timeout))
-    }
-
-    pub fn take_certified(&mut self) -> Vec<(Certificate, PendingBlock)> {
-        std::mem::take(&mut self.certified)
     }
 }

@@ -1,8 +1,10 @@
 //! Decodes and verifies batches while consensus orders them.
 //!
 //! An honest author proposes only valid items, and the f eligible validators after it verify each of its batches
-//! and attest to it. With the author they are f+1, so one is honest, and the others skip the signatures. Without
-//! enough attestations a validator verifies the batch itself. Either way it executes exactly the valid items.
+//! and send their verdict. With the author they are f+1, so one is honest, and the others skip the signatures. Without
+//! enough verdicts a validator verifies the batch itself. Either way it executes exactly the valid items.
+
+mod peer_verdicts;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,15 +17,15 @@ use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::effect::JobResult;
+use self::peer_verdicts::PeerVerdicts;
+use crate::config::Config;
+use crate::effect::{JobQueue, JobResult};
+use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::prepared_batch::{
     MAX_ITEMS_PER_BATCH, PreparedBatch, SharedItems, Verdict, count_items, verify_batches,
 };
-use crate::{Config, JobQueue, PeerMessage};
 
-/// How many of one peer's attestations are remembered.
-const MAX_ATTESTATIONS_PER_PEER: usize = 256;
 /// The memory of one author's batches that are prepared ahead of their commit.
 const MAX_PREPARED_BYTES_PER_AUTHOR: usize = 24 << 20;
 const MAX_PREPARED_BATCHES_PER_AUTHOR: usize = 256;
@@ -31,7 +33,7 @@ const MAX_PREPARED_BATCHES_PER_AUTHOR: usize = 256;
 const BYTES_PER_ITEM_OF_WORK: usize = 1024;
 /// The most jobs in flight that no commit is waiting for.
 const MAX_EARLY_JOBS: usize = 64;
-/// How much longer a large batch waits for attestations while jobs are in flight.
+/// How much longer a large batch waits for verdicts while jobs are in flight.
 const BUSY_TIMEOUT_FACTOR: u64 = 6;
 /// How much shorter a small batch waits. Over a wide-area network its commit takes longer than that anyway.
 const SMALL_BATCH_TIMEOUT_DIVISOR: u64 = 3;
@@ -54,11 +56,11 @@ pub(crate) struct Verification {
     slots: HashMap<Digest, Slot>,
     /// The digests and sizes of each author's early batches, oldest first.
     early_batches: Vec<VecDeque<(Digest, usize)>>,
-    attesters: HashMap<Digest, ValidatorSet>,
-    /// Each peer's attestations, oldest first.
-    attestation_order: Vec<VecDeque<Digest>>,
-    unsent_attestations: Vec<Digest>,
-    attestation_deadline: Option<Micros>,
+    /// Peers' batches that are not decoded yet.
+    received: Vec<(ValidatorIndex, Batch)>,
+    peer_verdicts: PeerVerdicts,
+    unsent_verdicts: Vec<Digest>,
+    verdict_deadline: Option<Micros>,
     job_count: usize,
     /// Batches decoded since the last `take_decoded`.
     decoded: Vec<SharedItems>,
@@ -68,14 +70,14 @@ impl Verification {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         let size = config.network.committee_size.0;
         Self {
+            peer_verdicts: PeerVerdicts::new(config.network.committee_size),
             config,
             rng,
             slots: HashMap::new(),
             early_batches: vec![VecDeque::new(); size],
-            attesters: HashMap::new(),
-            attestation_order: vec![VecDeque::new(); size],
-            unsent_attestations: Vec::new(),
-            attestation_deadline: None,
+            received: Vec::new(),
+            unsent_verdicts: Vec::new(),
+            verdict_deadline: None,
             job_count: 0,
             decoded: Vec::new(),
         }
@@ -93,10 +95,9 @@ impl Verification {
             >= self.config.tuning.min_offloaded_item_count
     }
 
-    fn is_attested(&self, author: ValidatorIndex, digest: &Digest) -> bool {
-        let mut attesters = self.attesters.get(digest).copied().unwrap_or_default();
-        attesters.insert(author);
-        attesters.len() >= self.config.network.committee_size.weak_quorum()
+    fn has_verdicts(&self, author: ValidatorIndex, digest: &Digest) -> bool {
+        self.peer_verdicts.get_verifiers(author, digest).len()
+            >= self.config.network.committee_size.weak_quorum()
     }
 
     /// Makes room among the early batches of `author`, and notes `batch` as the newest.
@@ -122,7 +123,21 @@ impl Verification {
         self.slots.insert(batch.digest(), Slot { received_at: now, prepared: Some(prepared) });
     }
 
-    pub fn handle_batch(
+    pub fn push_received(&mut self, author: ValidatorIndex, batch: Batch) {
+        self.received.push((author, batch));
+    }
+
+    pub fn has_received(&self) -> bool {
+        !self.received.is_empty()
+    }
+
+    pub fn prepare_received(&mut self, eligible: ValidatorSet, outbox: &mut Outbox, now: Micros) {
+        for (author, batch) in std::mem::take(&mut self.received) {
+            self.prepare_batch(author, &batch, eligible, outbox, now);
+        }
+    }
+
+    fn prepare_batch(
         &mut self,
         author: ValidatorIndex,
         batch: &Batch,
@@ -183,34 +198,20 @@ impl Verification {
 
     fn store_prepared(&mut self, prepared: PreparedBatch, now: Micros) {
         if prepared.verdict == Verdict::AllValid {
-            self.unsent_attestations.push(prepared.digest);
-            self.attestation_deadline.get_or_insert(now.saturating_add(self.config.tuning.attestation_delay));
+            self.unsent_verdicts.push(prepared.digest);
+            self.verdict_deadline.get_or_insert(now.saturating_add(self.config.tuning.attestation_delay));
         }
         if let Some(slot) = self.slots.get_mut(&prepared.digest) {
             slot.prepared = Some(prepared);
         }
     }
 
-    pub fn handle_attestations(&mut self, from: ValidatorIndex, digests: &[Digest]) {
-        let order = &mut self.attestation_order[from.index()];
-        for digest in digests.iter().take(MAX_ATTESTATIONS_PER_PEER) {
-            if self.attesters.entry(*digest).or_default().insert(from) {
-                order.push_back(*digest);
-            }
-            if order.len() > MAX_ATTESTATIONS_PER_PEER
-                && let Some(oldest) = order.pop_front()
-                && let Some(attesters) = self.attesters.get_mut(&oldest)
-            {
-                attesters.remove(from);
-                if attesters.is_empty() {
-                    self.attesters.remove(&oldest);
-                }
-            }
-        }
+    pub fn handle_verdicts(&mut self, from: ValidatorIndex, digests: &[Digest]) {
+        self.peer_verdicts.insert(from, digests);
     }
 
     /// Returns the valid items of each committed batch, or starts the work on all that lack them. The error
-    /// is the time to try again even if no job finishes and no attestation arrives.
+    /// is the time to try again even if no job finishes and no verdict arrives.
     pub fn get_valid_items(
         &mut self,
         batches: &[(ValidatorIndex, Batch)],
@@ -221,19 +222,19 @@ impl Verification {
         let mut unverified = Vec::new();
         for (author, batch) in batches {
             let (digest, is_large) = (batch.digest(), self.is_large(batch));
-            let is_attested = self.is_attested(*author, &digest);
+            let has_verdicts = self.has_verdicts(*author, &digest);
             match self.slots.get(&digest) {
-                None if is_large => self.start_job(batch, !is_attested, outbox, now),
-                // Attestations of a batch that is replayed or fetched late will not come.
+                None if is_large => self.start_job(batch, !has_verdicts, outbox, now),
+                // Verdicts of a batch that is replayed or fetched late will not come.
                 None => self.decode_batch(batch, 0),
                 Some(_) => {}
             }
-            let Some(slot) = self.slots.get(&digest).filter(|slot| !is_attested && slot.is_unchecked())
+            let Some(slot) = self.slots.get(&digest).filter(|slot| !has_verdicts && slot.is_unchecked())
             else {
                 continue;
             };
-            // Verifying at once would make a busy committee busier: each late attestation would add 2f verifiers.
-            // While this validator's own jobs are queued, the attesters' probably are too.
+            // Verifying at once would make a busy committee busier: each late verdict would add 2f verifiers.
+            // While this validator's own jobs are queued, the verifiers' probably are too.
             let timeout = self.config.tuning.attestation_timeout;
             let timeout = match (is_large, self.job_count) {
                 (false, _) => timeout / SMALL_BATCH_TIMEOUT_DIVISOR,
@@ -253,31 +254,33 @@ impl Verification {
         let get_items = |(author, batch): &(ValidatorIndex, Batch)| {
             let prepared = self.slots.get(&batch.digest())?.prepared.as_ref()?;
             let is_valid =
-                prepared.verdict != Verdict::Unchecked || self.is_attested(*author, &prepared.digest);
+                prepared.verdict != Verdict::Unchecked || self.has_verdicts(*author, &prepared.digest);
             is_valid.then(|| prepared.items.clone())
         };
         batches.iter().map(get_items).collect::<Option<_>>().ok_or(retry_at)
     }
 
-    /// Forgets a batch that was executed or skipped.
-    pub fn remove(&mut self, author: ValidatorIndex, digest: &Digest) {
-        self.slots.remove(digest);
-        self.early_batches[author.index()].retain(|(early, _)| early != digest);
+    /// Forgets the batches of a commit that was executed or skipped.
+    pub fn release_batches(&mut self, batches: &[(ValidatorIndex, Batch)]) {
+        for (author, batch) in batches {
+            self.slots.remove(&batch.digest());
+            self.early_batches[author.index()].retain(|(digest, _)| *digest != batch.digest());
+        }
     }
 
     pub fn take_decoded(&mut self) -> Vec<SharedItems> {
         std::mem::take(&mut self.decoded)
     }
 
-    /// Sends the attestations, if possible together with another message.
-    pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        if self.attestation_deadline.is_some_and(|deadline| now >= deadline || outbox.has_broadcast()) {
-            self.attestation_deadline = None;
-            outbox.broadcast(PeerMessage::BatchesVerified(std::mem::take(&mut self.unsent_attestations)));
+    /// Sends the verdicts, if possible together with another message.
+    pub fn send_verdicts(&mut self, outbox: &mut Outbox, now: Micros) {
+        if self.verdict_deadline.is_some_and(|deadline| now >= deadline || outbox.has_broadcast()) {
+            self.verdict_deadline = None;
+            outbox.broadcast(PeerMessage::BatchesVerified(std::mem::take(&mut self.unsent_verdicts)));
         }
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.attestation_deadline
+        self.verdict_deadline
     }
 }

@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use mojave_crypto::Digest;
-use mojave_execution::VerifiedItem;
-use mojave_types::{AccountId, ClientId, Item, Micros, Refusal, SignedRequest};
+
+use mojave_types::{AccountId, ClientId, Item, Micros, RateLimiters, Refusal, SignedRequest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::credit::Credits;
-use crate::effect::JobResult;
-use crate::item_check::{attach_digest, check_items};
+use crate::config::Config;
+use crate::effect::{JobQueue, JobResult};
+use crate::item_check::attach_digest;
 use crate::outbox::Outbox;
-use crate::{Config, JobQueue};
+use crate::submission::{CheckedSubmissions, Origin, Submission, check_submissions};
 
 const MAX_PENDING_REQUESTS: usize = 32_768;
 /// Fewer pending requests are never a sign of overload, however long they wait.
@@ -26,8 +26,9 @@ const MIN_CONGESTED_REQUESTS: usize = 1024;
 const LIGHT_CLIENT_REQUESTS: u32 = 16;
 /// Under congestion, one account may have this fraction of the pending requests.
 const ACCOUNT_SHARE_DIVISOR: usize = 8;
-/// Each bad signature costs its client this much time of credit, so it may send 500 per second.
-const BAD_SIGNATURE_PENALTY: Micros = 2000;
+/// Per client.
+const MAX_BAD_SIGNATURES_PER_S: u64 = 500;
+const BAD_SIGNATURE_BURST: u64 = 250;
 /// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// Fewer signatures are cheaper to verify together with later ones.
@@ -35,31 +36,6 @@ const MIN_EARLY_SIGNATURES: usize = 62;
 const RETRY_AFTER_MS: u32 = 250;
 
 pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS };
-
-/// Who sent a pending request, and when.
-#[derive(Clone, Copy)]
-pub(crate) struct Origin {
-    client: ClientId,
-    account: AccountId,
-    pub arrived_at: Micros,
-}
-
-pub(crate) type Submission = (Origin, VerifiedItem);
-
-pub(crate) struct CheckedSubmissions {
-    submissions: Vec<Submission>,
-    validity: Vec<bool>,
-}
-
-fn check_submissions(
-    submissions: Vec<Submission>,
-    config: &Config,
-    rng: &mut ChaCha20Rng,
-) -> CheckedSubmissions {
-    let validity =
-        check_items(&config.network, config.id.shard, submissions.iter().map(|(_, item)| item), rng);
-    CheckedSubmissions { submissions, validity }
-}
 
 struct ProposedBatch {
     digest: Digest,
@@ -87,7 +63,7 @@ pub(crate) struct Admission {
     pending_count: usize,
     client_counts: HashMap<ClientId, u32>,
     account_counts: HashMap<AccountId, u32>,
-    bad_signatures: Credits<ClientId>,
+    bad_signatures: RateLimiters<ClientId>,
 }
 
 impl Admission {
@@ -102,7 +78,7 @@ impl Admission {
             pending_count: 0,
             client_counts: HashMap::new(),
             account_counts: HashMap::new(),
-            bad_signatures: Credits::new(),
+            bad_signatures: RateLimiters::new(MAX_BAD_SIGNATURES_PER_S, BAD_SIGNATURE_BURST),
         }
     }
 
@@ -119,10 +95,17 @@ impl Admission {
         queued.chain(proposed).map(|origin| origin.arrived_at).chain(self.job_started_with).min()
     }
 
+    /// Returns whether `client` could pay for its pending requests if all had bad signatures. While it has half of its
+    /// burst left, it is trusted to.
+    fn has_signature_credit(&self, client: ClientId, now: Micros) -> bool {
+        let debt = self.bad_signatures.get_limiter(&client).get_debt(now);
+        let spent_count = (debt * MAX_BAD_SIGNATURES_PER_S).div_ceil(1_000_000);
+        let count_pending = || self.client_counts.get(&client).map_or(0, |count| u64::from(*count));
+        spent_count <= BAD_SIGNATURE_BURST / 2 || spent_count + count_pending() <= BAD_SIGNATURE_BURST
+    }
+
     fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
-        let pending_cost =
-            || self.client_counts.get(&client).map_or(0, |count| u64::from(*count) * BAD_SIGNATURE_PENALTY);
-        if !self.bad_signatures.can_cover(&client, pending_cost, now) {
+        if !self.has_signature_credit(client, now) {
             return false;
         }
         if self.pending_count < MIN_CONGESTED_REQUESTS {
@@ -204,7 +187,7 @@ impl Admission {
                 self.verified.push_back((origin, item));
             } else if let Item::Request(signed) = &item.item {
                 self.release(&origin);
-                self.bad_signatures.spend(origin.client, BAD_SIGNATURE_PENALTY, now);
+                self.bad_signatures.spend(origin.client, 1, now);
                 outbox.refuse(origin.client, signed.request.key, origin.account, Refusal::BadSignature);
             }
         }

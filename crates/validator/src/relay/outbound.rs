@@ -11,18 +11,22 @@ use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor};
 use mojave_types::{
-    Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, Round, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, RateLimiters, Round, ShardId, ValidatorId, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::chain::CertifiedTip;
+use crate::commit_time::CommitTime;
+use crate::config::Config;
+use crate::message::{BundlePurpose, ChannelPull, PeerMessage};
 use crate::outbox::Outbox;
-use crate::statistics::CommitTime;
-use crate::{BundlePurpose, ChannelPull, Config, PeerMessage};
 
 /// The most bundles that one block pushes to one shard. The destination pulls the rest.
 const MAX_PUSHED_BUNDLES: usize = 6;
 /// The rounds without a new segment after which the first validator in turn may ask for segments.
 const MIN_STALLED_ROUNDS: u64 = 4;
+/// Per peer.
+const MAX_PULLS_PER_S: u64 = 200;
 /// As `ChannelPull::first_sequence`, it asks for an acknowledgement alone.
 const NO_SEGMENTS: u64 = u64::MAX;
 
@@ -66,6 +70,7 @@ pub(crate) struct OutboundRelay {
     active_round: Option<Round>,
     /// Indexed by shard.
     channels: Vec<Channel>,
+    pull_limiters: RateLimiters<ValidatorId>,
 }
 
 fn build_bundle(
@@ -98,7 +103,13 @@ impl OutboundRelay {
             next_request: (0, Round(0)),
         };
         let channels = vec![channel; config.network.shard_count()];
-        Self { commit_time: CommitTime::new(&config.tuning), config, active_round: None, channels }
+        Self {
+            commit_time: CommitTime::new(&config.tuning),
+            config,
+            active_round: None,
+            channels,
+            pull_limiters: RateLimiters::new(MAX_PULLS_PER_S, MAX_PULLS_PER_S / 2),
+        }
     }
 
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
@@ -170,7 +181,11 @@ impl OutboundRelay {
         tip: Option<&CertifiedTip>,
         executor: &mut Executor,
         outbox: &mut Outbox,
+        now: Micros,
     ) {
+        if !self.pull_limiters.try_spend(from, 1, now) {
+            return;
+        }
         if let Some(bundle) = tip.and_then(|tip| build_bundle(tip, from.shard, pull.first_sequence, executor))
             && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
         {

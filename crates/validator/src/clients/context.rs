@@ -1,0 +1,20 @@
+//! What the client service may use of the rest of a validator.
+
+use mojave_execution::Executor;
+use mojave_types::Micros;
+
+use crate::chain::Chain;
+use crate::mempool::Mempool;
+use crate::outbox::Outbox;
+use crate::readiness::Readiness;
+
+pub(crate) struct ClientContext<'a> {
+    pub executor: &'a mut Executor,
+    pub chain: &'a Chain,
+    pub mempool: &'a mut Mempool,
+    pub outbox: &'a mut Outbox,
+    pub readiness: Readiness,
+    /// False while a state sync replaces the store under `executor`.
+    pub can_read_state: bool,
+    pub now: Micros,
+}

@@ -1,0 +1,79 @@
+//! The items that go ahead of client requests in this validator's next vertex.
+
+use std::collections::VecDeque;
+
+use mojave_execution::VerifiedItem;
+use mojave_types::{AccountId, Attestation, Item, RequestKey, SignedPlan};
+
+use crate::item_check::attach_digest;
+
+const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
+/// It also bounds the proofs in one vertex, so that status queries cannot displace payments.
+const MAX_QUEUED_PROOFS: usize = 512;
+
+/// Valid items other than requests and bundles that wait for the next proposal.
+#[derive(Default)]
+pub(crate) struct ProtocolQueue {
+    /// Attestations, ticks, and bundles that did not fit the last proposal.
+    items: VecDeque<VerifiedItem>,
+    plans: Vec<SignedPlan>,
+    proofs: Vec<(RequestKey, AccountId)>,
+}
+
+impl ProtocolQueue {
+    pub fn push_attestation(&mut self, attestation: Attestation) {
+        self.items.push_back(attach_digest(Item::Attestation(attestation)));
+    }
+
+    pub fn push_tick(&mut self) {
+        if self.items.is_empty() {
+            self.items.push_back(attach_digest(Item::Tick));
+        }
+    }
+
+    /// Queues a plan with a valid signature. A full queue keeps the newest plan numbers, which replays do not have.
+    pub fn push_plan(&mut self, plan: SignedPlan) {
+        let key = plan.public_key;
+        if !self.plans.contains(&plan) {
+            self.plans.push(plan);
+        }
+        let of_key = self.plans.iter().enumerate().filter(|(_, signed)| signed.public_key == key);
+        if of_key.clone().count() > MAX_QUEUED_PLANS_PER_KEY
+            && let Some((index, _)) =
+                of_key.min_by_key(|(_, signed)| (signed.plan.number, signed.plan.expires_at_ms))
+        {
+            self.plans.remove(index);
+        }
+    }
+
+    /// Returns false if the queue is full.
+    pub fn push_proof(&mut self, key: RequestKey, account: AccountId) -> bool {
+        let has_capacity = self.proofs.len() < MAX_QUEUED_PROOFS;
+        if has_capacity {
+            self.proofs.push((key, account));
+        }
+        has_capacity
+    }
+
+    /// Returns the items to propose. Unless many are left from the last vertex, they include the result of
+    /// `take_bundles`, the plans and the proofs.
+    pub fn take_items(&mut self, take_bundles: impl FnOnce() -> Vec<VerifiedItem>) -> VecDeque<VerifiedItem> {
+        if self.items.len() < MAX_QUEUED_PROOFS {
+            self.items.extend(take_bundles());
+            self.items.extend(self.plans.drain(..).map(|plan| attach_digest(Item::Plan(Box::new(plan)))));
+            self.items.extend(
+                self.proofs.drain(..).map(|(key, account)| attach_digest(Item::Prove { key, account })),
+            );
+        }
+        std::mem::take(&mut self.items)
+    }
+
+    /// Keeps the part of the result of [`Self::take_items`] that did not fit the vertex.
+    pub fn restore_items(&mut self, items: VecDeque<VerifiedItem>) {
+        self.items.extend(items);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty() && self.plans.is_empty() && self.proofs.is_empty()
+    }
+}

@@ -1,0 +1,82 @@
+//! The executor, its store, and the jobs that load rows for it ahead of time.
+
+use std::sync::Arc;
+
+use mojave_execution::{Executor, PrefetchPlan, Prefetched};
+use mojave_sync::{StateStore, SyncService};
+use mojave_types::Item;
+
+use crate::config::Config;
+use crate::effect::{JobQueue, JobResult};
+use crate::outbox::Outbox;
+
+const MAX_PREFETCH_JOBS: usize = 16;
+
+pub(crate) struct ExecutedState {
+    config: Arc<Config>,
+    store: Arc<dyn StateStore>,
+    pub executor: Executor,
+    /// How often `executor` was reopened.
+    generation: u64,
+    job_count: usize,
+}
+
+fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> Executor {
+    Executor::open(config.network.clone(), config.id.shard, store.clone(), config.tuning.cache.clone())
+}
+
+impl ExecutedState {
+    pub fn open(config: Arc<Config>, store: Arc<dyn StateStore>) -> Self {
+        Self { executor: open_executor(&config, &store), config, store, generation: 0, job_count: 0 }
+    }
+
+    pub fn reopen(&mut self) {
+        self.executor = open_executor(&self.config, &self.store);
+        self.generation += 1;
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Loads the accounts of a large batch ahead of its commit.
+    pub fn prefetch_accounts<'a>(
+        &mut self,
+        items: impl ExactSizeIterator<Item = &'a Item>,
+        sync: &SyncService,
+        outbox: &mut Outbox,
+    ) {
+        if items.len() >= self.config.tuning.min_offloaded_item_count
+            && self.job_count < MAX_PREFETCH_JOBS
+            && !sync.is_syncing()
+        {
+            let plan = self.executor.plan_prefetch(items);
+            if !plan.is_empty() {
+                self.start_job(JobQueue::Compute, plan, outbox);
+            }
+        }
+    }
+
+    /// Loads the buckets that move in, so that executing them reads nothing from the store.
+    pub fn preload_moved_buckets(&mut self, sync: &SyncService, outbox: &mut Outbox) {
+        while self.job_count < MAX_PREFETCH_JOBS / 2
+            && !sync.is_syncing()
+            && let Some(plan) = self.executor.plan_preload()
+        {
+            self.start_job(JobQueue::Bulk, plan, outbox);
+        }
+    }
+
+    fn start_job(&mut self, queue: JobQueue, plan: PrefetchPlan, outbox: &mut Outbox) {
+        self.job_count += 1;
+        let generation = self.generation;
+        outbox.run(queue, move || JobResult::Prefetch { generation, rows: plan.run() });
+    }
+
+    pub fn handle_job_result(&mut self, generation: u64, rows: Prefetched, sync: &SyncService) {
+        self.job_count -= 1;
+        if generation == self.generation && !sync.is_syncing() {
+            self.executor.insert_prefetched(rows);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! How far a validator is from its committee, and what it may therefore do.
+
+use mojave_consensus::Status;
+use mojave_sync::SyncService;
+use mojave_types::{Height, Micros};
+
+use crate::pipeline::Pipeline;
+
+/// With more committed blocks than this uncertified, a validator orders no client requests.
+const MAX_CERTIFICATION_LAG: usize = 32;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Readiness {
+    /// Whether the executed height covers every block that this validator may have signed.
+    pub can_report_height: bool,
+    pub is_ready: bool,
+    /// Whether certified blocks trail committed ones by more than `MAX_CERTIFICATION_LAG`.
+    pub is_behind: bool,
+}
+
+impl Readiness {
+    pub fn update(&mut self, status: &Status, pipeline: &Pipeline, sync: &SyncService) {
+        let has_executed_all =
+            status.has_replayed && status.pending_commit_count == 0 && !pipeline.has_commit();
+        self.can_report_height |= status.is_ready && has_executed_all;
+        self.is_behind =
+            status.pending_commit_count + pipeline.certification.count_pending() > MAX_CERTIFICATION_LAG;
+        self.is_ready = self.can_report_height
+            && status.is_ready
+            && !sync.is_execution_blocked()
+            && !sync.lacks_attested_copy();
+    }
+
+    pub fn admits_requests(self) -> bool {
+        self.is_ready && !self.is_behind
+    }
+}
+
+/// Expires when execution has work but makes no progress, whatever the cause. Peers that have synced their own state
+/// lack older vertices, batches and certificates without having deleted them, so only a snapshot may help.
+#[derive(Default)]
+pub(crate) struct StallTimer {
+    /// While commits wait: the executed height, and when the timer expires if it is still the same.
+    stall: Option<(Height, Micros)>,
+}
+
+impl StallTimer {
+    /// Returns whether the timer has expired, and then restarts it.
+    pub fn poll(&mut self, status: &Status, pipeline: &Pipeline, timeout: Micros, now: Micros) -> bool {
+        let height = pipeline.executor().get_height();
+        let has_work =
+            status.pending_commit_count > 0 || status.lacks_commits || pipeline.certification.is_full();
+        self.stall.take_if(|(stalled_height, _)| !has_work || *stalled_height != height);
+        let has_expired = self.stall.take_if(|(_, due_at)| *due_at <= now).is_some();
+        if has_work {
+            self.stall.get_or_insert((height, now.saturating_add(timeout.max(1))));
+        }
+        has_expired
+    }
+
+    pub fn next_deadline(&self) -> Option<Micros> {
+        self.stall.map(|(_, due_at)| due_at)
+    }
+}

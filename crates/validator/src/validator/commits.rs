@@ -1,0 +1,115 @@
+//! Feeds commits to the pipeline, and tells the other components what it has decoded, executed and certified.
+
+use mojave_execution::ExecutedBlock;
+use mojave_types::{Certificate, Micros};
+
+use super::Validator;
+use crate::chain::{CertifiedTip, RecentBlock};
+use crate::pipeline::{PendingBlock, PendingSnapshot};
+
+impl Validator {
+    /// Continues from the snapshot on which the executor was just opened.
+    pub(super) fn adopt_snapshot(&mut self, now: Micros) {
+        let channel_states = self.pipeline.executor().get_channel_states();
+        let certificate = self.sync.get_certificate().cloned();
+        self.pipeline
+            .chain
+            .reset(certificate.map(|certificate| CertifiedTip::new(certificate, channel_states)));
+        self.clients.set_certified_height(self.pipeline.chain.get_height(), now);
+        self.follow_execution(now);
+    }
+
+    /// Reopens the executor after a state sync has replaced the store.
+    pub(super) fn handle_state_replaced(&mut self, now: Micros) {
+        self.pipeline.reopen();
+        let executor = self.pipeline.executor();
+        tracing::info!(height = executor.get_height().0, "installed a snapshot from peers");
+        if let Some(position) = executor.get_position() {
+            self.consensus.install_position(position, &mut *self.log, now);
+        }
+        self.mempool.admission.forget_proposals();
+        self.adopt_snapshot(now);
+    }
+
+    /// Tells the relay which segments are proposed, and loads the accounts of large batches ahead of their commit.
+    pub(super) fn inspect_decoded_batches(&mut self) {
+        for items in self.pipeline.verification.take_decoded() {
+            let items = items.iter().map(|item| &item.item);
+            self.relay.observe_proposed(items.clone(), self.pipeline.executor());
+            self.pipeline.state.prefetch_accounts(items, &self.sync, &mut self.outbox);
+        }
+    }
+
+    /// Passes the next commit of consensus to the pipeline. Returns false if there is none.
+    fn pull_commit(&mut self, now: Micros) -> bool {
+        let Some(commit) = self.consensus.next_commit(&mut *self.log) else { return false };
+        for (_, batch) in commit.batches.iter().filter(|(author, _)| *author == self.config.id.index) {
+            if let Some((proposed_at, origins)) = self.mempool.admission.record_commit(&batch.digest()) {
+                self.commit_time.record(now.saturating_sub(proposed_at));
+                for origin in origins {
+                    self.statistics.record_commit_latency(now.saturating_sub(origin.arrived_at));
+                }
+            }
+        }
+        self.relay.set_commit_time(self.commit_time);
+        self.pipeline.push_commit(commit);
+        true
+    }
+
+    pub(super) fn execute_commits(&mut self, now: Micros) {
+        self.pipeline.start_turn();
+        let is_replaying = !self.readiness.is_ready;
+        while self.pipeline.can_execute(&self.sync)
+            && (self.pipeline.has_commit() || self.pull_commit(now))
+            && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
+        {
+            self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+            self.follow_execution(now);
+            self.pipeline.state.preload_moved_buckets(&self.sync, &mut self.outbox);
+        }
+    }
+
+    /// Brings the relay, the mempool and the bulk work in line with the executed state.
+    fn follow_execution(&mut self, now: Micros) {
+        let executor = self.pipeline.executor();
+        self.relay.follow_execution(executor, &mut self.outbox, now);
+        self.mempool.follow_execution(executor);
+        self.sync.set_move_tasks(executor.get_height(), executor.list_move_tasks(self.config.id.index), now);
+    }
+
+    /// Returns whether a block was certified.
+    pub(super) fn certify_blocks(&mut self, now: Micros) -> bool {
+        let certified = self.pipeline.certification.poll(&mut *self.log, &mut self.outbox, now);
+        if certified.is_empty() {
+            return false;
+        }
+        for (certificate, pending) in certified {
+            self.publish_block(certificate, pending, now);
+        }
+        self.clients.set_certified_height(self.pipeline.chain.get_height(), now);
+        true
+    }
+
+    /// Shows a certified block to other shards and to clients, archives it, and flushes its snapshot.
+    fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock, now: Micros) {
+        let ExecutedBlock {
+            entries, entry_tree, events, channel_states, channel_tree, sent, refusals, ..
+        } = pending.block;
+        let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
+        if self.readiness.is_ready && !self.sync.is_replacing_store() {
+            self.relay.push_segments(&tip, &sent, &mut self.pipeline.state.executor, &mut self.outbox);
+        }
+        let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
+        self.clients.notify_watchers(&block, refusals, &mut self.outbox);
+        self.pipeline.chain.append(tip, block, &events);
+        let (clients, mut context) = self.borrow_clients(now);
+        clients.restart_moved_watches(&events, &mut context);
+
+        if let Some(PendingSnapshot { changes, replay_from, pinned_heights }) = pending.snapshot {
+            let oldest_time_ms =
+                certificate.header.ledger_time_ms.saturating_sub(self.config.tuning.archive_retention_ms);
+            let sync_archive = self.pipeline.chain.archive.prepare_sync(oldest_time_ms);
+            self.sync.flush(changes, certificate, replay_from, &pinned_heights, sync_archive, now);
+        }
+    }
+}

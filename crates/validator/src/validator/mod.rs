@@ -1,0 +1,209 @@
+//! The validator's components, and which of them handles each input.
+
+mod commits;
+mod turn;
+
+use std::sync::Arc;
+
+use mojave_consensus::Consensus;
+use mojave_sync::SyncService;
+use mojave_types::storage::Log;
+use mojave_types::{ClientId, ClientMessage, Micros, ValidatorId, ValidatorSet, ValidatorStatus};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::clients::{ClientContext, ClientService};
+use crate::commit_time::CommitTime;
+use crate::config::{Config, Storage};
+use crate::effect::{Completion, Effect, JobResult};
+use crate::mempool::Mempool;
+use crate::message::PeerMessage;
+use crate::outbox::Outbox;
+use crate::pipeline::Pipeline;
+use crate::readiness::{Readiness, StallTimer};
+use crate::relay::Relay;
+use crate::statistics::Statistics;
+
+/// A shell passes in the events that have arrived, calls [`Self::poll`], and carries out [`Self::take_effects`].
+/// It also polls at [`Self::next_deadline`] and whenever more of the log has become durable.
+pub struct Validator {
+    config: Arc<Config>,
+    log: Box<dyn Log>,
+    outbox: Outbox,
+
+    consensus: Consensus,
+    sync: SyncService,
+    mempool: Mempool,
+    pipeline: Pipeline,
+    relay: Relay,
+    clients: ClientService,
+
+    readiness: Readiness,
+    stall_timer: StallTimer,
+    commit_time: CommitTime,
+    statistics: Statistics,
+    /// Whether the last turn left work that needs no further event.
+    has_more_work: bool,
+    last_polled_at: Micros,
+}
+
+impl Validator {
+    pub fn open(config: Config, storage: Storage, now: Micros) -> Self {
+        let config = Arc::new(config);
+        let Storage { condition, mut log, store, archive } = storage;
+        let mut rng = ChaCha20Rng::from_seed(config.seed);
+        let sync_config = mojave_sync::Config {
+            network: config.network.clone(),
+            id: config.id,
+            tuning: config.tuning.sync.clone(),
+            seed: rng.random(),
+        };
+        let sync = SyncService::open(sync_config, store.clone(), now);
+        let consensus_config = mojave_consensus::Config {
+            network: config.network.clone(),
+            id: config.id,
+            secret_key: config.secret_key.clone(),
+            coin_secret: config.coin_secret.clone(),
+            timing: config.tuning.consensus.clone(),
+            seed: rng.random(),
+        };
+        let pipeline = Pipeline::open(config.clone(), store, archive, &mut rng);
+        let position = pipeline.executor().get_position();
+        let mut validator = Self {
+            outbox: Outbox::new(&config),
+            consensus: Consensus::open(consensus_config, position, condition, &mut *log, now),
+            mempool: Mempool::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
+            relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
+            clients: ClientService::new(config.clone()),
+            readiness: Readiness::default(),
+            stall_timer: StallTimer::default(),
+            commit_time: CommitTime::new(&config.tuning),
+            statistics: Statistics::default(),
+            has_more_work: true,
+            last_polled_at: now,
+            config,
+            log,
+            sync,
+            pipeline,
+        };
+        validator.adopt_snapshot(now);
+        validator
+    }
+
+    /// Handles a message from the validator `from`, which the transport has authenticated.
+    pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
+        if from == self.config.id
+            || self.config.network.get_validator(from).is_none()
+            || !message.is_allowed(from.shard == self.config.id.shard)
+        {
+            return;
+        }
+        let Self { pipeline, outbox, .. } = self;
+        match message {
+            PeerMessage::Sync(message) => self.sync.handle_message(from, message, now),
+            PeerMessage::Consensus(message) => {
+                self.consensus.handle_message(from.index, message, &mut *self.log, now)
+            }
+            PeerMessage::BatchesVerified(digests) => {
+                pipeline.verification.handle_verdicts(from.index, &digests)
+            }
+            PeerMessage::BlockSignature(signature) => {
+                pipeline.certification.handle_signature(from.index, signature)
+            }
+            PeerMessage::GetCertificate { certified, executed } => pipeline.certification.handle_request(
+                from.index,
+                (certified, executed),
+                &pipeline.chain,
+                outbox,
+                now,
+            ),
+            PeerMessage::Certificate(certificate) => {
+                pipeline.certification.handle_certificate(from.index, *certificate, outbox, now)
+            }
+            PeerMessage::Bundle { bundle, purpose } => {
+                if self.readiness.is_ready {
+                    self.relay.handle_bundle(from, bundle, purpose, pipeline.executor(), outbox, now);
+                }
+            }
+            PeerMessage::ChannelPull(pull) => {
+                if !self.sync.is_replacing_store() {
+                    let (tip, executor) = (pipeline.chain.tip.as_ref(), &mut pipeline.state.executor);
+                    self.relay.handle_pull(from, pull, tip, executor, outbox, now);
+                }
+            }
+        }
+    }
+
+    pub fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
+        let (clients, mut context) = self.borrow_clients(now);
+        clients.handle_message(client, message, &mut context);
+    }
+
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        self.clients.remove_client(client);
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
+        match completion.0 {
+            JobResult::Submissions(checked) => {
+                self.mempool.admission.handle_job_result(checked, &mut self.outbox, now)
+            }
+            JobResult::Batch(prepared) => self.pipeline.verification.handle_job_result(prepared, now),
+            JobResult::Prefetch { generation, rows } => {
+                self.pipeline.state.handle_job_result(generation, rows, &self.sync)
+            }
+            JobResult::Sync(completion) => {
+                self.sync.handle_completion(completion, now);
+                self.process_sync_outputs(now);
+            }
+        }
+    }
+
+    /// Returns the client service, and the other components as far as it may use them.
+    fn borrow_clients(&mut self, now: Micros) -> (&mut ClientService, ClientContext<'_>) {
+        let context = ClientContext {
+            executor: &mut self.pipeline.state.executor,
+            chain: &self.pipeline.chain,
+            mempool: &mut self.mempool,
+            outbox: &mut self.outbox,
+            readiness: self.readiness,
+            can_read_state: !self.sync.is_replacing_store(),
+            now,
+        };
+        (&mut self.clients, context)
+    }
+
+    pub fn get_status(&self, now: Micros) -> ValidatorStatus {
+        let (consensus, executor) = (self.consensus.get_status(), self.pipeline.executor());
+        let channels = self.config.list_other_shards().map(|peer| executor.get_channel_progress(peer));
+        ValidatorStatus {
+            is_ready: self.readiness.admits_requests(),
+            round: consensus.round,
+            executed_height: executor.get_height(),
+            certified_height: self.pipeline.chain.get_height(),
+            epoch: executor.get_header().epoch,
+            eligible: consensus.eligible,
+            misbehaving: ValidatorSet(consensus.misbehaving.0 | self.pipeline.certification.misbehaving.0),
+            dag_bytes: consensus.dag_bytes,
+            log_bytes: self.log.get_size_bytes(),
+            pending_request_count: self.mempool.admission.count_pending() as u64,
+            unacknowledged_segment_count: channels
+                .map(|channel| channel.sent_count - channel.acknowledged_count)
+                .sum(),
+            executed_entry_count: self.pipeline.count_executed_entries(),
+            overloaded_refusal_count: self.clients.count_overloaded_refusals(),
+            max_commit_gap_ms: self.statistics.get_max_commit_gap_ms(now),
+            injected_fault_count: 0,
+            commit_latency_counts: self.statistics.list_commit_latencies(),
+        }
+    }
+
+    /// Returns how many snapshots from peers this process has installed.
+    pub fn count_state_syncs(&self) -> u64 {
+        self.pipeline.state.get_generation()
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        self.outbox.take_effects()
+    }
+}

@@ -1,0 +1,156 @@
+//! The order of work in one turn of the event loop.
+
+use mojave_types::Micros;
+
+use super::Validator;
+use crate::effect::{JobQueue, JobResult};
+use crate::message::PeerMessage;
+use crate::payload::{Payload, STREAMED_BATCH_REQUESTS};
+
+impl Validator {
+    pub fn poll(&mut self, now: Micros) {
+        self.last_polled_at = now;
+        if self.outbox.release_durable(&mut *self.log) {
+            // Effects leave only after the turn, so any further work in this one would lengthen the round.
+            self.pipeline.verification.send_verdicts(&mut self.outbox, now);
+            self.has_more_work = true;
+            return;
+        }
+        self.sync.poll(now);
+        self.process_sync_outputs(now);
+        let was_behind = self.readiness.is_behind;
+        self.poll_consensus(now);
+        let had_protocol_items = !self.mempool.protocol_queue.is_empty();
+        let status = self.consensus.get_status();
+        let is_postponed = self.pipeline.postpone(status.pending_commit_count, &self.outbox, now);
+        if !is_postponed {
+            self.pipeline.verification.prepare_received(status.eligible, &mut self.outbox, now);
+            self.execute_commits(now);
+        }
+        let was_execution_paused = self.pipeline.certification.is_full();
+        let has_certified = !is_postponed && self.certify_blocks(now);
+        self.update_readiness(now);
+        self.process_consensus_outputs(now);
+        self.process_sync_outputs(now);
+        self.inspect_decoded_batches();
+
+        self.mempool.admission.poll(&mut self.outbox, now);
+        if self.readiness.is_ready {
+            self.relay.poll(self.pipeline.executor(), &mut self.outbox, now);
+        }
+        self.serve_clients(now);
+        self.outbox.release_durable(&mut *self.log);
+        self.pipeline.verification.send_verdicts(&mut self.outbox, now);
+        let is_waiting = self.mempool.admission.count_pending() > 0 && self.readiness.is_ready;
+        self.statistics.record_progress(has_certified, is_waiting, now);
+        let has_new_payload = was_behind && !self.readiness.is_behind
+            || !had_protocol_items && !self.mempool.protocol_queue.is_empty();
+        let can_resume =
+            if is_postponed { !self.outbox.has_held() } else { self.pipeline.verification.has_received() };
+        self.has_more_work = has_new_payload || can_resume || was_execution_paused && has_certified;
+    }
+
+    /// Returns when to poll again if no event arrives. `None` means that the validator is idle.
+    pub fn next_deadline(&self) -> Option<Micros> {
+        let now = self.last_polled_at;
+        [
+            self.has_more_work.then_some(now),
+            self.consensus.next_deadline(),
+            self.sync.next_deadline(),
+            self.mempool.next_deadline(self.readiness.is_ready),
+            self.pipeline.next_deadline(),
+            self.relay.next_deadline(self.readiness.is_ready, now),
+            self.clients.next_deadline(now),
+            self.stall_timer.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    fn update_readiness(&mut self, now: Micros) {
+        let status = self.consensus.get_status();
+        self.readiness.update(&status, &self.pipeline, &self.sync);
+        self.consensus.set_execution_lag(self.readiness.is_behind);
+        self.relay.set_active_round(status.is_active.then_some(status.round));
+        if self.stall_timer.poll(&status, &self.pipeline, self.config.tuning.stall_timeout, now) {
+            self.sync.start_state_sync(self.pipeline.executor().get_height(), now);
+        }
+    }
+
+    fn serve_clients(&mut self, now: Micros) {
+        let (clients, mut context) = self.borrow_clients(now);
+        for request in clients.poll(&mut context) {
+            request.reply(self.get_status(now), &mut self.outbox);
+        }
+    }
+
+    fn poll_consensus(&mut self, now: Micros) {
+        if self.readiness.is_ready {
+            self.mempool.push_due_tick(self.commit_time, now);
+        }
+        let mut payload = Payload {
+            mempool: &mut self.mempool,
+            relay: &mut self.relay,
+            verification: &mut self.pipeline.verification,
+            executor: &self.pipeline.state.executor,
+            outbox: &mut self.outbox,
+            allows_requests: !self.readiness.is_behind,
+            now,
+        };
+        self.consensus.poll(&mut payload, &mut *self.log, now);
+        while payload.mempool.admission.count_verified() >= STREAMED_BATCH_REQUESTS
+            && self.consensus.can_stream_batch()
+            && let Some(batch) = payload.take_request_batch()
+        {
+            self.consensus.stream_batch(batch, &mut *self.log);
+        }
+        self.process_consensus_outputs(now);
+    }
+
+    fn process_consensus_outputs(&mut self, now: Micros) {
+        for output in self.consensus.take_outputs() {
+            match output {
+                mojave_consensus::Output::Send { to, message, after } => {
+                    self.outbox.send_when_durable(to, PeerMessage::Consensus(message), after);
+                }
+                mojave_consensus::Output::BatchReceived { author, batch } => {
+                    self.pipeline.verification.push_received(author, batch)
+                }
+                mojave_consensus::Output::SnapshotNeeded => {
+                    self.sync.start_state_sync(self.pipeline.executor().get_height(), now)
+                }
+            }
+        }
+        self.outbox.release_durable(&mut *self.log);
+    }
+
+    pub(super) fn process_sync_outputs(&mut self, now: Micros) {
+        loop {
+            let outputs = self.sync.take_outputs();
+            if outputs.is_empty() {
+                return;
+            }
+            outputs.into_iter().for_each(|output| self.handle_sync_output(output, now));
+        }
+    }
+
+    fn handle_sync_output(&mut self, output: mojave_sync::Output, now: Micros) {
+        match output {
+            mojave_sync::Output::Send { to, message } => self.outbox.send(to, PeerMessage::Sync(message)),
+            mojave_sync::Output::Run { queue, job } => {
+                let queue = match queue {
+                    mojave_sync::JobQueue::Flush => JobQueue::Flush,
+                    mojave_sync::JobQueue::Bulk => JobQueue::Bulk,
+                };
+                self.outbox.run(queue, || JobResult::Sync(job()));
+            }
+            mojave_sync::Output::Flushed { height } => self.pipeline.state.executor.confirm_flush(height),
+            mojave_sync::Output::ReleaseLog { before } => self.consensus.release_log(before, &mut *self.log),
+            mojave_sync::Output::Attest(attestation) => {
+                self.mempool.protocol_queue.push_attestation(attestation)
+            }
+            mojave_sync::Output::StateReplaced => self.handle_state_replaced(now),
+        }
+    }
+}
