@@ -5,8 +5,8 @@ use mojave_crypto::{MultiProof, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Answer, Certificate, Entry, Epoch, Height, Query, Refusal, RequestKey, Round, SignedPlan,
-    SignedRequest, ValidatorSet,
+    AccountId, Answer, Certificate, Entry, Epoch, Height, ProtocolVersion, Query, Refusal, RequestKey, Round,
+    SignedPlan, SignedRequest, ValidatorSet,
 };
 
 /// A validator forgets a watch or an unanswered read after this time. The client sends it again.
@@ -100,12 +100,20 @@ pub enum ServerMessage {
 /// One validator's unverifiable report on itself, for monitoring only. Counters start at 0 in each process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ValidatorStatus {
+    /// The version of its software.
+    pub release: String,
+    /// The highest protocol version that it can run.
+    pub supported_protocol: ProtocolVersion,
+    /// The protocol version under which it executes its next commit.
+    pub active_protocol: ProtocolVersion,
     /// False while it recovers, syncs or catches up.
     pub is_ready: bool,
     pub round: Round,
     pub executed_height: Height,
     pub certified_height: Height,
     pub epoch: Epoch,
+    /// The time of its newest executed block.
+    pub ledger_time_ms: u64,
     pub eligible: ValidatorSet,
     /// Committee members from which it has received an invalid or conflicting message.
     pub misbehaving: ValidatorSet,
@@ -117,6 +125,8 @@ pub struct ValidatorStatus {
     pub unacknowledged_segment_count: u64,
     pub executed_entry_count: u64,
     pub overloaded_refusal_count: u64,
+    /// The bytes that it has scanned, served, downloaded or ingested for moves.
+    pub moved_bytes: u64,
     /// The messages that an injected Byzantine behavior has dropped or altered. Test networks only.
     pub injected_fault_count: u64,
     /// The longest time for which it had admitted requests and saw no new certified block.

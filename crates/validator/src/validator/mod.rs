@@ -8,7 +8,9 @@ use std::sync::Arc;
 use mojave_consensus::Consensus;
 use mojave_sync::SyncService;
 use mojave_types::storage::Log;
-use mojave_types::{ClientId, ClientMessage, Micros, ValidatorId, ValidatorSet, ValidatorStatus};
+use mojave_types::{
+    ClientId, ClientMessage, Micros, ProtocolVersion, ValidatorId, ValidatorSet, ValidatorStatus,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -177,11 +179,15 @@ impl Validator {
         let (consensus, executor) = (self.consensus.get_status(), self.pipeline.executor());
         let channels = self.config.list_other_shards().map(|peer| executor.get_channel_progress(peer));
         ValidatorStatus {
+            release: env!("CARGO_PKG_VERSION").to_owned(),
+            supported_protocol: ProtocolVersion::LATEST,
+            active_protocol: self.config.network.genesis.protocol_version,
             is_ready: self.readiness.admits_requests(),
             round: consensus.round,
             executed_height: executor.get_height(),
             certified_height: self.pipeline.chain.get_height(),
             epoch: executor.get_header().epoch,
+            ledger_time_ms: executor.get_header().ledger_time_ms,
             eligible: consensus.eligible,
             misbehaving: ValidatorSet(consensus.misbehaving.0 | self.pipeline.certification.misbehaving.0),
             dag_bytes: consensus.dag_bytes,
@@ -192,6 +198,7 @@ impl Validator {
                 .sum(),
             executed_entry_count: self.pipeline.count_executed_entries(),
             overloaded_refusal_count: self.clients.count_overloaded_refusals(),
+            moved_bytes: 0,
             max_commit_gap_ms: self.statistics.get_max_commit_gap_ms(now),
             injected_fault_count: 0,
             commit_latency_counts: self.statistics.list_commit_latencies(),
