@@ -79,6 +79,7 @@ impl Executor {
             dropped_partitions: progress.dropped_partitions.iter().copied().collect(),
             rows: Box::new(self.state.write_log.take_changes(progress.dropped_partitions)),
             watermark_ms: ledger_time_ms.saturating_sub(self.get_parameters().record_retention_ms),
+            record_watermarks_ms: Vec::new(),
         })
     }
 }

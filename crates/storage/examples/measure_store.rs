@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use mojave_crypto::Digest;
 use mojave_storage::StateStore;
 use mojave_sync::CheckpointId;
-use mojave_types::storage::{ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition, Watermarks};
 use mojave_types::{ShardId, ValidatorId, ValidatorIndex};
 
 const PARTITION_COUNT: u32 = 256;
@@ -138,7 +138,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             times_ms,
         })]);
         store.create_checkpoint(CheckpointId(index), &[]);
-        store.allow_expiry(&partitions, watermark_ms);
+        store.allow_expiry(&partitions, &Watermarks { watermark_ms, ..Watermarks::default() });
         index
             .checked_sub(2)
             .into_iter()

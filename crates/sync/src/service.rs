@@ -114,7 +114,7 @@ impl SyncService {
         before_flush: Job<()>,
         now: Micros,
     ) {
-        let StateChanges { height, rows, live_partitions, dropped_partitions, watermark_ms } = changes;
+        let StateChanges { height, rows, live_partitions, dropped_partitions, watermark_ms, .. } = changes;
         if height <= self.submitted_height {
             return;
         }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
-use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader};
+use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, Watermarks};
 
 /// Names a checkpoint within one store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,7 +13,7 @@ pub struct CheckpointId(pub u64);
 
 /// Rows that change only by sorted ingestion.
 pub trait RowStore: StateReader {
-    /// Applies all of `runs` atomically. Their key ranges must not overlap.
+    /// Applies all of `runs` atomically. Their key ranges must not overlap. A run may read this store.
     fn ingest(&self, runs: Vec<Box<dyn ChangeSet>>);
 }
 
@@ -21,9 +21,11 @@ pub trait RowStore: StateReader {
 pub trait StateStore: RowStore {
     /// Deletes every row of `partitions`.
     fn delete_partitions(&self, partitions: &[Partition]);
-    /// Allows the deletion of rows of `live_partitions` (ascending) whose time is below `watermark_ms`.
+    /// Allows the deletion of the expired rows of `live_partitions` (ascending).
     /// Checkpoints are not affected. The permission ends with a restart or a replacement.
-    fn allow_expiry(&self, live_partitions: &[Partition], watermark_ms: u64);
+    fn allow_expiry(&self, live_partitions: &[Partition], watermarks: &Watermarks);
+    /// While `is_urgent`, a deferrable ingestion does not pause, including a running one. It does not block.
+    fn set_flush_urgency(&self, is_urgent: bool);
 
     /// Atomically saves an immutable copy of all rows, with `label`, under an unused `id`.
     fn create_checkpoint(&self, id: CheckpointId, label: &[u8]);
@@ -36,8 +38,8 @@ pub trait StateStore: RowStore {
     fn open_checkpoint(&self, id: CheckpointId) -> Option<SharedReader>;
     fn delete_checkpoint(&self, id: CheckpointId);
 
-    /// Returns a second set of rows, which state sync fills. It is empty unless the previous call, also before
-    /// a restart, had the same `id`. Handles from earlier calls must not be used any more.
+    /// Returns a second set of rows, which state sync fills. It is empty unless the previous
+    /// call, also before a restart, had the same `id`. Handles for another `id` must not be used any more.
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore>;
     /// Atomically makes the open replacement the contents of this store. Checkpoints are kept.
     fn commit_replacement(&self);

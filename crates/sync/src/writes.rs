@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, WriteClass};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, Watermarks, WriteClass};
 
 use crate::checkpoint::{Checkpoint, FlushRecord, Label, Snapshot, decode_metadata, encode_metadata};
 use crate::chunk::{ChunkRows, get_key_prefix};
@@ -59,7 +59,10 @@ pub fn finish_flush(
     store.delete_partitions(&record.dropped_partitions);
     let checkpoint =
         existing.unwrap_or_else(|| Checkpoint::create(store, id, &Label::Snapshot(record.clone())));
-    store.allow_expiry(&record.scope.live_partitions, record.scope.watermark_ms);
+    store.allow_expiry(
+        &record.scope.live_partitions,
+        &Watermarks { watermark_ms: record.scope.watermark_ms, ..Watermarks::default() },
+    );
     Snapshot { record, checkpoint }
 }
 

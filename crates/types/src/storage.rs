@@ -81,6 +81,35 @@ pub fn get_row_time_ms(key: &[u8]) -> Option<u64> {
     (*table >= FIRST_EXPIRING_TABLE).then(|| time.iter().fold(0, |value, byte| value << 8 | u64::from(*byte)))
 }
 
+/// The times below which expiring rows no longer exist. None ever decreases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Watermarks {
+    /// It applies to every expiring table.
+    pub watermark_ms: u64,
+    /// Each applies to table [`FIRST_EXPIRING_TABLE`] of its partition. They ascend by partition.
+    pub record_watermarks_ms: Vec<(Partition, u64)>,
+}
+
+impl Watermarks {
+    /// If the row at `key` has expired, returns the watermark of its table.
+    #[inline]
+    pub fn find_passed_watermark_ms(&self, key: &[u8]) -> Option<u64> {
+        let time_ms = get_row_time_ms(key)?;
+        let partition = Partition(u32::from_be_bytes(*key.first_chunk()?));
+        let watermark_ms = match self.record_watermarks_ms.binary_search_by_key(&partition, |pair| pair.0) {
+            Ok(index) if key[4] == FIRST_EXPIRING_TABLE => {
+                self.watermark_ms.max(self.record_watermarks_ms[index].1)
+            }
+            _ => self.watermark_ms,
+        };
+        (time_ms < watermark_ms).then_some(watermark_ms)
+    }
+
+    pub fn is_expired(&self, key: &[u8]) -> bool {
+        self.find_passed_watermark_ms(key).is_some()
+    }
+}
+
 /// Receives one key and its value, or `None` for a deletion.
 pub type ChangeVisitor<'a> = dyn FnMut(&[u8], Option<&[u8]>) + 'a;
 
@@ -116,6 +145,8 @@ pub struct StateChanges {
     pub dropped_partitions: Vec<Partition>,
     /// Expiring rows with a time below this are never read again.
     pub watermark_ms: u64,
+    /// The same for table [`FIRST_EXPIRING_TABLE`] of single partitions, in ascending order.
+    pub record_watermarks_ms: Vec<(Partition, u64)>,
 }
 
 pub trait StateReader: Send + Sync {
@@ -123,6 +154,19 @@ pub trait StateReader: Send + Sync {
     /// Visits the rows in `start..end` in ascending order until `visit` returns false.
     /// It may or may not visit expired rows.
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+
+    /// Like [`Self::scan`], but may give up and return false after it has passed `max_skipped_count` deleted or
+    /// overwritten rows without finding a live one.
+    fn try_scan(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        _max_skipped_count: u64,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> bool {
+        self.scan(start, end, visit);
+        true
+    }
 }
 
 /// Certified blocks by height, kept for indexers and auditors. Heights may have gaps after a state sync.

@@ -130,7 +130,10 @@ impl BlockArchive for DiskArchive {
             return;
         }
         let prefix = [height.0.to_le_bytes(), ledger_time_ms.to_le_bytes()];
-        let position = self.records.append(&[&[prefix.as_flattened()], parts].concat());
+        let position = match self.records.append(&[&[prefix.as_flattened()], parts].concat()) {
+            Ok(position) => position,
+            Err(error) => return tracing::error!(%error, %height, "a block is not archived"),
+        };
         if self.groups.is_empty() || self.newest_positions.len() >= MAX_GROUP_BLOCK_COUNT {
             self.groups.push_back(Group {
                 first_height: height,

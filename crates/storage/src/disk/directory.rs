@@ -7,13 +7,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_sync::StateStore;
-use mojave_types::ValidatorId;
 use mojave_types::storage::{DiskCondition, Log};
 use mojave_types::volume::SharedVolumeStore;
+use mojave_types::{DISK_VERSION, ValidatorId};
 
 use super::error::{Context, Result, StorageError};
 use super::records::RecordSequence;
-use super::store::{DiskStore, list_genesis_tables};
+use super::store::{DiskStore, GenesisStore};
 use super::volumes::DiskVolumes;
 use super::{DiskArchive, DiskLog, files};
 
@@ -60,7 +60,7 @@ pub fn initialize(
     if path.join(IDENTITY_NAME).exists() || path.join(LOG_NAME).exists() {
         return Err(StorageError::AlreadyInitialized(path.to_owned()));
     }
-    let genesis_tables = list_genesis_tables(genesis_store.as_ref(), network_id, id.shard)?;
+    let genesis_tables = GenesisStore::open(genesis_store.as_ref(), network_id, id.shard)?.list_tables();
     reset_directory(path, &genesis_tables, &Identity { network_id, id, was_reset: false })
 }
 
@@ -79,21 +79,17 @@ pub fn open(
     let on_durable = Arc::new(on_durable);
     let open_once = || {
         let on_durable = on_durable.clone();
-        open_intact(path, &expected, lock.clone(), Box::new(move || on_durable()))
+        open_intact(path, genesis_store.as_ref(), &expected, lock.clone(), Box::new(move || on_durable()))
     };
-    let list_tables = || list_genesis_tables(genesis_store.as_ref(), network_id, id.shard);
     match open_once() {
         Err(error @ StorageError::Damaged { .. }) => {
-            let genesis_tables = list_tables()?;
+            // The directory links the genesis tables, so the damage may be in one of them.
+            let genesis = GenesisStore::open(genesis_store.as_ref(), network_id, id.shard)?;
+            genesis.verify_tables()?;
             tracing::warn!(%error, "the disk is lost; restarting from genesis and recovering from peers");
-            reset_directory(path, &genesis_tables, &expected)?;
+            reset_directory(path, &genesis.list_tables(), &expected)?;
             open_once()
         }
-        // An intact directory needs no genesis store, but a wrong one must not go unnoticed until a disk is lost.
-        Ok(directory) => match list_tables() {
-            Err(error @ StorageError::WrongGenesisStore { .. }) => Err(error),
-            _ => Ok(directory),
-        },
         result => result,
     }
 }
@@ -121,18 +117,36 @@ fn lock_directory(path: &Path) -> Result<Arc<DirectoryLock>> {
 
 fn open_intact(
     path: &Path,
+    genesis_store: &Path,
     expected: &Identity,
     lock: Arc<DirectoryLock>,
     on_durable: Box<dyn Fn() + Send + Sync>,
 ) -> Result<DataDirectory> {
     let identity_path = path.join(IDENTITY_NAME);
-    let identity: Identity = files::read_value(&identity_path)?;
+    let (version, body) = files::read_sealed(&identity_path)?;
+    let identity: Identity = files::decode_body(&body, &identity_path)?;
     if (identity.network_id, identity.id) != (expected.network_id, expected.id) {
         return Err(StorageError::WrongOwner {
             path: path.to_owned(),
             expected: expected.describe_owner(),
             actual: identity.describe_owner(),
         });
+    }
+    // An intact directory needs no genesis store, but a wrong one must not go unnoticed until a disk is lost.
+    match GenesisStore::open(genesis_store, expected.network_id, expected.id.shard)
+        .and_then(GenesisStore::migrate)
+    {
+        Err(error @ (StorageError::WrongGenesisStore { .. } | StorageError::UnsupportedVersion { .. })) => {
+            return Err(error);
+        }
+        Err(error) => tracing::warn!(%error, "continuing without the genesis store"),
+        Ok(()) => {}
+    }
+    // This one atomic write migrates the directory. Every other file names its own version and is read in any, and
+    // older releases refuse the directory before a file of this version exists in it.
+    if version < DISK_VERSION {
+        files::write_value(&identity_path, &identity)?;
+        tracing::info!(from = version, to = DISK_VERSION, "migrated the data directory");
     }
     let log = DiskLog::open(&path.join(LOG_NAME), lock, on_durable)?;
     let store = Arc::new(DiskStore::open(&path.join(STATE_NAME), identity_path)?);

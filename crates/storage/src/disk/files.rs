@@ -58,18 +58,26 @@ pub fn seal_value(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
 }
 
-/// The inverse of [`seal_value`], for `bytes` that were read from `path`.
-pub fn unseal_value<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result<T> {
+/// Returns the version and the encoded value in `bytes`, which were read from `path`.
+fn unseal_body<'a>(bytes: &'a [u8], path: &Path) -> Result<(u16, &'a [u8])> {
     let (version, body) = bytes
         .split_first_chunk()
         .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
         .and_then(|(_, body)| body.split_first_chunk())
         .ok_or_else(|| StorageError::damaged(path, "its checksum does not match"))?;
-    let actual = u16::from_le_bytes(*version);
-    if actual != DISK_VERSION {
-        return Err(StorageError::UnsupportedVersion { path: path.to_owned(), actual });
+    match u16::from_le_bytes(*version) {
+        version @ 1..=DISK_VERSION => Ok((version, body)),
+        actual => Err(StorageError::UnsupportedVersion { path: path.to_owned(), actual }),
     }
+}
+
+pub fn decode_body<T: BorshDeserialize>(body: &[u8], path: &Path) -> Result<T> {
     decode(body).map_err(|error| StorageError::damaged(path, error))
+}
+
+/// The inverse of [`seal_value`], for a type whose encoding is the same in all versions.
+pub fn unseal_value<T: BorshDeserialize>(bytes: &[u8], path: &Path) -> Result<T> {
+    decode_body(unseal_body(bytes, path)?.1, path)
 }
 
 /// Atomically and durably replaces the file at `path`.
@@ -81,12 +89,19 @@ pub fn write_value(path: &Path, value: &(impl BorshSerialize + ?Sized)) -> Resul
     rename_durably(&temporary_path, path)
 }
 
-/// Reads a file of [`write_value`]. A missing file counts as damaged.
-pub fn read_value<T: BorshDeserialize>(path: &Path) -> Result<T> {
+/// Returns the version and the encoded value of a file of [`write_value`]. A missing file counts as damaged.
+pub fn read_sealed(path: &Path) -> Result<(u16, Vec<u8>)> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             Err(StorageError::damaged(path, "it is missing"))
         }
-        result => unseal_value(&result.context("read", path)?, path),
+        result => {
+            unseal_body(&result.context("read", path)?, path).map(|(version, body)| (version, body.to_vec()))
+        }
     }
+}
+
+/// Reads a file of [`write_value`], for a type whose encoding is the same in all versions.
+pub fn read_value<T: BorshDeserialize>(path: &Path) -> Result<T> {
+    decode_body(&read_sealed(path)?.1, path)
 }

@@ -40,7 +40,8 @@ impl DiskLog {
 
 impl Log for DiskLog {
     fn append(&mut self, parts: &[&[u8]]) -> LogPosition {
-        LogPosition(self.records.append(parts))
+        // A record holds at most one frame of a peer, which is a 64th of the limit.
+        LogPosition(self.records.append(parts).or_stop())
     }
 
     fn get_end(&self) -> LogPosition {

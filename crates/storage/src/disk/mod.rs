@@ -14,4 +14,4 @@ pub use archive::DiskArchive;
 pub use directory::{DataDirectory, initialize, open};
 pub use error::{EXIT_CODE_IO_ERROR, Result, StorageError};
 pub use log::DiskLog;
-pub use store::write_genesis_store;
+pub use store::{verify_genesis_store, write_genesis_store};

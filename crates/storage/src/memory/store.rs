@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use mojave_crypto::Digest;
 use mojave_sync::{CheckpointId, RowStore, StateStore};
-use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, get_row_time_ms};
+use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, Watermarks, get_row_time_ms};
 
 use super::Shared;
 
@@ -103,13 +103,15 @@ impl StateStore for MemoryStore {
     }
 
     /// Deletes about half of the expired rows, because compaction on disk deletes an arbitrary subset.
-    fn allow_expiry(&self, live_partitions: &[Partition], watermark_ms: u64) {
+    fn allow_expiry(&self, live_partitions: &[Partition], watermarks: &Watermarks) {
         self.delete_rows(|key| {
-            get_row_time_ms(key)
-                .is_some_and(|time_ms| time_ms < watermark_ms && (time_ms ^ watermark_ms) & 1 == 0)
+            (get_row_time_ms(key).zip(watermarks.find_passed_watermark_ms(key)))
+                .is_some_and(|(time_ms, watermark_ms)| (time_ms ^ watermark_ms) & 1 == 0)
                 && crate::is_in_partitions(key, live_partitions)
         });
     }
+
+    fn set_flush_urgency(&self, _is_urgent: bool) {}
 
     fn create_checkpoint(&self, id: CheckpointId, label: &[u8]) {
         self.insert_checkpoint(id, label, self.freeze_rows().0);
@@ -135,7 +137,7 @@ impl StateStore for MemoryStore {
     }
 
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore> {
-        let replacement = &mut self.0.lock().replacement;
+        let StoreState { replacement, .. } = &mut *self.0.lock();
         replacement.take_if(|(previous_id, _)| previous_id != id);
         replacement.get_or_insert((*id, Rows::default()));
         Arc::new(Replacement(self.0.share()))

@@ -74,3 +74,13 @@ fn a_damaged_block_is_missing_and_the_disk_is_not_lost() {
         (None, Some(create_block(Height(4))))
     );
 }
+
+#[test]
+fn a_block_above_the_record_limit_leaves_a_gap() {
+    let fixture = Fixture::new();
+    let (mut archive, part) = (fixture.open().archive, vec![0; 1 << 20]);
+    for (height, part_count) in [(1, 1), (2, 1200), (3, 5000), (4, 1)] {
+        archive.append(Height(height), height, &vec![&part[..]; part_count]);
+    }
+    assert_eq!(list_heights(&archive), [1, 4].map(Height));
+}

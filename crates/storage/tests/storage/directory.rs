@@ -166,3 +166,33 @@ fn the_genesis_store_of_another_shard_or_network_is_refused() {
     }
     assert_eq!(fixture.open().condition, DiskCondition::Intact);
 }
+
+#[test]
+fn a_start_on_a_full_disk_has_the_exit_code_of_an_io_error() {
+    let start = |root: &Path| {
+        let result = open_root(root).and_then(|mut directory| directory.log.preallocate(1 << 20));
+        std::process::exit(result.unwrap_err().get_exit_code())
+    };
+    run_in_child("a_start_on_a_full_disk_has_the_exit_code_of_an_io_error", |_| {}, start);
+}
+
+#[test]
+fn a_damaged_genesis_store_is_reported_and_never_linked_into_a_lost_directory() {
+    let damages: [fn(&Path); 4] = [
+        |table| flip_bit(table, 1000),
+        |table| flip_bit(table, table.metadata().unwrap().len() - 3000),
+        |table| fs::remove_file(table).unwrap(),
+        |table| flip_bit(&table.with_file_name("tables"), 20),
+    ];
+    for damage in damages {
+        let fixture = Fixture::new();
+        let verify_store =
+            || mojave_storage::verify_genesis_store(fixture.get_path("genesis"), NETWORK_ID, ID.shard);
+        verify_store().unwrap();
+        damage(&fixture.list_files("genesis", "sst")[0]);
+        fs::remove_dir_all(fixture.get_path("data")).unwrap();
+        for result in [verify_store(), open_root(&fixture.get_path("")).map(drop)] {
+            assert!(matches!(result, Err(StorageError::UnusableGenesisStore { .. })), "{result:?}");
+        }
+    }
+}

@@ -7,4 +7,5 @@ mod directory;
 mod fixture;
 mod log;
 mod memory;
+mod migration;
 mod store;

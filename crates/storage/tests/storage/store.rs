@@ -5,7 +5,9 @@ use std::os::unix::fs::MetadataExt;
 
 use mojave_crypto::Digest;
 use mojave_sync::CheckpointId;
-use mojave_types::storage::{ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition, WriteClass};
+use mojave_types::storage::{
+    ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition, Watermarks, WriteClass,
+};
 
 use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
 
@@ -52,8 +54,13 @@ fn compaction_deletes_expired_rows_of_live_partitions_only() {
     let fixture = Fixture::new();
     let store = fixture.open().store;
     let live = Partition(2);
-    store.allow_expiry(&[live], 600);
-    store.ingest(vec![create_run(&[Partition(0), live, STAGED], FIRST_EXPIRING_TABLE, 0..1000, 1)]);
+    let sealed = Partition(3);
+    store.allow_expiry(
+        &[live, sealed],
+        &Watermarks { watermark_ms: 600, record_watermarks_ms: vec![(sealed, 900)] },
+    );
+    store.ingest(vec![create_run(&[Partition(0), sealed], FIRST_EXPIRING_TABLE + 1, 0..1000, 1)]);
+    store.ingest(vec![create_run(&[Partition(0), live, sealed, STAGED], FIRST_EXPIRING_TABLE, 0..1000, 1)]);
     for _ in 0..1000 {
         if count_rows(&*store, live) < 1000 {
             break;
@@ -61,6 +68,7 @@ fn compaction_deletes_expired_rows_of_live_partitions_only() {
         store.ingest(vec![create_run(&[Partition(0), Partition::SHARD], 1, 0..1500, 2)]);
     }
     assert_eq!((count_rows(&*store, live), count_rows(&*store, STAGED)), (400, 1000));
+    assert_eq!(count_rows(&*store, sealed), 100 + 400);
 }
 
 #[test]
@@ -168,4 +176,34 @@ fn a_checkpoint_of_one_ingestion_keeps_exactly_its_rows_across_changes_and_resta
     let store = fixture.open().store;
     store.delete_checkpoint(id);
     assert!(store.list_checkpoints().is_empty());
+}
+
+#[test]
+fn a_bounded_scan_stops_in_a_long_run_of_deleted_rows() {
+    let fixture = Fixture::new();
+    let store = fixture.open().store;
+    store.ingest(vec![Box::new(Changes(
+        (0..5000).map(|number| (create_key(Partition(0), 1, number), None)).collect(),
+    ))]);
+    let try_scan =
+        |limit| store.try_scan(&Partition(0).prefix(), &Partition(0).end(), limit, &mut |_, _| true);
+    assert_eq!([1000, 20_000].map(try_scan), [false, true]);
+}
+
+#[test]
+fn many_tables_and_checkpoint_readers_take_a_bounded_number_of_descriptors() {
+    let fixture = Fixture::new();
+    let store = fixture.open().store;
+    store.ingest((0..1200).map(|number| create_run(&[STAGED], 1, number..number + 1, 1)).collect());
+    let open_reader = |id| {
+        store.create_checkpoint(CheckpointId(id), &[]);
+        store.open_checkpoint(CheckpointId(id)).unwrap()
+    };
+    let readers: Vec<_> = (0..16).map(open_reader).collect();
+    assert!(readers.iter().all(|reader| count_rows(&**reader, STAGED) == 1200));
+    assert_eq!(count_rows(&*store, STAGED), 1200);
+    let targets =
+        fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| entry.ok()?.path().read_link().ok());
+    let descriptor_count = targets.filter(|path| path.starts_with(fixture.get_path(""))).count();
+    assert!(descriptor_count <= 1024 + 12 * 128, "{descriptor_count} descriptors are open");
 }

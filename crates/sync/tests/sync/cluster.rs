@@ -161,6 +161,7 @@ impl Cluster {
             live_partitions,
             dropped_partitions,
             watermark_ms: WATERMARK_MS,
+            record_watermarks_ms: Vec::new(),
         };
         let certificate = self.certify(id.shard, height);
         self.call(id, |service, now| {

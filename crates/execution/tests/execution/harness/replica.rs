@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mojave_execution::{BlockInput, CacheConfig, ExecutedBlock, Executor, Prefetched, VerifiedItem, genesis};
 use mojave_storage::memory::{MemoryDisk, MemoryStore};
 use mojave_sync::{RowStore, StateStore};
-use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, StateReader};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, StateReader, Watermarks};
 use mojave_types::{MoveId, MoveTask, Network, ShardId, ValidatorIndex, ValidatorSet, decode, encode};
 
 /// Keys with their values, in ascending order.
@@ -98,7 +98,8 @@ impl Replica {
         });
         self.store.ingest(vec![changes.rows]);
         self.store.delete_partitions(&changes.dropped_partitions);
-        self.store.allow_expiry(&changes.live_partitions, changes.watermark_ms);
+        let (watermark_ms, record_watermarks_ms) = (changes.watermark_ms, changes.record_watermarks_ms);
+        self.store.allow_expiry(&changes.live_partitions, &Watermarks { watermark_ms, record_watermarks_ms });
         self.executor.confirm_flush(changes.height);
         self.live_partitions = changes.live_partitions;
         true

@@ -68,13 +68,9 @@ impl Salt {
         crc32fast::hash(&bytes).max(1)
     }
 
-    /// Appends a record for `position` to `buffer`, whose length must be aligned.
+    /// Appends a record for `position` to `buffer`, whose length must be aligned. The caller checks the size of `parts`.
     pub fn encode_record(self, position: u64, durable_end: u64, parts: &[&[u8]], buffer: &mut Vec<u8>) {
         let payload_bytes: usize = parts.iter().map(|part| part.len()).sum();
-        assert!(
-            payload_bytes <= MAX_RECORD_BYTES,
-            "a record has {payload_bytes} bytes, above {MAX_RECORD_BYTES}"
-        );
         let offset = buffer.len();
         buffer.reserve(RECORD_HEADER_BYTES + payload_bytes + RECORD_ALIGNMENT);
         buffer.resize(offset + RECORD_HEADER_BYTES, 0);

@@ -12,9 +12,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use self::format::{RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, get_segment_path};
+use self::format::{
+    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, get_segment_path,
+};
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
-use super::error::{Context, Result};
+use super::error::{Context, Result, StorageError};
 use super::files;
 
 /// Unsynced appends go to the writer in pieces of this size, so that a later sync has little left to do.
@@ -117,13 +119,19 @@ impl RecordSequence {
         self.shared.lock().segment_starts.iter().copied().collect()
     }
 
-    pub fn append(&mut self, parts: &[&[u8]]) -> u64 {
+    /// Returns the position of the record. It fails only if the record is too large, and then changes nothing.
+    pub fn append(&mut self, parts: &[&[u8]]) -> Result<u64> {
+        let size_bytes = parts.iter().map(|part| part.len()).sum();
+        if size_bytes > MAX_RECORD_BYTES {
+            let path = self.directory.clone();
+            return Err(StorageError::OversizedRecord { path, size_bytes, max_bytes: MAX_RECORD_BYTES });
+        }
         let position = self.get_end();
         self.salt.encode_record(position, self.get_durable_end(), parts, &mut self.pending.bytes);
         if self.pending.bytes.len() >= WRITE_BEHIND_BYTES {
             self.submit_pending();
         }
-        position
+        Ok(position)
     }
 
     pub fn request_sync(&mut self) {

@@ -9,14 +9,13 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use super::Profile;
 use super::format::{MAGIC, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, SegmentHeader, get_segment_path};
-use crate::disk::error::{Context, OrStop, Result};
+use crate::disk::error::{Context, OrStop, Result, UNPOISONED};
 use crate::disk::{files, system};
 
 /// A sync that grows a file must also write its metadata, so a small append adds these zeros for later ones.
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
 /// Above this size, the zeros would cost more bandwidth than the metadata write of 4 KiB that they save.
 const MAX_PREWRITING_APPEND_BYTES: usize = 4 << 10;
-const UNPOISONED: &str = "no thread panics while it holds the lock";
 
 /// Whole records, from position `start`.
 pub struct Buffer {

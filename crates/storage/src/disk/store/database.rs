@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use mojave_sync::RowStore;
@@ -13,9 +13,9 @@ use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter};
 
 use super::options::{self, Expiry, SharedExpiry};
-use super::pacing::Pacing;
-use super::{Failure, UNPOISONED, tables};
-use crate::disk::error::{Context, Result, StorageError};
+use super::pacing::{Pacing, Urgency};
+use super::table_writer::write_tables;
+use crate::disk::error::{Context, Failure, Result, StorageError, UNPOISONED};
 use crate::disk::files;
 
 /// The subdirectory of tables that are not yet ingested.
@@ -39,6 +39,7 @@ pub struct Database {
     compressed_table_options: Options,
     /// When the newest deferrable write began, or the database was opened.
     flushed_at: Mutex<Instant>,
+    pub flush_urgency: Arc<Urgency>,
     expiry: SharedExpiry,
     next_table_number: AtomicU64,
     failure: Failure,
@@ -61,6 +62,7 @@ impl Database {
             table_options: options::create_table_options(),
             compressed_table_options: options::create_compressed_table_options(),
             flushed_at: Mutex::new(Instant::now()),
+            flush_urgency: Arc::default(),
             expiry,
             next_table_number: AtomicU64::new(0),
             failure,
@@ -133,13 +135,13 @@ impl Database {
     fn write_table(&self, rows: &mut dyn ChangeSet) -> Result<Vec<PathBuf>> {
         let class = rows.get_write_class();
         let mut flushed_at = self.flushed_at.lock().expect(UNPOISONED);
-        let pacing = Pacing::new(class, flushed_at.elapsed());
+        let pacing = Pacing::new(class, flushed_at.elapsed(), &self.flush_urgency);
         if class == WriteClass::Deferrable {
             *flushed_at = Instant::now();
         }
         drop(flushed_at);
         let options = if pacing.is_compressed { &self.compressed_table_options } else { &self.table_options };
-        tables::write_tables(options, &self.allocate_table_path(), rows, None, pacing)
+        write_tables(options, &self.allocate_table_path(), rows, None, &pacing)
     }
 
     fn write_and_ingest(&self, runs: Vec<Box<dyn ChangeSet>>) -> Result<()> {
@@ -210,11 +212,23 @@ impl StateReader for Database {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.try_scan(start, end, u64::MAX, visit);
+    }
+
+    fn try_scan(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        max_skipped_count: u64,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> bool {
         if start >= end {
-            return;
+            return true;
         }
         let mut options = create_read_options(false);
         options.set_iterate_upper_bound(end);
+        // RocksDB takes zero for no limit.
+        options.set_max_skippable_internal_keys(max_skipped_count.max(1));
         let mut iterator = self.database.raw_iterator_opt(options);
         iterator.seek(start);
         while let Some((key, value)) = iterator.item()
@@ -222,7 +236,11 @@ impl StateReader for Database {
         {
             iterator.next();
         }
-        self.failure.check(iterator.status().context("scan", self.get_path()));
+        let is_complete = match iterator.status() {
+            Err(error) if error.kind() == rocksdb::ErrorKind::Incomplete => Ok(false),
+            status => status.map(|()| true),
+        };
+        self.failure.check(is_complete.context("scan", self.get_path()))
     }
 }
 

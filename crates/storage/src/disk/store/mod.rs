@@ -1,22 +1,24 @@
-//! The state store on disk: the current database, its checkpoints, and the replacement that state sync fills.
+//! The state store on disk: the current database, its checkpoints, and the replacement that state sync changes.
 
 mod database;
+mod genesis;
 mod options;
 mod pacing;
+mod readers;
 mod table_writer;
-mod tables;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use mojave_crypto::Digest;
 use mojave_sync::{CheckpointId, RowStore, StateStore};
-use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader};
+use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, Watermarks};
 
 use self::database::Database;
+pub use self::genesis::{GenesisStore, verify_genesis_store, write_genesis_store};
 use self::options::Expiry;
-pub use self::tables::{list_genesis_tables, write_genesis_store};
-use super::error::{Result, StorageError, stop_process};
+use self::readers::{CheckpointReader, OpenCheckpoints};
+use super::error::{Failure, Result, StorageError, UNPOISONED};
 use super::files;
 
 /// The file that names the current database.
@@ -26,36 +28,25 @@ const GENESIS_DATABASE_NAME: &str = "genesis";
 const CHECKPOINTS_NAME: &str = "checkpoints";
 /// A file in each checkpoint. It is written last and removed first, so a checkpoint without it is incomplete.
 const LABEL_NAME: &str = "label";
-const UNPOISONED: &str = "no thread panics while it holds the lock";
-
-/// Stops the process on an error.
-#[derive(Clone, Default)]
-struct Failure {
-    identity_path: Option<PathBuf>,
-}
-
-impl Failure {
-    /// Opening does not read every block, so damage also removes the first-start record. The next start then
-    /// finds a lost disk instead of failing on the same block again.
-    fn check<T>(&self, result: Result<T>) -> T {
-        result.unwrap_or_else(|error| {
-            if let (StorageError::Damaged { .. }, Some(path)) = (&error, &self.identity_path) {
-                let _ = files::remove_path(path);
-            }
-            stop_process(&error)
-        })
-    }
-}
 
 /// Prepares the removal of a database's files. A scan that is still running keeps its tables open.
 fn close_database(database: Arc<Database>) {
     database.stop_compactions();
 }
 
+/// RocksDB does not open a database without its file `CURRENT`, so a partial removal is never taken for a database.
+fn remove_database(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        files::remove_path(&path.join("CURRENT"))?;
+    }
+    files::remove_path(path)
+}
+
 pub struct DiskStore {
     path: PathBuf,
     current: RwLock<Arc<Database>>,
     replacement: Mutex<Option<Arc<Database>>>,
+    open_checkpoints: Arc<OpenCheckpoints>,
     failure: Failure,
 }
 
@@ -77,6 +68,7 @@ impl DiskStore {
             path: path.to_owned(),
             current: RwLock::new(Arc::new(current)),
             replacement: Mutex::default(),
+            open_checkpoints: Arc::new(OpenCheckpoints::new(failure.clone())),
             failure,
         };
         files::create_directory(&path.join(CHECKPOINTS_NAME))?;
@@ -118,16 +110,16 @@ impl DiskStore {
         let paths = files::list_names(&directory)?.into_iter().map(|name| directory.join(name));
         paths
             .filter(|path| path != current.get_path() && Some(path.as_path()) != kept_path)
-            .try_for_each(|path| files::remove_path(&path))
+            .try_for_each(|path| remove_database(&path))
     }
 
     fn open_replacement_database(&self, path: &Path) -> Result<Database> {
         assert!(path != self.get_current().get_path(), "a store cannot be replaced by its own snapshot");
         self.remove_other_databases(Some(path))?;
-        match Database::open(path, true, self.failure.clone()) {
-            // A crash interrupted its removal.
+        match Database::open(path, false, self.failure.clone()) {
+            // It does not exist, or a crash interrupted its removal.
             Err(StorageError::Damaged { .. }) => {
-                files::remove_path(path)?;
+                remove_database(path)?;
                 Database::open(path, true, self.failure.clone())
             }
             result => result,
@@ -143,6 +135,16 @@ impl StateReader for DiskStore {
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.get_current().scan(start, end, visit);
     }
+
+    fn try_scan(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        max_skipped_count: u64,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> bool {
+        self.get_current().try_scan(start, end, max_skipped_count, visit)
+    }
 }
 
 impl RowStore for DiskStore {
@@ -156,8 +158,15 @@ impl StateStore for DiskStore {
         self.failure.check(self.get_current().delete_partitions(partitions));
     }
 
-    fn allow_expiry(&self, live_partitions: &[Partition], watermark_ms: u64) {
-        self.get_current().set_expiry(Expiry { live_partitions: live_partitions.into(), watermark_ms });
+    fn allow_expiry(&self, live_partitions: &[Partition], watermarks: &Watermarks) {
+        self.get_current().set_expiry(Expiry {
+            live_partitions: live_partitions.into(),
+            watermarks: Arc::new(watermarks.clone()),
+        });
+    }
+
+    fn set_flush_urgency(&self, is_urgent: bool) {
+        self.get_current().flush_urgency.set(is_urgent);
     }
 
     fn create_checkpoint(&self, id: CheckpointId, label: &[u8]) {
@@ -177,17 +186,22 @@ impl StateStore for DiskStore {
     }
 
     fn open_checkpoint(&self, id: CheckpointId) -> Option<SharedReader> {
-        match Database::open_checkpoint(&self.get_checkpoint_path(id), self.failure.clone()) {
+        let path = self.get_checkpoint_path(id);
+        match self.open_checkpoints.open_database(&path) {
             Err(error @ StorageError::Damaged { .. }) => {
                 tracing::warn!(%error, "a checkpoint cannot be served");
                 None
             }
-            result => Some(Arc::new(self.failure.check(result))),
+            result => {
+                self.failure.check(result);
+                Some(Arc::new(CheckpointReader { checkpoints: self.open_checkpoints.clone(), path }))
+            }
         }
     }
 
     fn delete_checkpoint(&self, id: CheckpointId) {
         let path = self.get_checkpoint_path(id);
+        self.open_checkpoints.close_database(&path);
         self.failure
             .check(files::remove_path(&path.join(LABEL_NAME)).and_then(|()| files::remove_path(&path)));
     }

@@ -3,7 +3,7 @@
 use std::ffi::CStr;
 use std::sync::{Arc, LazyLock, Mutex};
 
-use mojave_types::storage::{Partition, get_row_time_ms};
+use mojave_types::storage::{Partition, Watermarks};
 use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{
@@ -20,13 +20,14 @@ const DATABASE_OPTIONS: &str = "
     avoid_flush_during_shutdown=true;
     max_background_jobs=2;
     max_file_opening_threads=4;
+    table_cache_numshardbits=2;
     stats_dump_period_sec=0;
     stats_persist_period_sec=0;
     bytes_per_sync=262144;
     writable_file_max_buffer_size=65536;
     max_manifest_file_size=1048576;
     compaction_style=kCompactionStyleUniversal;
-    compaction_options_universal={size_ratio=20;min_merge_width=4;max_size_amplification_percent=400};
+    compaction_options_universal={size_ratio=20;min_merge_width=4;max_size_amplification_percent=100};
     level0_slowdown_writes_trigger=1000;
     level0_stop_writes_trigger=1000;
     periodic_compaction_seconds=0;
@@ -39,6 +40,11 @@ const DATABASE_OPTIONS: &str = "
 const COMPACTION_TRIGGERS: std::ops::RangeInclusive<i32> = 32..=56;
 /// Bounds the writes of compaction, which compete with the log's syncs.
 const COMPACTION_BYTES_PER_S: i64 = 64 << 20;
+
+/// The current database, its replacement and 12 open checkpoints stay within the 4,096 descriptors that a validator
+/// reserves for storage.
+const MAX_DATABASE_FILE_COUNT: i32 = 1024;
+const MAX_CHECKPOINT_FILE_COUNT: i32 = 128;
 
 const BLOCK_BYTES: usize = 4096;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
@@ -84,12 +90,15 @@ pub fn create_compressed_table_options() -> Options {
 
 /// A checkpoint is only scanned, so its filters need no memory.
 pub fn create_checkpoint_options() -> Options {
-    create_options(false)
+    let mut options = create_options(false);
+    options.set_max_open_files(MAX_CHECKPOINT_FILE_COUNT);
+    options
 }
 
 pub fn create_database_options(expiry: SharedExpiry) -> Options {
     let mut options = create_options(true);
     options.set_level_zero_file_num_compaction_trigger(rand::random_range(COMPACTION_TRIGGERS));
+    options.set_max_open_files(MAX_DATABASE_FILE_COUNT);
     options.set_ratelimiter(COMPACTION_BYTES_PER_S, 10_000, 10);
     options.set_compaction_filter_factory(expiry);
     options
@@ -99,13 +108,13 @@ pub fn create_database_options(expiry: SharedExpiry) -> Options {
 #[derive(Clone, Default)]
 pub struct Expiry {
     pub live_partitions: Arc<[Partition]>,
-    pub watermark_ms: u64,
+    pub watermarks: Arc<Watermarks>,
 }
 
 impl CompactionFilter for Expiry {
     fn filter(&mut self, _level: u32, key: &[u8], _value: &[u8]) -> CompactionDecision {
-        let is_expired = get_row_time_ms(key).is_some_and(|time_ms| time_ms < self.watermark_ms)
-            && crate::is_in_partitions(key, &self.live_partitions);
+        let is_expired =
+            self.watermarks.is_expired(key) && crate::is_in_partitions(key, &self.live_partitions);
         if is_expired { CompactionDecision::Remove } else { CompactionDecision::Keep }
     }
 

@@ -1,9 +1,12 @@
 //! How much time and CPU a table's writer spends to keep the disk free for log syncs, which wait behind whatever else
 //! the device has queued. See `journal/disk-contention.md`.
 
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use mojave_types::storage::WriteClass;
+
+use crate::disk::error::UNPOISONED;
 
 /// A shorter wait means that there was nothing to write.
 const MIN_WAIT: Duration = Duration::from_micros(300);
@@ -15,22 +18,45 @@ const MAX_DEFERRAL: Duration = Duration::from_secs(5);
 /// A shard that flushes more often than this is too busy to compress.
 const MIN_COMPRESSING_INTERVAL: Duration = Duration::from_secs(8);
 
-#[derive(Clone, Copy)]
+/// Whether something waits for the deferrable writes.
+#[derive(Default)]
+pub struct Urgency {
+    is_urgent: Mutex<bool>,
+    has_changed: Condvar,
+}
+
+impl Urgency {
+    pub fn set(&self, is_urgent: bool) {
+        *self.is_urgent.lock().expect(UNPOISONED) = is_urgent;
+        self.has_changed.notify_all();
+    }
+
+    fn wait_until_urgent(&self, timeout: Duration) {
+        let guard = self.is_urgent.lock().expect(UNPOISONED);
+        drop(self.has_changed.wait_timeout_while(guard, timeout, |is_urgent| !*is_urgent));
+    }
+}
+
+#[derive(Clone)]
 pub struct Pacing {
+    /// It ends the pauses of a deferrable write.
+    urgency: Option<Arc<Urgency>>,
     pause_factor: u32,
     remaining_pause: Duration,
     pub is_compressed: bool,
 }
 
 impl Pacing {
-    pub const PROMPT: Self = Self { pause_factor: 1, remaining_pause: Duration::MAX, is_compressed: false };
+    pub const PROMPT: Self =
+        Self { urgency: None, pause_factor: 1, remaining_pause: Duration::MAX, is_compressed: false };
 
     /// `flush_interval` is the time since the previous deferrable write began.
-    pub fn new(class: WriteClass, flush_interval: Duration) -> Self {
+    pub fn new(class: WriteClass, flush_interval: Duration, urgency: &Arc<Urgency>) -> Self {
         match class {
             WriteClass::Prompt => Self::PROMPT,
             WriteClass::Bulk => Self { is_compressed: true, ..Self::PROMPT },
             WriteClass::Deferrable => Self {
+                urgency: Some(urgency.clone()),
                 pause_factor: DEFERRABLE_PAUSE_FACTOR,
                 remaining_pause: MAX_DEFERRAL.min(flush_interval / INTERVAL_DIVISOR),
                 is_compressed: flush_interval >= MIN_COMPRESSING_INTERVAL,
@@ -38,8 +64,16 @@ impl Pacing {
         }
     }
 
-    /// Returns how long to pause after the disk took `wait` for one piece of the table.
-    pub fn take_pause(&mut self, wait: Duration) -> Duration {
+    /// Pauses after the disk took `wait` for one piece of the table.
+    pub fn pause_after(&mut self, wait: Duration) {
+        match (self.take_pause(wait), &self.urgency) {
+            (Duration::ZERO, _) => {}
+            (pause, Some(urgency)) => urgency.wait_until_urgent(pause),
+            (pause, None) => std::thread::sleep(pause),
+        }
+    }
+
+    fn take_pause(&mut self, wait: Duration) -> Duration {
         let factor = if wait < MIN_WAIT { 0 } else { self.pause_factor };
         let pause = wait.saturating_mul(factor).min(self.remaining_pause);
         self.remaining_pause -= pause;
@@ -53,10 +87,25 @@ mod tests {
 
     #[test]
     fn pauses_of_a_flush_follow_the_disk_and_end_at_a_third_of_its_interval() {
-        let mut pacing = Pacing::new(WriteClass::Deferrable, Duration::from_millis(900));
+        let mut pacing = Pacing::new(WriteClass::Deferrable, Duration::from_millis(900), &Arc::default());
         let pauses =
             [10, 1000, 8000, 8000, 8000].map(|wait_us| pacing.take_pause(Duration::from_micros(wait_us)));
         assert_eq!(pauses.map(|pause| pause.as_millis()), [0, 30, 240, 30, 0]);
         assert!(!pacing.is_compressed);
+    }
+
+    #[test]
+    fn urgency_ends_the_running_pause_and_the_later_ones() {
+        let urgency = Arc::default();
+        let mut pacing = Pacing::new(WriteClass::Deferrable, Duration::MAX, &urgency);
+        pacing.remaining_pause = Duration::MAX;
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            (0..2).for_each(|_| pacing.pause_after(Duration::from_secs(3600)));
+            sender.send(())
+        });
+        assert!(receiver.recv_timeout(Duration::from_millis(20)).is_err());
+        urgency.set(true);
+        receiver.recv_timeout(Duration::from_secs(120)).unwrap();
     }
 }

@@ -1,9 +1,10 @@
-//! Writes one table. RocksDB would queue it on the device as fast as it builds it, so this writer waits for each piece.
+//! Writes tables. RocksDB would queue one on the device as fast as it builds it, so this writer waits for each piece.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use mojave_types::storage::ChangeSet;
 use rocksdb::{Options, SstFileWriter};
 
 use super::pacing::Pacing;
@@ -37,7 +38,7 @@ impl<'a> TableWriter<'a> {
             self.unchecked_bytes = 0;
             let start = Instant::now();
             system::wait_for_writeback(&self.file);
-            std::thread::sleep(self.pacing.take_pause(start.elapsed()));
+            self.pacing.pause_after(start.elapsed());
         }
         match value {
             Some(value) => self.writer.put(key, value),
@@ -51,4 +52,33 @@ impl<'a> TableWriter<'a> {
         self.writer.finish().context("write table", &self.path)?;
         Ok(self.path)
     }
+}
+
+/// Writes `rows` to the table `STEM.sst`, except that rows from `split_key` on go to `STEM-2.sst`.
+/// Returns the tables that are not empty.
+pub fn write_tables(
+    options: &Options,
+    stem: &Path,
+    rows: &mut dyn ChangeSet,
+    split_key: Option<&[u8]>,
+    pacing: &Pacing,
+) -> Result<Vec<PathBuf>> {
+    let paths = [".sst", "-2.sst"].map(|suffix| PathBuf::from(format!("{}{suffix}", stem.display())));
+    let mut writers = [None, None];
+    let mut write_row = |key: &[u8], value: Option<&[u8]>| {
+        let index = usize::from(split_key.is_some_and(|split_key| key >= split_key));
+        match &mut writers[index] {
+            Some(writer) => writer,
+            vacant => vacant.insert(TableWriter::create(options, &paths[index], pacing.clone())?),
+        }
+        .write_row(key, value)
+    };
+    let mut result = Ok(());
+    rows.visit_sorted(&mut |key, value| {
+        if result.is_ok() {
+            result = write_row(key, value);
+        }
+    });
+    result?;
+    writers.into_iter().flatten().map(TableWriter::finish).collect()
 }
