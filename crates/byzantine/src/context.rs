@@ -4,32 +4,67 @@ use std::sync::Arc;
 
 use mojave_consensus::{Batch, MAX_BATCHES_PER_VERTEX, Message, Proposal, Signer, Vertex};
 use mojave_crypto::SecretKey;
+use mojave_crypto::coin::CoinSecret;
 use mojave_types::{
     ClientId, Item, Micros, Network, Round, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode,
 };
-use mojave_validator::{Effect, PeerMessage};
-use rand::SeedableRng;
+use mojave_validator::{Config, Effect, PeerMessage};
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::coalition::Coalition;
 
 pub(crate) struct Context {
     pub network: Arc<Network>,
     pub id: ValidatorId,
     pub secret_key: SecretKey,
+    pub coin_secret: CoinSecret,
+    pub coalition: Coalition,
     pub signer: Signer,
     pub rng: ChaCha8Rng,
     pub now: Micros,
-    /// The messages that were dropped, delayed or altered.
+    pub poll_at: Option<Micros>,
+    /// The messages that were dropped, delayed, altered or composed.
     pub fault_count: u64,
     seed: u64,
     effects: Vec<(Micros, Effect)>,
 }
 
 impl Context {
-    pub fn new(network: Arc<Network>, id: ValidatorId, secret_key: SecretKey, seed: u64) -> Self {
-        let signer = Signer::new(&network, id.index, secret_key.clone());
-        let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { network, id, secret_key, signer, rng, now: 0, fault_count: 0, seed, effects: Vec::new() }
+    pub fn new(config: &Config, mut coalition: Coalition) -> Self {
+        let Config { network, id, secret_key, coin_secret, .. } = config.clone();
+        coalition.members[id.shard.index()].insert(id.index);
+        let mut rng = ChaCha8Rng::from_seed(config.seed);
+        Self {
+            signer: Signer::new(&network, id.index, secret_key.clone()),
+            seed: rng.random(),
+            now: 0,
+            poll_at: None,
+            fault_count: 0,
+            effects: Vec::new(),
+            network,
+            id,
+            secret_key,
+            coin_secret,
+            coalition,
+            rng,
+        }
+    }
+
+    /// Returns the faulty validators of the own committee.
+    pub fn get_members(&self) -> ValidatorSet {
+        self.coalition.members[self.id.shard.index()]
+    }
+
+    pub fn list_correct(&self, shard: ShardId) -> ValidatorSet {
+        ValidatorSet(self.network.committee_size.members().0 & !self.coalition.members[shard.index()].0)
+    }
+
+    /// Returns the other faulty validators of the committee, and `count` correct ones from index `offset` on.
+    pub fn choose_targets(&self, count: usize, offset: usize) -> ValidatorSet {
+        let correct = self.list_correct(self.id.shard).iter().cycle().skip(offset).take(count);
+        correct.chain(self.get_members().iter().filter(|index| *index != self.id.index)).collect()
     }
 
     /// Returns randomness that is the same for a proposal and its retransmissions.
@@ -100,6 +135,6 @@ impl Context {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.effects.iter().map(|(due_at, _)| *due_at).min()
+        self.effects.iter().map(|(due_at, _)| *due_at).chain(self.poll_at).min()
     }
 }

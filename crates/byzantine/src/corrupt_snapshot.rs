@@ -8,7 +8,8 @@ use mojave_sync::{Manifest, Part, Subject};
 use mojave_types::{Attestation, Item, MoveId, ShardId, ValidatorSet, decode, encode};
 use mojave_validator::PeerMessage;
 
-use crate::{Context, Strategy};
+use crate::context::Context;
+use crate::strategy::Strategy;
 
 #[derive(Default)]
 pub(crate) struct CorruptSnapshot {

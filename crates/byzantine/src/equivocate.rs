@@ -9,7 +9,8 @@ use mojave_types::{
 use mojave_validator::{BlockSignature, PeerMessage};
 use rand::RngExt;
 
-use crate::{Context, Strategy};
+use crate::context::Context;
+use crate::strategy::Strategy;
 
 pub(crate) struct Equivocate;
 

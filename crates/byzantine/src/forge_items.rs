@@ -2,11 +2,14 @@
 
 use mojave_consensus::Message;
 use mojave_crypto::Digest;
-use mojave_types::{ClientMessage, Item, Operation, ShardId, ValidatorSet, extend_chain, hash_segment};
+use mojave_types::{
+    ClientMessage, Item, Operation, ShardId, ValidatorId, ValidatorSet, extend_chain, hash_segment,
+};
 use mojave_validator::PeerMessage;
 use rand::RngExt;
 
-use crate::{Context, Strategy};
+use crate::context::Context;
+use crate::strategy::Strategy;
 
 const MAX_COLLECTED_ITEMS: usize = 64;
 
@@ -31,7 +34,7 @@ impl Strategy for ForgeItems {
         true
     }
 
-    fn accepts_peer_message(&mut self, message: &PeerMessage, _: &mut Context) -> bool {
+    fn accepts_peer_message(&mut self, _: ValidatorId, message: &PeerMessage, _: &mut Context) -> bool {
         match message {
             PeerMessage::Consensus(Message::Batch(batch)) => self.seen_batches.push(batch.digest()),
             PeerMessage::Bundle { bundle, .. } => {

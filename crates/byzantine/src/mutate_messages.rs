@@ -7,7 +7,8 @@ use mojave_validator::PeerMessage;
 use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Context, Strategy};
+use crate::context::Context;
+use crate::strategy::Strategy;
 
 pub(crate) struct MutateMessages;
 

@@ -4,7 +4,8 @@ use mojave_consensus::Message;
 use mojave_types::{ShardId, ValidatorSet};
 use mojave_validator::PeerMessage;
 
-use crate::{Context, Strategy};
+use crate::context::Context;
+use crate::strategy::Strategy;
 
 pub(crate) struct OmitLinks;
 

@@ -4,12 +4,13 @@
 use mojave_consensus::Message;
 use mojave_crypto::coin::CoinShare;
 use mojave_types::{
-    ClientId, ClientMessage, Item, RequestId, RequestKey, ServerMessage, ShardId, ValidatorSet,
+    ClientId, ClientMessage, Item, RequestId, RequestKey, ServerMessage, ShardId, ValidatorId, ValidatorSet,
 };
 use mojave_validator::PeerMessage;
 use rand::RngExt;
 
-use crate::{Context, Strategy};
+use crate::context::Context;
+use crate::strategy::Strategy;
 
 pub(crate) struct Withhold;
 
@@ -19,7 +20,7 @@ impl Strategy for Withhold {
         false
     }
 
-    fn accepts_peer_message(&mut self, message: &PeerMessage, _: &mut Context) -> bool {
+    fn accepts_peer_message(&mut self, _: ValidatorId, message: &PeerMessage, _: &mut Context) -> bool {
         !matches!(message, PeerMessage::Bundle { .. } | PeerMessage::ChannelPull(_))
     }
 

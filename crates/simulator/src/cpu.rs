@@ -11,6 +11,8 @@ use mojave_validator::Completion;
 const FRAME_COST_PS: u64 = 300_000;
 /// Encryption and copies, per byte of a frame or of a log record.
 const BYTE_COST_PS: u64 = 700;
+/// Decoding one item of a batch and passing it to execution.
+const ITEM_COST_PS: u64 = 100_000;
 
 /// Returns the cost of one operation in picoseconds, on a 3 GHz core.
 fn get_cost_ps(work: Work) -> u64 {
@@ -39,6 +41,10 @@ impl CpuMeter {
         self.io_cost_ps += frame_count * FRAME_COST_PS + byte_count * BYTE_COST_PS;
     }
 
+    pub fn add_items(&mut self, item_count: u64) {
+        self.io_cost_ps += item_count * ITEM_COST_PS;
+    }
+
     pub fn get_elapsed(&self) -> Micros {
         let counts = Work::ALL.into_iter().zip(self.initial_counts);
         let cost_ps: u64 =
@@ -58,6 +64,13 @@ pub struct Usage {
     pub max_job_backlog: Micros,
     /// The largest heap of a process at its end.
     pub max_heap_bytes: u64,
+    pub peer_input_bytes: u64,
+    pub client_input_bytes: u64,
+    pub sent_bytes: u64,
+    /// The size of its own batches, each counted once.
+    pub proposed_bytes: u64,
+    /// What it has appended to its log, and the blocks of its shard.
+    pub written_bytes: u64,
 }
 
 /// A thread that runs jobs in order. Each occupies it for its CPU time.

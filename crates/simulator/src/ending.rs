@@ -4,7 +4,9 @@ use mojave_checker::{CheckOptions, check_history};
 use mojave_types::{BucketId, Height, Micros, Query, ShardId};
 
 use crate::client_host::ClientHost;
-use crate::scenario::Role;
+use crate::heap::measure_retained_bytes;
+use crate::invariants::resources::check_client_heap;
+use crate::scenario::{Focus, Role};
 use crate::setup::{ACCOUNT_COUNT, USED_BUCKET_COUNT, get_account_id};
 use crate::summary::{Counter, RunSummary};
 use crate::world::{CLIENT_COUNT, World};
@@ -17,6 +19,8 @@ const FINAL_RESEND_COUNT: usize = 8;
 impl World {
     pub fn finish(mut self) -> Result<RunSummary, String> {
         self.heal()?;
+        self.run_until("all requests to resolve", Self::are_clients_idle)?;
+        self.end_coalition();
         self.finish_moves()?;
         for index in 0..FINAL_RESEND_COUNT {
             if let Some(request) = self.traffic.draw_resend() {
@@ -30,6 +34,10 @@ impl World {
         let report = check_history(&self.network, &self.records.history, &self.records.blocks, options);
         if !report.passed {
             return Err(report.to_string());
+        }
+        let block_count = self.blocks.iter().map(|blocks| blocks.len() as u64).sum();
+        for client in self.clients.into_iter().filter(|_| self.scenario.focus == Focus::Coalition) {
+            check_client_heap(measure_retained_bytes(client.core), block_count)?;
         }
         let mut summary = self.records.summary;
         summary.add(Counter::Events, self.agenda.scheduled_count);

@@ -7,6 +7,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::agenda::Event;
+use crate::attack::run_attack;
 use crate::faults::Fault;
 use crate::scenario::Focus;
 use crate::step_faults::StepFaults;
@@ -22,11 +23,11 @@ const MAX_ROUNDS_WITHOUT_BLOCK: u64 = 64;
 impl World {
     pub(crate) fn run_focus(&mut self) -> Result<(), String> {
         self.start_traffic();
-        if !self.scenario.focus.uses_leader_scheduler() {
+        if self.scenario.focus.has_random_faults() {
             self.start_random_faults();
             self.step_faults = Some(StepFaults::default());
         }
-        if self.network.shard_count() > 1 {
+        if self.network.shard_count() > 1 && self.scenario.focus.has_random_faults() {
             self.is_planning = true;
             self.agenda.schedule_after(0, Event::ReadControlState);
         }
@@ -38,6 +39,7 @@ impl World {
                 self.wait_for(400, |world| world.records.summary.get_count(Counter::Moves) >= move_count)
                     .map(drop)
             }
+            Focus::Coalition => run_attack(self),
             Focus::Laggard => self.leave_validator_behind(),
             Focus::DiskReplacement => self.replace_every_disk(),
             Focus::ShardOutage => self.stop_shard(),

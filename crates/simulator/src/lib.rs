@@ -7,12 +7,14 @@
 #![deny(clippy::disallowed_methods)]
 
 mod agenda;
+mod attack;
 mod client_host;
 mod cpu;
 mod ending;
 mod faults;
 mod focus;
 mod heap;
+mod invariants;
 mod leader_scheduler;
 mod links;
 mod node;
@@ -23,7 +25,6 @@ mod routing;
 mod scenario;
 mod scripting;
 mod setup;
-mod signature_monitor;
 mod step_faults;
 mod summary;
 mod traffic;
@@ -43,7 +44,12 @@ pub use world::World;
 
 /// Runs the scenario of `seed`. The error describes the violation.
 pub fn simulate_seed(seed: u64) -> Result<RunSummary, String> {
-    let mut world = World::new(Scenario::generate(seed));
+    simulate_scenario(Scenario::generate(seed))
+}
+
+/// Runs the fault phase of the scenario's focus, and the checks after it.
+pub fn simulate_scenario(scenario: Scenario) -> Result<RunSummary, String> {
+    let mut world = World::new(scenario);
     world.run_focus()?;
     world.finish()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_byzantine::Adversary;
+use mojave_byzantine::{Adversary, Behavior, Coalition};
 use mojave_consensus::Message;
 use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
@@ -15,7 +15,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::agenda::{Agenda, Event, Input, NodeIndex, PollTimer};
 use crate::cpu::{CpuMeter, JobThread, Usage};
 use crate::heap::measure_retained_bytes;
-use crate::scenario::Role;
+use crate::scenario::{Role, Scenario};
 
 /// The shortest time between two turns of one process.
 const TURN_DURATION: Micros = 1000;
@@ -52,6 +52,8 @@ pub struct Node {
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
     pub crash_after_job_count: Option<u32>,
     config: Config,
+    coalition: Coalition,
+    behavior: Option<Behavior>,
     clock_offset: Micros,
     rng: ChaCha20Rng,
     process: Option<Process>,
@@ -81,13 +83,26 @@ fn take_readable_inputs(inputs: &mut Vec<Input>) -> Vec<Input> {
     inputs.extract_if(.., is_readable).collect()
 }
 
-fn add_send_cost(effect: &Effect, meter: &mut CpuMeter) {
+fn count_items(message: &PeerMessage) -> u64 {
+    let PeerMessage::Consensus(Message::Batch(batch) | Message::FetchedBatch { batch, .. }) = message else {
+        return 0;
+    };
+    let declared_count = batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count));
+    if declared_count as usize > batch.bytes().len() { 0 } else { declared_count.into() }
+}
+
+fn add_send_cost(effect: &Effect, meter: &mut CpuMeter, usage: &mut Usage) {
+    if let Effect::SendPeer { message: PeerMessage::Consensus(Message::Batch(batch)), .. } = effect {
+        usage.proposed_bytes += batch.bytes().len() as u64;
+    }
     let (frame_count, frame_bytes) = match effect {
         Effect::SendPeer { to, message, .. } => (to.len() as u64, borsh::object_length(message)),
         Effect::SendClient { message, .. } => (1, borsh::object_length(message)),
         _ => return,
     };
-    meter.add_io(frame_count, frame_count * frame_bytes.unwrap_or(0) as u64);
+    let byte_count = frame_count * frame_bytes.unwrap_or(0) as u64;
+    usage.sent_bytes += byte_count;
+    meter.add_io(frame_count, byte_count);
 }
 
 fn contains_signature(log: &MemoryLog, start: LogPosition, signature: &Signature) -> bool {
@@ -102,12 +117,15 @@ impl Node {
     pub fn new(
         index: NodeIndex,
         config: Config,
-        role: Option<Role>,
+        scenario: &Scenario,
         disk: MemoryDisk,
         clock_offset: Micros,
         rng: ChaCha20Rng,
     ) -> Self {
+        let role = scenario.get_role(config.id);
         Self {
+            coalition: scenario.build_coalition(),
+            behavior: if let Some(Role::Byzantine(behavior)) = role { Some(behavior) } else { None },
             index,
             role,
             backup: disk.clone(),
@@ -148,10 +166,8 @@ impl Node {
             archive: Box::new(directory.archive),
         };
         let config = Config { seed: self.rng.random(), ..self.config.clone() };
-        let adversary = match self.role {
-            Some(Role::Byzantine(behavior)) => Some(Adversary::from_config(behavior, &config)),
-            _ => None,
-        };
+        let adversary =
+            self.behavior.map(|behavior| Adversary::new(behavior, &config, self.coalition.clone()));
         let validator = Validator::open(config, storage, agenda.now + self.clock_offset);
         self.process = Some(Process {
             validator,
@@ -166,6 +182,13 @@ impl Node {
             reported_sync_count: 0,
         });
         self.wake(agenda);
+    }
+
+    /// Removes a composing behavior, and returns the number of faults that its last process has injected.
+    pub fn leave_coalition(&mut self) -> u64 {
+        let behavior = self.behavior.take_if(|behavior| Behavior::COMPOSING.contains(behavior));
+        let adversary = behavior.and_then(|_| self.process.as_mut()?.adversary.take());
+        adversary.map_or(0, |adversary| adversary.count_faults())
     }
 
     pub fn is_running(&self) -> bool {
@@ -276,16 +299,19 @@ impl Node {
             meter.add_io(1, input.get_frame().len() as u64);
             match input {
                 Input::Peer(from, frame) => {
+                    self.usage.peer_input_bytes += frame.len() as u64;
                     if let Ok(message) = decode(&frame)
                         && process
                             .adversary
                             .as_mut()
-                            .is_none_or(|adversary| adversary.accepts_peer_message(&message))
+                            .is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
                     {
+                        meter.add_items(count_items(&message));
                         validator.handle_peer_message(from, message, now);
                     }
                 }
                 Input::Client(client, frame) => {
+                    self.usage.client_input_bytes += frame.len() as u64;
                     if let Ok(message) = decode(&frame)
                         && process
                             .adversary
@@ -297,11 +323,14 @@ impl Node {
                 }
             }
         }
+        process.adversary.iter_mut().for_each(|adversary| adversary.query_validator(validator, now));
         validator.poll(now);
         let mut effects = validator.take_effects();
         let mut deadline = validator.next_deadline();
-        meter.add_io(0, process.log.get_end().0 - initial_log_end.0);
-        effects.iter().for_each(|effect| add_send_cost(effect, &mut meter));
+        let logged_bytes = process.log.get_end().0 - initial_log_end.0;
+        self.usage.written_bytes += logged_bytes;
+        meter.add_io(0, logged_bytes);
+        effects.iter().for_each(|effect| add_send_cost(effect, &mut meter, &mut self.usage));
         // An adversary's own work takes no time.
         let turn_time = meter.get_elapsed();
         process.busy_until = agenda.now + turn_time;

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use mojave_byzantine::mutate_bytes;
+use mojave_consensus::Message;
 use mojave_types::{
     MAX_PEER_FRAME_BYTES, Refusal, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode,
 };
@@ -12,7 +13,7 @@ use rand::RngExt;
 use crate::agenda::{Event, Frame, Input, NodeIndex};
 use crate::scenario::Role;
 use crate::summary::Counter;
-use crate::world::{CLIENT_COUNT, World};
+use crate::world::{CLIENT_COUNT, FIRST_DISCARDING_CONNECTION, World};
 
 /// The connection that sends mutated copies of what the other clients send.
 const MUTATING_CLIENT: usize = usize::MAX;
@@ -85,6 +86,13 @@ impl World {
             self.monitor.observe(from, &message)?;
             self.observe_steps(node, shard, &message);
         }
+        match &message {
+            PeerMessage::Consensus(Message::Batch(batch)) => {
+                self.ledger_time.observe_batch(batch, self.agenda.now)
+            }
+            PeerMessage::Sync(_) => self.has_sync_traffic = true,
+            _ => {}
+        }
         if let Some(filter) = &mut self.filter {
             to = to
                 .iter()
@@ -103,7 +111,7 @@ impl World {
 
     fn send_to_client(&mut self, node: NodeIndex, client: usize, message: ServerMessage) {
         if client >= CLIENT_COUNT {
-            self.raw_replies.extend((client != MUTATING_CLIENT).then_some((client, message)));
+            self.raw_replies.extend((client < FIRST_DISCARDING_CONNECTION).then_some((client, message)));
             return;
         }
         match &message {

@@ -1,7 +1,7 @@
 //! Everything about a run that is drawn before it starts: the network, its timers and its faulty validators.
 
 use mojave_byzantine::Behavior;
-use mojave_types::{CommitteeSize, Micros, Parameters, ShardId, ValidatorId, ValidatorIndex};
+use mojave_types::{CommitteeSize, Micros, Parameters, ShardId, ValidatorId, ValidatorIndex, ValidatorSet};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -36,9 +36,14 @@ pub enum Focus {
     ShardOutage,
     StarveLeaders,
     SplitViews,
+    Coalition,
 }
 
 impl Focus {
+    pub(crate) fn has_random_faults(self) -> bool {
+        !self.uses_leader_scheduler() && self != Self::Coalition
+    }
+
     pub(crate) fn uses_leader_scheduler(self) -> bool {
         matches!(self, Self::StarveLeaders | Self::SplitViews)
     }
@@ -77,6 +82,9 @@ pub struct Scenario {
     /// Whether records expire during the run, and some ids are dated in the past or the future.
     pub has_short_retention: bool,
     pub has_mutating_client: bool,
+    pub has_faulty_client: bool,
+    /// A coalition draws new tactics after this many rounds.
+    pub phase_round_count: u64,
     pub parameters: Parameters,
 }
 
@@ -103,6 +111,8 @@ impl Scenario {
             has_small_limits: false,
             has_short_retention: false,
             has_mutating_client: false,
+            has_faulty_client: false,
+            phase_round_count: 32,
             parameters: Parameters::default(),
         }
     }
@@ -150,6 +160,53 @@ impl Scenario {
         scenario
     }
 
+    /// Returns a run in which f validators of every committee collude, or a client is faulty, or both.
+    pub fn generate_attack(seed: u64) -> Self {
+        use Behavior::*;
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        rng.set_stream(1);
+        let behaviors = [
+            (Some(ComposeVertices), 4),
+            (Some(ComposeBatches), 6),
+            (Some(SplitCertificates), 2),
+            (Some(FloodRequests), 2),
+            (Some(PadBundles), 1),
+            (Some(PadCertificates), 1),
+            (Some(Collude), 2),
+            (None, 2),
+        ];
+        let behavior = choose_weighted(&behaviors, rng);
+        // A split needs several faulty voters.
+        let small_weight = if behavior == Some(SplitCertificates) { 1 } else { 8 };
+        let committee_size = choose_weighted(&[(4, small_weight), (7, 1), (10, 1)], rng);
+        let shard_count = match behavior {
+            Some(FloodRequests | PadBundles) => 2,
+            _ => choose_weighted(&[(1, committee_size.into()), (2, 1)], rng),
+        };
+        let mut scenario = Self {
+            seed,
+            focus: Focus::Coalition,
+            base_delay: rng.random_range(15_000..30_000),
+            loss_probability: choose_weighted(&[(0.0, 2), (0.01, 1)], rng),
+            max_clock_skew: choose_weighted(&[(0, 1), (50_000, 1)], rng),
+            has_faulty_client: behavior.is_none() || behavior == Some(Collude) && rng.random_bool(0.5),
+            phase_round_count: choose_weighted(&[(64, 1), (1024, 2)], rng),
+            ..Self::create_quiet(shard_count, committee_size)
+        };
+        for shard in (0..shard_count).map(ShardId) {
+            let size = CommitteeSize(committee_size.into());
+            let indexes: Vec<_> = size.members().iter().collect();
+            for &index in indexes.sample(rng, size.max_faulty()) {
+                scenario.roles.extend(
+                    behavior.map(|behavior| (ValidatorId { shard, index }, Role::Byzantine(behavior))),
+                );
+            }
+        }
+        scenario.draw_parameters(rng);
+        scenario.parameters.snapshot_interval_entries = 16 * u64::from(committee_size);
+        scenario
+    }
+
     fn draw_timing(&mut self, rng: &mut ChaCha20Rng) {
         // Twenty validators that retransmit in every turn cost as much as twenty other seeds.
         let zero_weight = u32::from(self.shard_count * u16::from(self.committee_size) < 20);
@@ -170,7 +227,7 @@ impl Scenario {
 
     fn draw_roles(&mut self, rng: &mut ChaCha20Rng) {
         let max_faulty = CommitteeSize(self.committee_size.into()).max_faulty();
-        let mut all_choices: Vec<_> = Behavior::ALL.into_iter().map(Role::Byzantine).collect();
+        let mut all_choices: Vec<_> = Behavior::FILTERING.into_iter().map(Role::Byzantine).collect();
         all_choices.extend([
             Role::Twins,
             Role::Twins,
@@ -229,6 +286,10 @@ impl Scenario {
             let max_backlog_bytes = if self.focus == Focus::ShardOutage { 1200 } else { 5000 };
             self.parameters.max_channel_backlog_bytes = rng.random_range(400..max_backlog_bytes);
         }
+    }
+
+    pub(crate) fn list_faulty(&self, shard: ShardId) -> ValidatorSet {
+        self.roles.iter().filter(|(id, _)| id.shard == shard).map(|(id, _)| id.index).collect()
     }
 
     pub(crate) fn get_role(&self, id: ValidatorId) -> Option<Role> {

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use mojave_byzantine::Coalition;
 use mojave_client::ClientConfig;
 use mojave_crypto::coin::{CoinSecret, deal};
 use mojave_types::testing::{build_genesis, derive_key};
-use mojave_types::{AccountId, Amount, BucketId, CommitteeSize, GenesisAccount, Micros, Network};
+use mojave_types::{AccountId, Amount, BucketId, CommitteeSize, GenesisAccount, Micros, Network, ShardId};
 use mojave_validator::Tuning;
 use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::START_TIME;
-use crate::scenario::Scenario;
+use crate::scenario::{Focus, Scenario};
 
 pub const ACCOUNT_COUNT: usize = 10;
 /// The accounts share this many buckets, so that every move matters.
@@ -54,6 +55,17 @@ impl Scenario {
         (Arc::new(Network::new(genesis).expect("the simulated genesis is valid")), coin_secrets)
     }
 
+    pub(crate) fn build_coalition(&self) -> Coalition {
+        let uses_max_sizes = self.focus == Focus::Coalition;
+        Coalition {
+            seed: self.seed,
+            members: (0..self.shard_count).map(|shard| self.list_faulty(ShardId(shard))).collect(),
+            phase_round_count: self.phase_round_count,
+            step_interval: self.estimate_round_time() / if uses_max_sizes { 16 } else { 2 },
+            uses_max_sizes,
+        }
+    }
+
     pub(crate) fn build_client_config(&self) -> ClientConfig {
         let default = ClientConfig::default();
         ClientConfig {
@@ -66,7 +78,7 @@ impl Scenario {
 
     pub(crate) fn build_tuning(&self) -> Tuning {
         let mut tuning = Tuning::default();
-        if self.has_small_limits {
+        if self.has_small_limits || self.focus == Focus::Coalition {
             tuning.sync.min_retention = 0;
         }
         let (consensus, sync) = (&mut tuning.consensus, &mut tuning.sync);

@@ -37,6 +37,9 @@ define_counters! {
     PrunedIds,
     FutureIds,
     MutatedClientFrames,
+    FaultyClientMessages,
+    /// Messages that members of a coalition have composed or dropped.
+    CoalitionMessages,
     Crashes,
     CrashesAtPrepare,
     CrashesAtManifest,

@@ -7,8 +7,8 @@ use mojave_crypto::coin::CoinSecret;
 use mojave_storage::memory::MemoryDisk;
 use mojave_types::testing::derive_validator_key;
 use mojave_types::{
-    BucketId, CertifiedBlock, ControlView, Micros, Network, Query, RejectCode, ServerMessage, ShardEvent,
-    ShardId, Status, ValidatorId, decode,
+    BucketId, CertifiedBlock, ControlView, MAX_REPLY_FRAME_BYTES, Micros, Network, Query, RejectCode,
+    ServerMessage, ShardEvent, ShardId, Status, ValidatorId, decode,
 };
 use mojave_validator::{Config, PeerMessage};
 use rand::{RngExt, SeedableRng};
@@ -16,18 +16,21 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::{Agenda, Event, NodeIndex};
 use crate::client_host::{ClientHost, Records};
+use crate::invariants::ledger_time::{LedgerTimeMonitor, check_time_lead};
+use crate::invariants::signatures::SignatureMonitor;
 use crate::leader_scheduler::LeaderScheduler;
 use crate::links::Links;
 use crate::node::Node;
 use crate::planning::Planning;
 use crate::scenario::{Role, Scenario};
-use crate::signature_monitor::SignatureMonitor;
 use crate::step_faults::StepFaults;
 use crate::summary::Counter;
 use crate::traffic::Traffic;
 
 /// The production clients. Higher client numbers are connections that send raw frames.
 pub(crate) const CLIENT_COUNT: usize = 2;
+/// The replies to raw connections from this number on are discarded.
+pub(crate) const FIRST_DISCARDING_CONNECTION: usize = 1 << 30;
 /// Random traffic pauses while this many calls are unfinished.
 const MAX_OPEN_CALLS: usize = 40;
 /// A run that needs more events than this has lost liveness.
@@ -56,6 +59,9 @@ pub struct World {
     pub(crate) traffic: Traffic,
     planning: Planning,
     pub(crate) monitor: SignatureMonitor,
+    pub(crate) ledger_time: LedgerTimeMonitor,
+    pub(crate) has_sync_traffic: bool,
+    pub(crate) traffic_paused_until: Micros,
     pub(crate) records: Records,
     /// Per shard, the certified blocks from height 1, each from the first node that archived it.
     pub(crate) blocks: Vec<Vec<CertifiedBlock>>,
@@ -89,8 +95,7 @@ impl World {
             let disk = genesis_disks[id.shard.index()].clone();
             let clock_offset = rng.random_range(0..=scenario.max_clock_skew);
             let node_rng = ChaCha20Rng::from_rng(&mut rng);
-            let mut node =
-                Node::new(nodes.len(), config, scenario.get_role(id), disk, clock_offset, node_rng);
+            let mut node = Node::new(nodes.len(), config, &scenario, disk, clock_offset, node_rng);
             node.start(&mut agenda);
             nodes.push(node);
         }
@@ -107,6 +112,9 @@ impl World {
             step_faults: None,
             raw_replies: Vec::new(),
             monitor: SignatureMonitor::default(),
+            ledger_time: LedgerTimeMonitor::default(),
+            has_sync_traffic: false,
+            traffic_paused_until: 0,
             records: Records::default(),
             past_owners: BTreeSet::new(),
             control_view: None,
@@ -123,6 +131,12 @@ impl World {
 
     pub(crate) fn count(&mut self, counter: Counter) {
         self.records.summary.add(counter, 1);
+    }
+
+    /// Makes the members of the coalition follow the protocol, so that the network can become idle.
+    pub(crate) fn end_coalition(&mut self) {
+        let fault_count = self.nodes.iter_mut().map(Node::leave_coalition).sum();
+        self.records.summary.add(Counter::CoalitionMessages, fault_count);
     }
 
     /// Returns a random duration of up to `round_count` rounds.
@@ -190,7 +204,17 @@ impl World {
         }
         let shard = self.nodes[node].id().shard;
         while let Some(bytes) = self.nodes[node].read_block(self.get_height(shard) + 1) {
+            if bytes.len() > MAX_REPLY_FRAME_BYTES {
+                return Err(format!(
+                    "block size: {} bytes do not fit in a reply of {MAX_REPLY_FRAME_BYTES}",
+                    bytes.len()
+                ));
+            }
+            for member in self.nodes.iter_mut().filter(|member| member.id().shard == shard) {
+                member.usage.written_bytes += bytes.len() as u64;
+            }
             let block = decode(&bytes).map_err(|error| format!("an archived block is malformed: {error}"))?;
+            check_time_lead(&block, self.agenda.now + self.scenario.max_clock_skew)?;
             self.count_block_contents(&block);
             self.blocks[shard.index()].push(block);
             self.records.summary.extend_fingerprint(self.agenda.now, &bytes);
@@ -240,7 +264,7 @@ impl World {
         // A rare long gap lets the committees go idle.
         let max_gap_rounds = if self.rng.random_bool(0.01) { 30 } else { 1 };
         let gap = self.draw_duration(max_gap_rounds);
-        self.agenda.schedule_after(gap, Event::SendRequest);
+        self.agenda.schedule_at(self.traffic_paused_until.max(self.agenda.now + gap), Event::SendRequest);
     }
 
     fn poll_client(&mut self, client: usize) -> Result<(), String> {

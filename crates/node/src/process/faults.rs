@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc::Receiver;
 
-use mojave_byzantine::{Adversary, Behavior};
+use mojave_byzantine::{Adversary, Behavior, Coalition};
 use mojave_types::{ClientId, ClientMessage, Micros, ValidatorId};
 use mojave_validator::{Config, Effect, PeerMessage, Validator};
 
@@ -21,7 +21,7 @@ pub(super) struct FaultyValidator {
 
 fn create_adversary(behavior: Behavior, config: &Config) -> Adversary {
     tracing::info!(?behavior, "injecting Byzantine behavior");
-    Adversary::new(behavior, config.network.clone(), config.id, config.secret_key.clone(), rand::random())
+    Adversary::new(behavior, config, Coalition::from_network(&config.network))
 }
 
 impl FaultyValidator {
@@ -58,7 +58,7 @@ impl Protocol for FaultyValidator {
 
     fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
         if !self.unreachable.contains(&from)
-            && self.adversary.as_mut().is_none_or(|adversary| adversary.accepts_peer_message(&message))
+            && self.adversary.as_mut().is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
         {
             self.validator.handle_peer_message(from, message, now);
         }
@@ -72,6 +72,7 @@ impl Protocol for FaultyValidator {
 
     fn poll_effects(&mut self, now: Micros) -> Vec<Effect> {
         self.apply_commands();
+        self.adversary.iter_mut().for_each(|adversary| adversary.query_validator(&mut self.validator, now));
         let mut effects = self.validator.poll_effects(now);
         if let Some(adversary) = &mut self.adversary {
             effects = adversary.filter(effects, now);

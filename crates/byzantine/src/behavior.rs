@@ -1,0 +1,53 @@
+//! The names of the behaviors, as flags and workload files spell them.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Behavior {
+    Withhold,
+    Equivocate,
+    CorruptSnapshot,
+    ForgeItems,
+    MutateMessages,
+    OmitLinks,
+    SkipSignatures,
+    /// Proposes in any rounds, with any links and timestamps, and orders its clients' requests when it chooses.
+    ComposeVertices,
+    /// Proposes batches of any valid or invalid items: new, repeated, unreferenced or for a bare quorum.
+    ComposeBatches,
+    /// Shows vertices and votes to a part of the committee, and links vertices that do not exist.
+    SplitCertificates,
+    /// Sends every kind of fetch, pull and unsolicited message at a high rate.
+    FloodRequests,
+    /// Relays new segments together with executed ones, to every validator.
+    PadBundles,
+    /// Sends clients and peers certificates of old blocks with long chains of descendants.
+    PadCertificates,
+    /// The six behaviors above at once.
+    Collude,
+}
+
+impl Behavior {
+    /// These drop, delay and alter the messages of a correct validator.
+    pub const FILTERING: [Self; 7] = [
+        Self::Withhold,
+        Self::Equivocate,
+        Self::CorruptSnapshot,
+        Self::ForgeItems,
+        Self::MutateMessages,
+        Self::OmitLinks,
+        Self::SkipSignatures,
+    ];
+
+    /// These compose their own messages, as members of a coalition.
+    pub const COMPOSING: [Self; 7] = [
+        Self::ComposeVertices,
+        Self::ComposeBatches,
+        Self::SplitCertificates,
+        Self::FloodRequests,
+        Self::PadBundles,
+        Self::PadCertificates,
+        Self::Collude,
+    ];
+}

@@ -1,0 +1,33 @@
+//! What the members of a coalition have agreed on before they start.
+
+use mojave_crypto::hash_bulk;
+use mojave_types::{Micros, Network, ValidatorSet};
+
+/// Members draw their tactics from `seed` and the round, so they act together without exchanging messages.
+#[derive(Clone, Debug)]
+pub struct Coalition {
+    pub seed: u64,
+    /// The faulty validators of each shard.
+    pub members: Vec<ValidatorSet>,
+    /// New tactics are drawn after this many rounds.
+    pub phase_round_count: u64,
+    /// The interval between two bursts of a flood, and the unit of delays.
+    pub step_interval: Micros,
+    /// Whether sizes and rates go up to the protocol's limits. Otherwise they stay near those of correct validators.
+    pub uses_max_sizes: bool,
+}
+
+impl Coalition {
+    /// Returns the f lowest indexes of every committee, which test networks make faulty first. The name of the
+    /// network is the seed, so the runs of one workload have the same tactics.
+    pub fn from_network(network: &Network) -> Self {
+        let digest = hash_bulk(network.genesis.name.as_bytes());
+        Self {
+            seed: u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
+            members: vec![ValidatorSet::full(network.committee_size.max_faulty()); network.shard_count()],
+            phase_round_count: 64,
+            step_interval: 5000,
+            uses_max_sizes: true,
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! One checker per invariant. Each observes a run and returns a violation as an error.
+
+pub mod fairness;
+pub mod latency;
+pub mod ledger_time;
+pub mod log_age;
+pub mod resources;
+pub mod signatures;
