@@ -1,13 +1,12 @@
 //! The input and the output of `Executor::execute`.
 
 use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaves};
+use mojave_state::keys::{decode_row, read_array};
 use mojave_types::storage::StateChanges;
 use mojave_types::{
     AccountId, BlockHeader, ChannelState, Entry, Item, Refusal, RequestId, RequestKey, SegmentRun,
     ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode_into,
 };
-
-use crate::state::keys::{decode_row, read_array};
 
 /// A well-formed item whose signatures, certificate and bundle contents are valid.
 #[derive(Clone, Debug)]
@@ -124,12 +123,4 @@ pub struct Execution {
     pub blocks: Vec<ExecutedBlock>,
     /// The changes up to the last block. They may be flushed once it is certified.
     pub snapshot: Option<StateChanges>,
-}
-
-/// The output of the block being executed.
-#[derive(Default)]
-pub(crate) struct OpenBlock {
-    pub entries: EntryList,
-    pub events: Vec<ShardEvent>,
-    pub refusals: Vec<RefusedItem>,
 }

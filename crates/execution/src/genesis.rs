@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use mojave_ledger::EventRow;
+use mojave_state::BucketSummary;
+use mojave_state::keys::RowKey;
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition};
 use mojave_types::{
     Account, AccountId, BUCKET_COUNT, BucketId, EventId, Network, Ownership, Population, ShardId,
     WALLET_ROW_BYTES, encode, encode_into,
 };
-
-use crate::ledger::EventRow;
-use crate::state::BucketSummary;
-use crate::state::keys::RowKey;
 
 /// The number of accounts in one piece, about 16 MB.
 const ACCOUNTS_PER_PIECE: u64 = 250_000;

@@ -3,25 +3,25 @@
 //! [`Executor`] turns each commit into blocks. `docs/requests.md`, `docs/channels.md` and `docs/moves.md` define
 //! what it does.
 
-#![deny(clippy::disallowed_methods)]
+#![deny(clippy::disallowed_methods, clippy::wildcard_enum_match_arm)]
 
 mod block;
+mod block_builder;
 mod channels;
-mod config;
-pub mod control;
 mod executor;
 pub mod genesis;
-mod ledger;
+mod hops;
+mod load;
 mod moves;
-pub mod planted_bugs;
 mod prefetch;
 mod query;
-mod shard_state;
+mod routing;
+mod shard_row;
 mod snapshot;
-mod state;
 
 pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
 pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, Message as ChannelMessage, parse_segment};
-pub use config::CacheConfig;
 pub use executor::Executor;
+pub use mojave_control as control;
+pub use mojave_state::{CacheConfig, planted_bugs};
 pub use prefetch::{PrefetchPlan, Prefetched};

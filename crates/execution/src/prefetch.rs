@@ -1,11 +1,13 @@
 //! Reads the store on another thread: uncached accounts while consensus orders their items, and buckets that move in.
 
+use std::collections::BTreeMap;
+
+use mojave_state::{BucketRows, State, read_stored_account};
 use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{Account, AccountId, BucketId, Bundle, Height, Item};
 
-use crate::Executor;
-use crate::channels::{Message, parse_segment};
-use crate::state::{BucketRows, read_stored_account};
+use crate::channels::{Channels, parse_segment};
+use crate::moves::MigrationDestination;
 
 /// Rows that the cache lacks.
 pub struct PrefetchPlan {
@@ -26,6 +28,46 @@ pub struct Prefetched {
 }
 
 impl PrefetchPlan {
+    fn new(state: &State) -> Self {
+        Self {
+            store: state.store.clone(),
+            height: state.journal.get_open_height() - 1,
+            evictable_height: state.get_evictable_height(),
+            accounts: Vec::new(),
+            copies: Vec::new(),
+            records_from_ms: 0,
+        }
+    }
+
+    /// Returns a plan that reads the uncached accounts of `items`.
+    pub(crate) fn for_items<'a>(
+        state: &State,
+        channels: &Channels,
+        items: impl Iterator<Item = &'a Item>,
+    ) -> Self {
+        let mut plan = Self::new(state);
+        if state.accounts.has_all_accounts(&state.buckets) {
+            return plan;
+        }
+        let mut add_account = |id: AccountId| {
+            let bucket = id.bucket();
+            if state.accounts.needs_read(&state.buckets, bucket, id) {
+                plan.accounts.push((state.buckets[bucket].partition, id));
+            }
+        };
+        for item in items {
+            match item {
+                Item::Request(signed) => {
+                    add_account(signed.request.key.account);
+                    signed.request.operation.get_counterparty().into_iter().for_each(&mut add_account);
+                }
+                Item::Bundle(bundle) => visit_addressees(channels, bundle, &mut add_account),
+                Item::Prove { .. } | Item::Plan(_) | Item::Attestation(_) | Item::Tick => {}
+            }
+        }
+        plan
+    }
+
     pub fn is_empty(&self) -> bool {
         self.accounts.is_empty() && self.copies.is_empty()
     }
@@ -49,90 +91,59 @@ impl PrefetchPlan {
     }
 }
 
-impl Executor {
-    pub fn plan_prefetch<'a>(&self, items: impl Iterator<Item = &'a Item>) -> PrefetchPlan {
-        let mut accounts = Vec::new();
-        let mut add_account = |id: AccountId| {
-            let bucket = id.bucket();
-            if self.state.needs_account_read(bucket, id) {
-                accounts.push((self.state.get_partition(bucket), id));
-            }
-        };
-        let has_all_accounts = self.state.has_all_accounts();
-        for item in items.take_while(|_| !has_all_accounts) {
-            match item {
-                Item::Request(signed) => {
-                    add_account(signed.request.key.account);
-                    signed.request.operation.get_counterparty().into_iter().for_each(&mut add_account);
-                }
-                Item::Bundle(bundle) => self.visit_addressees(bundle, &mut add_account),
-                _ => {}
-            }
-        }
-        self.build_plan(accounts, Vec::new())
+fn visit_addressees(channels: &Channels, bundle: &Bundle, visit: &mut impl FnMut(AccountId)) {
+    let Some(channel) = channels.as_slice().get(bundle.source().index()) else { return };
+    let segments = (bundle.run.first_sequence..bundle.run.end_sequence()).zip(&bundle.run.segments);
+    for (_, segment) in segments.filter(|(sequence, _)| channel.needs_segment(*sequence)) {
+        parse_segment(segment).1.filter_map(|message| message.get_addressee()).for_each(&mut *visit);
+    }
+}
+
+/// The bulk reads that no plan covers yet.
+#[derive(Default)]
+pub(crate) struct PreloadQueue {
+    /// Copies that moves have made live.
+    copies: BTreeMap<BucketId, Partition>,
+}
+
+impl PreloadQueue {
+    pub fn add_copies(&mut self, copies: impl IntoIterator<Item = (BucketId, Partition)>) {
+        self.copies.extend(copies);
     }
 
-    /// Returns a plan that reads one bucket that is moving in or has moved in, if one is not loaded yet. Call it after
-    /// each commit until it returns `None`.
-    pub fn plan_preload(&mut self) -> Option<PrefetchPlan> {
-        let copy = self.unloaded_copies.pop_first()?;
-        Some(self.build_plan(Vec::new(), vec![copy]))
+    pub fn take_plan(&mut self, state: &State, ledger_time_ms: u64) -> Option<PrefetchPlan> {
+        let copies = vec![self.copies.pop_first()?];
+        let records_from_ms = ledger_time_ms.saturating_sub(state.config.record_age_ms);
+        Some(PrefetchPlan { copies, records_from_ms, ..PrefetchPlan::new(state) })
     }
 
-    fn build_plan(
-        &self,
-        accounts: Vec<(Partition, AccountId)>,
-        copies: Vec<(BucketId, Partition)>,
-    ) -> PrefetchPlan {
-        PrefetchPlan {
-            store: self.state.store.clone(),
-            height: self.get_height(),
-            evictable_height: self.state.get_evictable_height(),
-            accounts,
-            copies,
-            records_from_ms: self.get_ledger_time_ms().saturating_sub(self.state.config.record_age_ms),
-        }
-    }
-
-    /// Returns whether `partition` is the copy of `bucket` that this shard executes or applies deltas to.
-    fn is_current_copy(&self, bucket: BucketId, partition: Partition) -> bool {
-        let mut moves = self.shard_state.incoming_moves.iter();
-        self.state.is_active(bucket) && self.state.get_partition(bucket) == partition
-            || moves.any(|(id, state)| state.get_live_copy(*id) == Some((bucket, partition)))
-    }
-
-    fn visit_addressees(&self, bundle: &Bundle, visit: &mut impl FnMut(AccountId)) {
-        let Some(channel) = self.shard_state.channels.get(bundle.source().index()) else { return };
-        let segments = (bundle.run.first_sequence..bundle.run.end_sequence()).zip(&bundle.run.segments);
-        for (_, segment) in segments.filter(|(sequence, _)| channel.needs_segment(*sequence)) {
-            for message in parse_segment(segment).1 {
-                if let Message::Receipt(receipt) = message {
-                    visit(receipt.account);
-                }
-            }
-        }
-    }
-
-    /// Caches the rows that are certain to be up to date.
-    pub fn insert_prefetched(&mut self, rows: Prefetched) {
+    /// Caches the rows that are certain to be up to date, and queues an outdated copy again.
+    pub fn insert_prefetched(
+        &mut self,
+        state: &mut State,
+        destination: &MigrationDestination,
+        rows: Prefetched,
+    ) {
         for (bucket, copy) in rows.copies {
-            if !self.is_current_copy(bucket, copy.partition) {
+            let is_executed =
+                state.buckets.is_active(bucket) && state.buckets[bucket].partition == copy.partition;
+            if !is_executed && !destination.list_live_copies().any(|live| live == (bucket, copy.partition)) {
                 continue;
             }
-            if self.state.get_evictable_height() == rows.evictable_height {
-                self.state.insert_bucket_rows(bucket, copy);
+            if state.get_evictable_height() == rows.evictable_height {
+                state.insert_bucket_rows(bucket, copy);
             } else {
-                self.unloaded_copies.insert(bucket, copy.partition);
+                self.copies.insert(bucket, copy.partition);
             }
         }
         // An account written after the plan is still cached, and wins, unless its write became evictable.
-        if self.state.get_evictable_height() > rows.height {
+        if state.get_evictable_height() > rows.height {
             return;
         }
         for (id, account) in rows.accounts {
             let bucket = id.bucket();
-            if self.state.get_status_height(bucket) <= rows.height {
-                self.state.insert_stored_account(bucket, id, account.as_ref());
+            if state.buckets.get_status_height(bucket) <= rows.height {
+                state.accounts.insert_stored(&state.buckets, bucket, id, account.as_ref());
             }
         }
     }

@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, EventId, Operation, RequestKey, SeatChoice, ShardId, TicketId, TicketTerms};
+use crate::{
+    AccountId, Amount, EventId, Operation, RequestKey, SeatChoice, ShardId, TicketId, TicketTerms, Value,
+};
 
 /// Why a request was finally rejected. Every rejection is recorded and moves no value.
 #[derive(
@@ -155,6 +157,7 @@ pub enum ReceiptBody {
     Fee { amount: Amount },
 }
 
+#[deny(clippy::wildcard_enum_match_arm)]
 impl ReceiptBody {
     /// Returns the money in the receipt.
     pub fn get_amount(&self) -> Amount {
@@ -173,16 +176,37 @@ impl ReceiptBody {
         }
     }
 
-    /// Returns the tickets in the receipt.
-    pub fn list_tickets(&self) -> Vec<TicketId> {
-        let (event, seats) = match self {
+    /// Returns the event and the seats of the tickets in the receipt.
+    #[inline]
+    fn get_seats(&self) -> Option<(EventId, &[Seat])> {
+        match self {
             Self::Ticket { event, seat }
             | Self::RefundClaim { event, seat }
-            | Self::ReturnTicket { event, seat, .. } => (event, std::slice::from_ref(seat)),
-            Self::Delivery { event, seats, .. } => (event, seats.as_slice()),
-            _ => return Vec::new(),
-        };
-        seats.iter().map(|seat| TicketId { event: *event, seat: seat.number }).collect()
+            | Self::ReturnTicket { event, seat, .. } => Some((*event, std::slice::from_ref(seat))),
+            Self::Delivery { event, seats, .. } => Some((*event, seats)),
+            Self::Open { .. }
+            | Self::Credit { .. }
+            | Self::Order { .. }
+            | Self::Refund { .. }
+            | Self::Return { .. }
+            | Self::Royalty { .. }
+            | Self::Fee { .. } => None,
+        }
+    }
+
+    /// Returns the tickets in the receipt.
+    pub fn list_tickets(&self) -> Vec<TicketId> {
+        let Some((event, seats)) = self.get_seats() else { return Vec::new() };
+        seats.iter().map(|seat| TicketId { event, seat: seat.number }).collect()
+    }
+
+    /// Returns the money and the number of tickets in the receipt.
+    #[inline]
+    pub fn get_value(&self) -> Value {
+        Value {
+            money: self.get_amount(),
+            tickets: self.get_seats().map_or(0, |(_, seats)| seats.len() as u64),
+        }
     }
 }
 

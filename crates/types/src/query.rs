@@ -57,7 +57,12 @@ impl Query {
         const LARGE_QUERY_WEIGHT: usize = 32;
         match self {
             Self::Account(_) | Self::Record { .. } | Self::Ticket { .. } | Self::Header => 1,
-            _ => LARGE_QUERY_WEIGHT,
+            Self::Tickets { .. }
+            | Self::Event(_)
+            | Self::UnsoldSeats { .. }
+            | Self::Accounts { .. }
+            | Self::Ownership
+            | Self::Control => LARGE_QUERY_WEIGHT,
         }
     }
 

@@ -100,6 +100,7 @@ pub enum Operation {
     UnfreezeAccount,
 }
 
+#[deny(clippy::wildcard_enum_match_arm)]
 impl Operation {
     /// Returns the account of the second hop, if the operation has one.
     pub fn get_counterparty(&self) -> Option<AccountId> {
@@ -108,13 +109,33 @@ impl Operation {
             Self::Transfer { to, .. } | Self::TransferTicket { to, .. } => Some(*to),
             Self::Purchase { seller, .. } => Some(*seller),
             Self::RefundTicket { ticket } => Some(ticket.event.issuer),
-            _ => None,
+            Self::IssueTickets { .. }
+            | Self::ListTicket { .. }
+            | Self::CancelListing { .. }
+            | Self::RedeemTicket { .. }
+            | Self::CancelEvent { .. }
+            | Self::RotateKey { .. }
+            | Self::FreezeAccount
+            | Self::UnfreezeAccount => None,
         }
     }
 
     /// Returns whether the last hop is always on the sender's account, after a hop on the counterparty's.
     pub fn is_round_trip(&self) -> bool {
-        matches!(self, Self::Purchase { .. } | Self::RefundTicket { .. })
+        match self {
+            Self::Purchase { .. } | Self::RefundTicket { .. } => true,
+            Self::OpenAccount { .. }
+            | Self::Transfer { .. }
+            | Self::IssueTickets { .. }
+            | Self::ListTicket { .. }
+            | Self::CancelListing { .. }
+            | Self::TransferTicket { .. }
+            | Self::RedeemTicket { .. }
+            | Self::CancelEvent { .. }
+            | Self::RotateKey { .. }
+            | Self::FreezeAccount
+            | Self::UnfreezeAccount => false,
+        }
     }
 
     /// Returns whether the variable-size fields are within their limits. Other requests are never ordered.
@@ -126,7 +147,18 @@ impl Operation {
             Self::Purchase { seats: SeatChoice::Any(count), .. } => {
                 (1..=MAX_SEATS_PER_PURCHASE).contains(&usize::from(*count))
             }
-            _ => true,
+            Self::OpenAccount { .. }
+            | Self::Transfer { .. }
+            | Self::IssueTickets { .. }
+            | Self::ListTicket { .. }
+            | Self::CancelListing { .. }
+            | Self::TransferTicket { .. }
+            | Self::RedeemTicket { .. }
+            | Self::CancelEvent { .. }
+            | Self::RefundTicket { .. }
+            | Self::RotateKey { .. }
+            | Self::FreezeAccount
+            | Self::UnfreezeAccount => true,
         }
     }
 }

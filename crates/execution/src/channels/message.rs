@@ -1,10 +1,11 @@
 //! The contents of a segment: the sender's epoch, then messages, each after its length as four bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{BucketMove, Epoch, ManifestId, MoveId, Receipt, ValidatorSet, decode, encode_into};
-
-use crate::control::LoadReport;
-use crate::state::BucketSummary;
+use mojave_control::LoadReport;
+use mojave_state::BucketSummary;
+use mojave_types::{
+    AccountId, BucketMove, Epoch, ManifestId, MoveId, Receipt, ValidatorSet, decode, encode_into,
+};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -62,6 +63,14 @@ pub enum Message {
     ExportLost {
         id: MoveId,
     },
+}
+
+impl Message {
+    /// Returns the account that executing the message reads, if there is one.
+    #[inline]
+    pub fn get_addressee(&self) -> Option<AccountId> {
+        if let Self::Receipt(receipt) = self { Some(receipt.account) } else { None }
+    }
 }
 
 /// Appends `message` to `segment`, which it starts if that is empty. Returns the offset of the message.

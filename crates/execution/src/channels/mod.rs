@@ -1,137 +1,150 @@
 //! The exactly-once FIFO channels between shards. `docs/channels.md` explains the protocol.
 
+mod channel;
 mod message;
-mod receive;
-mod send;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Index;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::Digest;
-use mojave_types::{ChannelState, ShardId};
+use mojave_state::State;
+use mojave_types::{Bundle, ChannelState, Epoch, SegmentRun, ShardId};
 
+pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT};
 pub use self::message::{Message, parse_segment};
-use crate::Executor;
 
-/// The most unacknowledged segments in a channel's hash chain. It bounds a bundle's `later_digests` and the
-/// receiver's early window. Further segments wait outside the chain.
-pub const MAX_SEGMENTS_IN_FLIGHT: u64 = 1024;
+/// A commit takes segments from the early windows until they reach this size.
+const MAX_EARLY_BYTES_PER_COMMIT: usize = 4 << 20;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct SentSegment {
-    digest: Digest,
-    previous_head: Digest,
-    size_bytes: u32,
+/// The channels of one shard. They order and store segments, and leave their execution to the caller.
+pub struct Channels {
+    shard: ShardId,
+    /// The epoch of the messages being sent.
+    epoch: Epoch,
+    max_backlog_bytes: u64,
+    /// Indexed by shard.
+    peers: Vec<Channel>,
+    /// Control messages from this shard to itself. It is empty between commits.
+    local_messages: VecDeque<Message>,
+    /// The size of the segments that this commit took from the early windows.
+    early_segment_bytes: usize,
 }
 
-/// The replicated state of both channels with one peer. The segments themselves are rows.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Channel {
-    /// The segment being filled. It is empty between blocks.
-    #[borsh(skip)]
-    open_segment: Vec<u8>,
-    /// The number of closed segments, in the chain or waiting for it.
-    closed_count: u64,
-    acknowledged_count: u64,
-    /// The chain from `acknowledged_count` on.
-    in_flight: VecDeque<SentSegment>,
-    head: Digest,
-    /// The size of the closed, unacknowledged segments.
-    backlog_bytes: u64,
-    received_count: u64,
-    /// The sequence numbers of the stored segments that have not been executed.
-    early_sequences: BTreeSet<u64>,
+impl Index<ShardId> for Channels {
+    type Output = Channel;
+
+    #[inline]
+    fn index(&self, peer: ShardId) -> &Channel {
+        &self.peers[peer.index()]
+    }
 }
 
-impl Channel {
-    fn get_sent_count(&self) -> u64 {
-        self.acknowledged_count + self.in_flight.len() as u64
+impl Channels {
+    pub fn new(shard: ShardId, epoch: Epoch, max_backlog_bytes: u64, peers: Vec<Channel>) -> Self {
+        Self {
+            shard,
+            epoch,
+            max_backlog_bytes,
+            peers,
+            local_messages: VecDeque::new(),
+            early_segment_bytes: 0,
+        }
     }
 
-    pub fn get_state(&self, peer: ShardId) -> ChannelState {
-        ChannelState {
-            peer,
-            sent_count: self.get_sent_count(),
-            head: self.head,
-            received_count: self.received_count,
-        }
+    /// Returns the channels, indexed by shard.
+    pub fn as_slice(&self) -> &[Channel] {
+        &self.peers
+    }
+
+    fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.peers.len() as u16).map(ShardId)
+    }
+
+    /// Returns the leaves of `channels_root`.
+    pub fn list_states(&self) -> Vec<ChannelState> {
+        self.list_shards().map(|peer| self[peer].get_state(peer)).collect()
     }
 
     #[inline]
-    pub fn get_backlog_bytes(&self) -> u64 {
-        self.backlog_bytes + self.open_segment.len() as u64
-    }
-
-    pub fn get_closed_count(&self) -> u64 {
-        self.closed_count
-    }
-
-    pub fn get_acknowledged_count(&self) -> u64 {
-        self.acknowledged_count
-    }
-
-    fn can_release_segment(&self) -> bool {
-        self.get_sent_count() < self.closed_count && (self.in_flight.len() as u64) < MAX_SEGMENTS_IN_FLIGHT
-    }
-
-    fn has_executable_segment(&self) -> bool {
-        self.early_sequences.first() == Some(&self.received_count)
-    }
-
-    fn get_window_end(&self) -> u64 {
-        self.received_count + MAX_SEGMENTS_IN_FLIGHT
-    }
-
-    /// Returns whether segment `sequence` from the peer is in the window and neither executed nor stored.
-    pub fn needs_segment(&self, sequence: u64) -> bool {
-        (self.received_count..self.get_window_end()).contains(&sequence)
-            && !self.early_sequences.contains(&sequence)
-    }
-}
-
-/// What a relayer needs to know about both channels with one peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ChannelProgress {
-    pub sent_count: u64,
-    pub acknowledged_count: u64,
-    pub received_count: u64,
-    /// The first segment from the peer that is neither executed nor in the early window.
-    pub next_missing: u64,
-    /// Segments from this sequence number on are dropped.
-    pub window_end: u64,
-    /// The early window holds a segment after `next_missing`.
-    pub has_gap: bool,
-    /// The first such segment, or else `window_end`.
-    pub gap_end: u64,
-}
-
-impl Executor {
-    /// Returns zeros if `peer` is not in genesis.
-    pub fn get_channel_progress(&self, peer: ShardId) -> ChannelProgress {
-        let Some(channel) = self.shard_state.channels.get(peer.index()) else {
-            return ChannelProgress::default();
-        };
-        let stored = channel.early_sequences.iter().zip(channel.received_count..);
-        let consecutive_count = stored.take_while(|(sequence, expected)| *sequence == expected).count();
-        ChannelProgress {
-            sent_count: channel.get_sent_count(),
-            acknowledged_count: channel.acknowledged_count,
-            received_count: channel.received_count,
-            next_missing: channel.received_count + consecutive_count as u64,
-            window_end: channel.get_window_end(),
-            has_gap: consecutive_count < channel.early_sequences.len(),
-            gap_end: channel
-                .early_sequences
-                .iter()
-                .nth(consecutive_count)
-                .copied()
-                .unwrap_or(channel.get_window_end()),
-        }
+    pub fn is_congested(&self, peer: ShardId) -> bool {
+        self[peer].get_backlog_bytes() > self.max_backlog_bytes
     }
 
     /// Returns whether a per-block limit left segments to send or to execute.
-    pub(crate) fn has_channel_work(&self) -> bool {
-        let mut channels = self.shard_state.channels.iter();
-        channels.any(|channel| channel.can_release_segment() || channel.has_executable_segment())
+    pub fn has_work(&self) -> bool {
+        self.peers.iter().any(Channel::has_work)
+    }
+
+    pub fn start_commit(&mut self) {
+        self.early_segment_bytes = 0;
+    }
+
+    /// Sends `marker` as the first message of `epoch` on every channel. The block must have no messages yet.
+    pub fn start_epoch(&mut self, state: &mut State, epoch: Epoch, marker: &Message) {
+        self.epoch = epoch;
+        self.broadcast_message(state, marker);
+    }
+
+    /// Queues `message` for `destination`, which may be this shard unless it is a receipt.
+    #[inline]
+    pub fn send_message(&mut self, state: &mut State, destination: ShardId, message: Message) {
+        if destination == self.shard {
+            self.local_messages.push_back(message);
+        } else {
+            self.peers[destination.index()].send_message(state, destination, self.epoch, &message);
+        }
+    }
+
+    /// Queues `message` for every other shard.
+    pub fn broadcast_message(&mut self, state: &mut State, message: &Message) {
+        for peer in self.list_shards().filter(|peer| *peer != self.shard) {
+            self.peers[peer.index()].send_message(state, peer, self.epoch, message);
+        }
+    }
+
+    pub fn take_local_message(&mut self) -> Option<Message> {
+        self.local_messages.pop_front()
+    }
+
+    /// Ends the block, and returns the segments that it adds to each chain.
+    pub fn release_segments(&mut self, state: &mut State) -> Vec<(ShardId, SegmentRun)> {
+        let channels = self.list_shards().zip(&mut self.peers);
+        channels.filter_map(|(peer, channel)| Some((peer, channel.release_segments(state, peer)?))).collect()
+    }
+
+    /// Applies the acknowledgement in `bundle`. Returns false if the bundle is for no channel to this shard.
+    pub fn accept_bundle(&mut self, state: &mut State, bundle: &Bundle) -> bool {
+        let source = bundle.source();
+        let is_valid =
+            source != self.shard && source.index() < self.peers.len() && bundle.state.peer == self.shard;
+        if is_valid {
+            self.peers[source.index()].acknowledge_segments(state, source, bundle.state.received_count);
+        }
+        is_valid
+    }
+
+    /// Returns whether `segment` is the next to execute. It stores an early segment, and ignores a repeated one.
+    pub fn accept_segment(
+        &mut self,
+        state: &mut State,
+        source: ShardId,
+        sequence: u64,
+        segment: &[u8],
+    ) -> bool {
+        self.peers[source.index()].accept_segment(state, source, sequence, segment)
+    }
+
+    /// Returns the next segment to execute if it is stored and the commit's limit allows it.
+    pub fn take_early_segment(&mut self, state: &mut State, source: ShardId) -> Option<Vec<u8>> {
+        if self.early_segment_bytes >= MAX_EARLY_BYTES_PER_COMMIT {
+            return None;
+        }
+        let segment = self.peers[source.index()].take_early_segment(state, source)?;
+        self.early_segment_bytes += segment.len();
+        Some(segment)
+    }
+
+    /// Counts the next segment from `source` as executed, which acknowledges it.
+    pub fn finish_segment(&mut self, source: ShardId) {
+        self.peers[source.index()].finish_segment();
     }
 }

@@ -1,20 +1,18 @@
 //! The destination of a move: staging, deltas, parked receipts and activation.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_state::keys::{RowKey, decode_row};
+use mojave_state::{BucketSummary, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Receipt, ShardEvent, ValidatorIndex,
-    ValidatorSet, encode,
+    BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, Receipt,
+    ShardEvent, ValidatorIndex, ValidatorSet, encode,
 };
 
-use crate::Executor;
-use crate::channels::Message;
-use crate::ledger::get_receipt_value;
-use crate::state::BucketSummary;
-use crate::state::keys::{RowKey, decode_row};
-
-/// The most parked receipts that one commit applies.
-const MAX_PARKED_RECEIPTS_PER_COMMIT: u64 = 20_000;
+use crate::block_builder::BlockBuilder;
+use crate::channels::{Channels, Message};
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Phase {
@@ -28,8 +26,8 @@ enum Phase {
     Activated,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct IncomingMove {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct IncomingMove {
     route: BucketMove,
     manifest: ManifestId,
     exporters: ValidatorSet,
@@ -41,7 +39,7 @@ pub struct IncomingMove {
 }
 
 impl IncomingMove {
-    pub(super) fn get_task(&self, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
+    fn get_task(&self, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
         let is_required = self.phase == Phase::Ready;
         matches!(self.phase, Phase::Staging { .. } | Phase::Ready).then_some(MoveTask::Stage {
             id,
@@ -54,35 +52,67 @@ impl IncomingMove {
     }
 
     /// Returns the bucket and the partition of the copy from its first delta until its handoff.
-    pub fn get_live_copy(&self, id: MoveId) -> Option<(BucketId, Partition)> {
+    fn get_live_copy(&self, id: MoveId) -> Option<(BucketId, Partition)> {
         (self.phase == Phase::Live).then(|| (self.route.bucket, Partition::for_move(id)))
     }
 
-    pub(super) fn is_activated(&self) -> bool {
+    fn is_activated(&self) -> bool {
         self.phase == Phase::Activated
     }
 
     fn get_deadline_ms(&self) -> Option<u64> {
         match self.phase {
             Phase::Staging { deadline_ms } => deadline_ms,
-            _ => None,
+            Phase::Ready | Phase::Live | Phase::Activated => None,
         }
     }
 }
 
-impl Executor {
-    pub(crate) fn start_staging(
+/// The moves of buckets to this shard.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct MigrationDestination {
+    moves: BTreeMap<MoveId, IncomingMove>,
+    /// The copies that this commit made part of the state.
+    #[borsh(skip)]
+    new_copies: Vec<(BucketId, Partition)>,
+}
+
+impl MigrationDestination {
+    pub fn list_ids(&self) -> Vec<MoveId> {
+        self.moves.keys().copied().collect()
+    }
+
+    pub fn list_tasks(&self, validator: ValidatorIndex) -> impl Iterator<Item = MoveTask> {
+        self.moves.iter().filter_map(move |(id, incoming)| incoming.get_task(*id, validator))
+    }
+
+    /// Returns the copies that are part of the state although their bucket is not active yet.
+    pub fn list_live_copies(&self) -> impl Iterator<Item = (BucketId, Partition)> {
+        self.moves.iter().filter_map(|(id, incoming)| incoming.get_live_copy(*id))
+    }
+
+    pub fn take_new_copies(&mut self) -> Vec<(BucketId, Partition)> {
+        std::mem::take(&mut self.new_copies)
+    }
+
+    /// Returns whether a per-commit limit left parked receipts to apply.
+    pub fn has_work(&self) -> bool {
+        self.moves.values().any(IncomingMove::is_activated)
+    }
+
+    pub fn start_staging(
         &mut self,
+        state: &mut State,
         id: MoveId,
         route: BucketMove,
         manifest: ManifestId,
         exporters: ValidatorSet,
     ) {
-        if id < self.state.buckets[route.bucket.index()].min_move_id {
+        if id < state.buckets[route.bucket].min_move_id {
             return;
         }
-        self.discard_incoming_moves(route.bucket, id);
-        let state = IncomingMove {
+        self.discard_moves(state, route.bucket, id);
+        let incoming = IncomingMove {
             route,
             manifest,
             exporters,
@@ -91,113 +121,115 @@ impl Executor {
             parked_count: 0,
             applied_count: 0,
         };
-        self.shard_state.incoming_moves.insert(id, state);
+        self.moves.insert(id, incoming);
     }
 
     /// Discards the moves of `bucket` below `min_id`, which were aborted, and ignores their late messages.
     /// A bucket has one move at a time, so a newer move implies the abort even if that is still on its way.
-    pub(super) fn discard_incoming_moves(&mut self, bucket: BucketId, min_id: MoveId) {
-        let min_move_id = &mut self.state.buckets[bucket.index()].min_move_id;
-        *min_move_id = min_id.max(*min_move_id);
-        let moves =
-            self.shard_state.incoming_moves.extract_if(..min_id, |_, state| state.route.bucket == bucket);
-        for (id, _) in moves.collect::<Vec<_>>() {
-            self.state.discard_cached_bucket(bucket);
-            self.drop_partition(Partition::for_move(id));
+    pub fn discard_moves(&mut self, state: &mut State, bucket: BucketId, min_id: MoveId) {
+        state.buckets.raise_min_move_id(bucket, min_id);
+        let moves = self.moves.extract_if(..min_id, |_, incoming| incoming.route.bucket == bucket);
+        for (id, _) in moves {
+            state.discard_cached_bucket(bucket);
+            state.journal.drop_partition(Partition::for_move(id));
         }
     }
 
-    pub(super) fn count_staged_copy(&mut self, author: ValidatorIndex, id: MoveId) {
-        let ledger_time_ms = self.get_ledger_time_ms();
-        let grace_ms = self.get_parameters().staging_grace_ms;
-        let Some(state) = self.shard_state.incoming_moves.get_mut(&id) else { return };
-        let Phase::Staging { deadline_ms } = &mut state.phase else { return };
-        state.attesters.insert(author);
-        if state.attesters == self.network.committee_size.members() {
+    pub fn count_staged_copy(
+        &mut self,
+        network: &Network,
+        ledger_time_ms: u64,
+        author: ValidatorIndex,
+        id: MoveId,
+    ) {
+        let grace_ms = network.genesis.parameters.staging_grace_ms;
+        let Some(incoming) = self.moves.get_mut(&id) else { return };
+        let Phase::Staging { deadline_ms } = &mut incoming.phase else { return };
+        incoming.attesters.insert(author);
+        if incoming.attesters == network.committee_size.members() {
             *deadline_ms = Some(ledger_time_ms);
-        } else if state.attesters.len() >= self.network.committee_size.quorum() {
+        } else if incoming.attesters.len() >= network.committee_size.quorum() {
             deadline_ms.get_or_insert(ledger_time_ms.saturating_add(grace_ms));
         }
     }
 
-    pub(crate) fn get_staging_deadline_ms(&self) -> Option<u64> {
-        self.shard_state.incoming_moves.values().filter_map(IncomingMove::get_deadline_ms).min()
+    pub fn get_staging_deadline_ms(&self) -> Option<u64> {
+        self.moves.values().filter_map(IncomingMove::get_deadline_ms).min()
     }
 
     /// Moves on to `phase` and returns the route, unless the move was aborted.
-    fn enter_phase(&mut self, id: MoveId, phase: Phase) -> Option<BucketMove> {
-        let state = self.shard_state.incoming_moves.get_mut(&id)?;
-        let route = state.route;
-        if std::mem::replace(&mut state.phase, phase) == Phase::Ready {
+    fn enter_phase(&mut self, state: &mut State, id: MoveId, phase: Phase) -> Option<BucketMove> {
+        let incoming = self.moves.get_mut(&id)?;
+        let route = incoming.route;
+        if std::mem::replace(&mut incoming.phase, phase) == Phase::Ready {
             // A validator that can no longer download the copy needs a snapshot that contains it.
-            self.schedule_snapshot();
-            self.unloaded_copies.insert(route.bucket, Partition::for_move(id));
+            state.journal.request_snapshot();
+            self.new_copies.push((route.bucket, Partition::for_move(id)));
         }
         Some(route)
     }
 
-    pub(crate) fn apply_delta(&mut self, id: MoveId, suffix: &[u8], value: Option<Vec<u8>>) {
-        if let Some(route) = self.enter_phase(id, Phase::Live) {
-            self.state.apply_delta(route.bucket, RowKey::from_suffix(Partition::for_move(id), suffix), value);
+    pub fn apply_delta(&mut self, state: &mut State, id: MoveId, suffix: &[u8], value: Option<Vec<u8>>) {
+        if let Some(route) = self.enter_phase(state, id, Phase::Live) {
+            state.apply_delta(route.bucket, RowKey::from_suffix(Partition::for_move(id), suffix), value);
         }
     }
 
-    pub(crate) fn apply_handoff(&mut self, id: MoveId, summary: BucketSummary) {
-        let bucket = self.enter_phase(id, Phase::Activated).expect("a switched move is never aborted").bucket;
-        self.state.activate_bucket(bucket, Partition::for_move(id), summary);
-        let totals = &mut self.shard_state.header.totals;
+    pub fn apply_handoff(
+        &mut self,
+        state: &mut State,
+        block: &mut BlockBuilder,
+        parameters: &Parameters,
+        id: MoveId,
+        summary: BucketSummary,
+    ) {
+        let bucket =
+            self.enter_phase(state, id, Phase::Activated).expect("a switched move is never aborted").bucket;
+        state.activate_bucket(bucket, Partition::for_move(id), summary);
+        let totals = &mut block.header.totals;
         totals.received = totals.received.wrapping_add(summary.held);
-        let size_bytes = self.estimate_bucket_size(bucket);
-        self.block.events.push(ShardEvent::BucketActivated { id, bucket, size_bytes });
+        let size_bytes =
+            summary.estimate_size_bytes(block.header.ledger_time_ms, parameters.record_retention_ms);
+        block.events.push(ShardEvent::BucketActivated { id, bucket, size_bytes });
     }
 
     /// Keeps `receipt` until the handoff of move `id`.
-    pub(crate) fn park_receipt(&mut self, id: MoveId, receipt: &Receipt) {
-        let state = self.shard_state.incoming_moves.get_mut(&id).expect("a switched move is never aborted");
-        let key = RowKey::for_parked_receipt(id, state.parked_count);
-        state.parked_count += 1;
-        self.state.write_unversioned_row(key, Some(encode(receipt)));
-        let totals = &mut self.shard_state.header.totals;
-        totals.parked = totals.parked.wrapping_add(get_receipt_value(&receipt.body));
+    pub fn park_receipt(&mut self, state: &mut State, id: MoveId, receipt: &Receipt) {
+        let incoming = self.moves.get_mut(&id).expect("a switched move is never aborted");
+        let key = RowKey::for_parked_receipt(id, incoming.parked_count);
+        incoming.parked_count += 1;
+        state.write_unversioned_row(key, Some(encode(receipt)));
     }
 
-    /// Runs after the items of each commit.
-    pub(crate) fn advance_incoming_moves(&mut self) {
-        let ledger_time_ms = self.get_ledger_time_ms();
-        let mut remaining_count = MAX_PARKED_RECEIPTS_PER_COMMIT;
-        for id in self.shard_state.incoming_moves.keys().copied().collect::<Vec<_>>() {
-            let state = self.shard_state.incoming_moves.get_mut(&id).expect("the move was listed above");
-            let source = state.route.source;
-            if state.get_deadline_ms().is_some_and(|deadline_ms| ledger_time_ms >= deadline_ms) {
-                state.phase = Phase::Ready;
-                self.send_message(source, Message::Ready { id });
-            } else if state.is_activated() {
-                let indexes =
-                    state.applied_count..state.parked_count.min(state.applied_count + remaining_count);
-                remaining_count -= indexes.end - indexes.start;
-                state.applied_count = indexes.end;
-                let is_finished = state.applied_count == state.parked_count;
-                for index in indexes {
-                    self.apply_parked_receipt(RowKey::for_parked_receipt(id, index));
-                }
-                if is_finished {
-                    self.shard_state.incoming_moves.remove(&id);
-                    self.send_message(source, Message::Activated { id });
-                    if source != CONTROL_SHARD {
-                        self.send_message(CONTROL_SHARD, Message::Activated { id });
-                    }
-                }
+    /// Returns the next receipt that waited for the handoff of move `id`, once that is executed.
+    pub fn take_parked_receipt(&mut self, state: &mut State, id: MoveId) -> Option<Receipt> {
+        let incoming = self.moves.get_mut(&id)?;
+        (incoming.is_activated() && incoming.applied_count < incoming.parked_count).then(|| {
+            let row = state.take_unversioned_row(RowKey::for_parked_receipt(id, incoming.applied_count));
+            incoming.applied_count += 1;
+            decode_row(&row)
+        })
+    }
+
+    /// Runs for each move after the items and its parked receipts of each commit.
+    pub fn advance_move(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        ledger_time_ms: u64,
+        id: MoveId,
+    ) {
+        let Some(incoming) = self.moves.get_mut(&id) else { return };
+        let source = incoming.route.source;
+        if incoming.get_deadline_ms().is_some_and(|deadline_ms| ledger_time_ms >= deadline_ms) {
+            incoming.phase = Phase::Ready;
+            channels.send_message(state, source, Message::Ready { id });
+        } else if incoming.is_activated() && incoming.applied_count == incoming.parked_count {
+            self.moves.remove(&id);
+            channels.send_message(state, source, Message::Activated { id });
+            if source != CONTROL_SHARD {
+                channels.send_message(state, CONTROL_SHARD, Message::Activated { id });
             }
         }
-    }
-
-    fn apply_parked_receipt(&mut self, key: RowKey) {
-        let row =
-            self.state.get_unversioned_row(key).expect("a parked receipt is stored until it is applied");
-        self.state.write_unversioned_row(key, None);
-        let receipt: Receipt = decode_row(&row);
-        let totals = &mut self.shard_state.header.totals;
-        totals.parked = totals.parked.wrapping_sub(get_receipt_value(&receipt.body));
-        self.route_receipt(receipt);
     }
 }

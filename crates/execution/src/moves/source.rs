@@ -3,17 +3,16 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_state::keys::{BALANCE_TABLE, RowKey, get_backlog_partition, parse_partition};
+use mojave_state::planted_bugs::{self, PlantedBug};
+use mojave_state::{BucketSummary, BucketTable, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BucketMove, CONTROL_SHARD, Height, ManifestId, MoveId, MoveTask, ValidatorIndex, ValidatorSet, decode,
-    encode,
+    BlockHeader, BucketMove, CONTROL_SHARD, CommitteeSize, Height, ManifestId, MoveId, MoveTask, Parameters,
+    ValidatorIndex, ValidatorSet, decode, encode,
 };
 
-use crate::Executor;
-use crate::channels::Message;
-use crate::planted_bugs::{self, PlantedBug};
-use crate::state::BucketSummary;
-use crate::state::keys::{BALANCE_TABLE, RowKey, get_backlog_partition, parse_partition};
+use crate::channels::{Channels, Message};
 
 /// The backlog rows that one commit sends for all moves together, besides making up for new ones.
 const MAX_BACKLOG_BYTES_PER_COMMIT: usize = 512 << 10;
@@ -44,8 +43,8 @@ enum Phase {
     HandedOff,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct OutgoingMove {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct OutgoingMove {
     route: BucketMove,
     partition: Partition,
     phase: Phase,
@@ -61,7 +60,7 @@ pub struct OutgoingMove {
 }
 
 impl OutgoingMove {
-    pub(super) fn get_task(&self, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
+    fn get_task(&self, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
         (self.phase != Phase::Prepared).then_some(MoveTask::Export {
             id,
             destination: self.route.destination,
@@ -76,27 +75,61 @@ impl OutgoingMove {
         matches!(self.phase, Phase::Copying | Phase::CatchingUp { .. })
     }
 
-    pub(super) fn list_partitions(&self, id: MoveId) -> impl Iterator<Item = Partition> {
+    fn list_partitions(&self, id: MoveId) -> impl Iterator<Item = Partition> {
         self.has_backlog().then(|| get_backlog_partition(id)).into_iter().chain([self.partition])
     }
 
     fn belongs_in_backlog(&self, suffix: &[u8]) -> bool {
-        match &self.phase {
-            Phase::CatchingUp { cursor: Some(cursor) } => suffix > cursor.as_slice(),
-            _ => self.has_backlog(),
+        if let Phase::CatchingUp { cursor: Some(cursor) } = &self.phase {
+            suffix > cursor.as_slice()
+        } else {
+            self.has_backlog()
         }
+    }
+
+    fn can_send_backlog(&self, channels: &Channels, parameters: &Parameters) -> bool {
+        let limit_bytes = MAX_CHANNEL_BYTES_FOR_BACKLOG.min(parameters.max_channel_backlog_bytes / 4);
+        matches!(self.phase, Phase::CatchingUp { .. })
+            && channels[self.route.destination].get_backlog_bytes() <= limit_bytes
+    }
+
+    /// Returns whether the planted bug has kept the handed-off bucket active until the end of this commit.
+    fn is_cut_late(&self, buckets: &BucketTable) -> bool {
+        planted_bugs::is_selected(PlantedBug::CutOffByOneBlock)
+            && buckets.is_active(self.route.bucket)
+            && buckets[self.route.bucket].partition == self.partition
     }
 }
 
-impl Executor {
-    pub(crate) fn prepare_move(&mut self, id: MoveId, route: BucketMove) {
+/// The moves of buckets from this shard.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct MigrationSource {
+    moves: BTreeMap<MoveId, OutgoingMove>,
+}
+
+impl MigrationSource {
+    pub fn list_tasks(&self, validator: ValidatorIndex) -> impl Iterator<Item = MoveTask> {
+        self.moves.iter().filter_map(move |(id, outgoing)| outgoing.get_task(*id, validator))
+    }
+
+    /// Returns the partitions that the moves keep in the state, whether or not their bucket is active.
+    pub fn list_partitions(&self) -> impl Iterator<Item = Partition> {
+        self.moves.iter().flat_map(|(id, outgoing)| outgoing.list_partitions(*id))
+    }
+
+    /// Returns whether a per-commit limit left deltas to send.
+    pub fn has_work(&self, channels: &Channels, parameters: &Parameters) -> bool {
+        self.moves.values().any(|outgoing| outgoing.can_send_backlog(channels, parameters))
+    }
+
+    pub fn prepare_move(&mut self, state: &State, id: MoveId, route: BucketMove) {
         // The control state starts a move only after the previous one's activation.
-        if !self.state.is_active(route.bucket) {
+        if !state.buckets.is_active(route.bucket) {
             return;
         }
-        let state = OutgoingMove {
+        let outgoing = OutgoingMove {
             route,
-            partition: self.state.get_partition(route.bucket),
+            partition: state.buckets[route.bucket].partition,
             phase: Phase::Prepared,
             snapshot_height: Height(0),
             attesters: ValidatorSet::default(),
@@ -104,67 +137,83 @@ impl Executor {
             loss_reporters: ValidatorSet::default(),
             new_backlog_bytes: 0,
         };
-        self.shard_state.outgoing_moves.insert(id, state);
+        self.moves.insert(id, outgoing);
     }
 
-    /// Binds the moves that this commit prepared to its last block. Returns whether there are any.
-    pub(crate) fn start_exports(&mut self) -> bool {
-        let height = self.get_height();
+    /// Binds the moves that this commit prepared to its last block, at `height`. Returns whether there are any.
+    pub fn start_exports(&mut self, height: Height) -> bool {
         let mut has_started = false;
-        for state in
-            self.shard_state.outgoing_moves.values_mut().filter(|state| state.phase == Phase::Prepared)
-        {
-            (state.phase, state.snapshot_height) = (Phase::Copying, height);
+        for outgoing in self.moves.values_mut().filter(|outgoing| outgoing.phase == Phase::Prepared) {
+            (outgoing.phase, outgoing.snapshot_height) = (Phase::Copying, height);
             has_started = true;
         }
         has_started
     }
 
-    pub(super) fn count_export(&mut self, author: ValidatorIndex, id: MoveId, manifest: ManifestId) {
-        let Some(state) = self.shard_state.outgoing_moves.get_mut(&id) else { return };
-        let Some(exporters) = &mut state.exporters else { return };
-        if !state.attesters.insert(author) {
+    pub fn count_export(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        committee_size: CommitteeSize,
+        author: ValidatorIndex,
+        id: MoveId,
+        manifest: ManifestId,
+    ) {
+        let Some(outgoing) = self.moves.get_mut(&id) else { return };
+        let Some(exporters) = &mut outgoing.exporters else { return };
+        if !outgoing.attesters.insert(author) {
             return;
         }
         let exporters = exporters.entry(manifest).or_default();
         exporters.insert(author);
-        if exporters.len() >= self.network.committee_size.weak_quorum() {
-            let (route, exporters) = (state.route, *exporters);
-            state.exporters = None;
-            self.send_message(route.destination, Message::Manifest { id, route, manifest, exporters });
+        if exporters.len() >= committee_size.weak_quorum() {
+            let (route, exporters) = (outgoing.route, *exporters);
+            outgoing.exporters = None;
+            channels.send_message(
+                state,
+                route.destination,
+                Message::Manifest { id, route, manifest, exporters },
+            );
         }
     }
 
     /// Asks for an abort once f+1 validators have lost the snapshot. With fewer, f+1 correct ones still have it.
-    pub(super) fn count_lost_export(&mut self, author: ValidatorIndex, id: MoveId) {
-        if let Some(state) = self.shard_state.outgoing_moves.get_mut(&id)
-            && state.phase == Phase::Copying
-            && state.loss_reporters.insert(author)
-            && state.loss_reporters.len() == self.network.committee_size.weak_quorum()
+    pub fn count_lost_export(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        committee_size: CommitteeSize,
+        author: ValidatorIndex,
+        id: MoveId,
+    ) {
+        if let Some(outgoing) = self.moves.get_mut(&id)
+            && outgoing.phase == Phase::Copying
+            && outgoing.loss_reporters.insert(author)
+            && outgoing.loss_reporters.len() == committee_size.weak_quorum()
         {
-            self.send_message(CONTROL_SHARD, Message::ExportLost { id });
+            channels.send_message(state, CONTROL_SHARD, Message::ExportLost { id });
         }
     }
 
-    pub(crate) fn start_catch_up(&mut self, id: MoveId) {
-        if let Some(state) = self.shard_state.outgoing_moves.get_mut(&id)
-            && state.phase == Phase::Copying
+    pub fn start_catch_up(&mut self, id: MoveId) {
+        if let Some(outgoing) = self.moves.get_mut(&id)
+            && outgoing.phase == Phase::Copying
         {
-            state.phase = Phase::CatchingUp { cursor: None };
+            outgoing.phase = Phase::CatchingUp { cursor: None };
         }
     }
 
     /// Sends the last value of each row of a moving bucket written since the previous call, or adds it to the backlog.
-    pub(crate) fn capture_changed_rows(&mut self) {
-        let moves_by_partition: BTreeMap<Partition, MoveId> = (self.shard_state.outgoing_moves.iter())
-            .filter(|(_, state)| !matches!(state.phase, Phase::Prepared | Phase::HandedOff))
-            .map(|(id, state)| (state.partition, *id))
+    pub fn capture_changed_rows(&mut self, state: &mut State, channels: &mut Channels) {
+        let moves_by_partition: BTreeMap<Partition, MoveId> = (self.moves.iter())
+            .filter(|(_, outgoing)| !matches!(outgoing.phase, Phase::Prepared | Phase::HandedOff))
+            .map(|(id, outgoing)| (outgoing.partition, *id))
             .collect();
         if moves_by_partition.is_empty() {
             return;
         }
         let mut changed_rows = BTreeMap::new();
-        self.state.write_log.visit_new_writes(|key, value| {
+        state.journal.write_log.visit_new_writes(|key, value| {
             if let Some(id) = moves_by_partition.get(&parse_partition(key)) {
                 changed_rows.insert(RowKey::from_bytes(key), (*id, value.map(<[u8]>::to_vec)));
             }
@@ -172,61 +221,61 @@ impl Executor {
         let balance_rows: Vec<_> =
             changed_rows.extract_if(.., |key, _| key.get_table() == BALANCE_TABLE).collect();
         for (balance_key, (id, _)) in balance_rows {
-            let (key, value) = self.state.expand_balance_row(&balance_key);
+            let (key, value) = state.accounts.expand_balance_row(&balance_key);
             changed_rows.insert(key, (id, Some(value)));
         }
         for (key, (id, value)) in changed_rows {
-            let state = self.shard_state.outgoing_moves.get_mut(&id).expect("the move was listed above");
+            let outgoing = self.moves.get_mut(&id).expect("the move was listed above");
             let suffix = key.get_suffix();
-            if state.belongs_in_backlog(suffix) {
+            if outgoing.belongs_in_backlog(suffix) {
                 let row = encode(&value);
-                state.new_backlog_bytes += suffix.len() + row.len();
-                self.state.write_unversioned_row(RowKey::for_backlog(id, suffix), Some(row));
+                outgoing.new_backlog_bytes += suffix.len() + row.len();
+                state.write_unversioned_row(RowKey::for_backlog(id, suffix), Some(row));
             } else {
-                let destination = state.route.destination;
-                self.send_message(destination, Message::Delta { id, suffix: suffix.to_vec(), value });
+                let destination = outgoing.route.destination;
+                channels.send_message(
+                    state,
+                    destination,
+                    Message::Delta { id, suffix: suffix.to_vec(), value },
+                );
             }
         }
     }
 
-    pub(super) fn can_send_backlog(&self, state: &OutgoingMove) -> bool {
-        let limit_bytes =
-            MAX_CHANNEL_BYTES_FOR_BACKLOG.min(self.get_parameters().max_channel_backlog_bytes / 4);
-        matches!(state.phase, Phase::CatchingUp { .. })
-            && self.shard_state.channels[state.route.destination.index()].get_backlog_bytes() <= limit_bytes
-    }
-
     /// Runs after the last write to a bucket in each commit.
-    pub(crate) fn advance_outgoing_moves(&mut self) {
-        self.capture_changed_rows();
+    pub fn advance_moves(&mut self, state: &mut State, channels: &mut Channels, parameters: &Parameters) {
+        self.capture_changed_rows(state, channels);
         let mut budget_bytes = MAX_BACKLOG_BYTES_PER_COMMIT;
-        for id in self.shard_state.outgoing_moves.keys().copied().collect::<Vec<_>>() {
-            let mut state = self.shard_state.outgoing_moves.remove(&id).expect("the move was listed above");
-            let new_bytes = std::mem::take(&mut state.new_backlog_bytes);
-            if let Phase::CatchingUp { cursor } = &state.phase {
-                let share_bytes = if self.can_send_backlog(&state) { budget_bytes } else { 0 };
+        for id in self.moves.keys().copied().collect::<Vec<_>>() {
+            let mut outgoing = self.moves.remove(&id).expect("the move was listed above");
+            let new_bytes = std::mem::take(&mut outgoing.new_backlog_bytes);
+            if let Phase::CatchingUp { cursor } = &outgoing.phase {
+                let share_bytes =
+                    if outgoing.can_send_backlog(channels, parameters) { budget_bytes } else { 0 };
                 let max_bytes = new_bytes + share_bytes.max(MIN_BACKLOG_BYTES_PER_COMMIT);
                 let sent_bytes;
-                (state.phase, sent_bytes) = self.send_backlog(id, state.route, cursor.as_deref(), max_bytes);
+                (outgoing.phase, sent_bytes) =
+                    Self::send_backlog(state, channels, id, outgoing.route, cursor.as_deref(), max_bytes);
                 budget_bytes = budget_bytes.saturating_sub(sent_bytes.saturating_sub(new_bytes));
             }
-            let channel = &self.shard_state.channels[state.route.destination.index()];
-            if let Phase::Draining { segment_count } = state.phase
+            let channel = &channels[outgoing.route.destination];
+            if let Phase::Draining { segment_count } = outgoing.phase
                 && channel.get_acknowledged_count() >= segment_count
             {
-                state.phase = Phase::CaughtUp;
-                self.send_message(CONTROL_SHARD, Message::CaughtUp { id });
+                outgoing.phase = Phase::CaughtUp;
+                channels.send_message(state, CONTROL_SHARD, Message::CaughtUp { id });
             }
-            if state.phase == Phase::HandedOff && self.is_cut_late(&state) {
-                self.state.deactivate_bucket(state.route.bucket);
+            if outgoing.phase == Phase::HandedOff && outgoing.is_cut_late(&state.buckets) {
+                state.deactivate_bucket(outgoing.route.bucket);
             }
-            self.shard_state.outgoing_moves.insert(id, state);
+            self.moves.insert(id, outgoing);
         }
     }
 
     /// Sends about `max_bytes` of the backlog after `cursor`. Returns the next phase and the size sent.
     fn send_backlog(
-        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
         id: MoveId,
         route: BucketMove,
         cursor: Option<&[u8]>,
@@ -235,7 +284,7 @@ impl Executor {
         let prefix = RowKey::for_backlog(id, &[]);
         let start = cursor.map_or(prefix, |cursor| RowKey::for_backlog(id, cursor).get_successor());
         let (mut rows, mut sent_bytes) = (Vec::new(), 0);
-        self.state.scan_rows(start, prefix.get_prefix_end(), |key, row| {
+        state.rows.scan(start, prefix.get_prefix_end(), |key, row| {
             sent_bytes += key.get_fields().len() + row.len();
             rows.push((key.get_fields().to_vec(), decode(row).expect("a backlog row is an optional value")));
             sent_bytes < max_bytes
@@ -243,50 +292,54 @@ impl Executor {
         let phase = if sent_bytes >= max_bytes {
             Phase::CatchingUp { cursor: rows.last().map(|(suffix, _)| suffix.clone()) }
         } else {
-            self.drop_partition(get_backlog_partition(id));
-            let channel = &self.shard_state.channels[route.destination.index()];
+            state.journal.drop_partition(get_backlog_partition(id));
+            let channel = &channels[route.destination];
             let needs_drain = cursor.is_some() && channel.get_backlog_bytes() > MAX_UNDRAINED_CHANNEL_BYTES;
             Phase::Draining { segment_count: if needs_drain { channel.get_closed_count() } else { 0 } }
         };
         for (suffix, value) in rows {
-            self.send_message(route.destination, Message::Delta { id, suffix, value });
+            channels.send_message(state, route.destination, Message::Delta { id, suffix, value });
         }
         (phase, sent_bytes)
     }
 
     /// Stops executing the bucket. The block that ended at the cut has sent the last deltas.
-    pub(super) fn hand_off_bucket(&mut self, id: MoveId) {
-        let state = self.shard_state.outgoing_moves.get_mut(&id).expect("only a caught-up move is switched");
-        state.phase = Phase::HandedOff;
-        let route = state.route;
+    pub fn hand_off_bucket(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        parameters: &Parameters,
+        header: &mut BlockHeader,
+        id: MoveId,
+    ) {
+        let outgoing = self.moves.get_mut(&id).expect("only a caught-up move is switched");
+        outgoing.phase = Phase::HandedOff;
+        let route = outgoing.route;
         let summary = BucketSummary {
-            watermark_ms: self.get_watermark_ms(route.bucket, self.get_ledger_time_ms()),
-            ..self.state.buckets[route.bucket.index()].summary
+            watermark_ms: state.buckets.get_watermark_ms(
+                route.bucket,
+                header.ledger_time_ms,
+                parameters.record_retention_ms,
+            ),
+            ..state.buckets[route.bucket].summary
         };
         if !planted_bugs::is_selected(PlantedBug::CutOffByOneBlock) {
-            self.state.deactivate_bucket(route.bucket);
+            state.deactivate_bucket(route.bucket);
         }
-        let totals = &mut self.shard_state.header.totals;
+        let totals = &mut header.totals;
         totals.sent = totals.sent.wrapping_add(summary.held);
-        self.send_message(route.destination, Message::Handoff { id, summary });
+        channels.send_message(state, route.destination, Message::Handoff { id, summary });
     }
 
-    /// Returns whether the planted bug has kept a handed-off bucket active until the end of this commit.
-    fn is_cut_late(&self, state: &OutgoingMove) -> bool {
-        planted_bugs::is_selected(PlantedBug::CutOffByOneBlock)
-            && self.state.is_active(state.route.bucket)
-            && self.state.get_partition(state.route.bucket) == state.partition
-    }
-
-    pub(crate) fn finish_outgoing_move(&mut self, id: MoveId) {
-        if let Some(state) = self.shard_state.outgoing_moves.remove(&id) {
-            self.drop_partition(state.partition);
+    pub fn finish_move(&mut self, state: &mut State, id: MoveId) {
+        if let Some(outgoing) = self.moves.remove(&id) {
+            state.journal.drop_partition(outgoing.partition);
         }
     }
 
-    pub(super) fn abort_outgoing_move(&mut self, id: MoveId) {
-        if self.shard_state.outgoing_moves.remove(&id).is_some_and(|state| state.has_backlog()) {
-            self.drop_partition(get_backlog_partition(id));
+    pub fn abort_move(&mut self, state: &mut State, id: MoveId) {
+        if self.moves.remove(&id).is_some_and(|outgoing| outgoing.has_backlog()) {
+            state.journal.drop_partition(get_backlog_partition(id));
         }
     }
 }

@@ -1,0 +1,237 @@
+//! The replicated control state and its transitions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{
+    BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, Epoch, MoveId, MovePhase, MoveStatus,
+    Network, Ownership, PlanAction, PlanVerdict, ShardEvent, ShardId, SignedPlan,
+};
+
+use crate::plan_check::check_plan;
+use crate::verdict_history::VerdictHistory;
+
+/// A shard's loads count as 0 once this many report intervals have passed without a report.
+const REPORT_LIFETIME_INTERVALS: u64 = 8;
+/// For this many report intervals after a move, a report may cover time before the bucket's activation.
+const PARTIAL_REPORT_INTERVALS: u64 = 4;
+
+/// What the control shard must do after a transition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ControlEffect {
+    /// Tell the source and the destination to start the move.
+    Prepare {
+        id: MoveId,
+        route: BucketMove,
+    },
+    /// Tell the source and the destination to discard the move.
+    Abort {
+        id: MoveId,
+        route: BucketMove,
+    },
+    /// Start `epoch`, in which the destinations own the buckets.
+    Switch {
+        epoch: Epoch,
+        moves: Vec<(MoveId, BucketMove)>,
+    },
+    Event(ShardEvent),
+}
+
+/// One shard's loads over one interval. A bucket that is left out has no cost and an unchanged size.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoadReport {
+    pub buckets: Vec<(BucketId, BucketLoad)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ControlState {
+    cooldown_ms: u64,
+    report_interval_ms: u64,
+    ownership: Ownership,
+    next_plan_number: u64,
+    next_move_id: MoveId,
+    is_planner_paused: bool,
+    /// Indexed by bucket.
+    loads: Vec<BucketLoad>,
+    /// The ledger time of the newest report, indexed by shard.
+    reported_at_ms: Vec<u64>,
+    /// In ascending order of id.
+    moves: Vec<MoveStatus>,
+    pinned: BTreeSet<BucketId>,
+    /// The ledger time at which each bucket's last move was activated or aborted.
+    move_ended_at_ms: BTreeMap<BucketId, u64>,
+    verdicts: VerdictHistory,
+}
+
+impl ControlState {
+    pub fn new(network: &Network) -> Self {
+        let parameters = &network.genesis.parameters;
+        Self {
+            cooldown_ms: parameters.move_cooldown_ms,
+            report_interval_ms: parameters.load_report_interval_ms,
+            ownership: Ownership::for_genesis(network.shard_count()),
+            next_plan_number: 0,
+            next_move_id: MoveId(0),
+            is_planner_paused: false,
+            loads: vec![BucketLoad::default(); BUCKET_COUNT],
+            reported_at_ms: vec![0; network.shard_count()],
+            moves: Vec::new(),
+            pinned: BTreeSet::new(),
+            move_ended_at_ms: BTreeMap::new(),
+            verdicts: VerdictHistory::default(),
+        }
+    }
+
+    /// Decides a plan whose signature is valid. A plan from a key that is not in genesis, and a plan whose
+    /// verdict is in the history, change nothing.
+    pub fn apply_plan(
+        &mut self,
+        network: &Network,
+        signed: &SignedPlan,
+        ledger_time_ms: u64,
+        effects: &mut Vec<ControlEffect>,
+    ) {
+        let is_from_operator = signed.public_key == network.genesis.operator_key;
+        let digest = signed.plan.compute_digest();
+        if !(is_from_operator || signed.public_key == network.genesis.planner_key)
+            || self.verdicts.contains(&digest, is_from_operator)
+        {
+            return;
+        }
+        let view = self.build_view(ledger_time_ms);
+        let rejection = check_plan(network, &view, &signed.plan, is_from_operator).err();
+
+        let mut plan = signed.plan.clone();
+        if let PlanAction::Move(routes) = &mut plan.action {
+            // Only a rejected plan can be longer. This bounds the size of the history.
+            routes.truncate(network.genesis.parameters.max_concurrent_moves as usize);
+        }
+        let verdict = PlanVerdict { digest, plan, is_from_operator, ledger_time_ms, rejection };
+        effects.push(ControlEffect::Event(ShardEvent::PlanDecided(verdict.clone())));
+        self.verdicts.push(verdict);
+        if rejection.is_none() {
+            self.next_plan_number += 1;
+            self.apply_action(&signed.plan.action, ledger_time_ms, effects);
+        }
+    }
+
+    fn apply_action(&mut self, action: &PlanAction, ledger_time_ms: u64, effects: &mut Vec<ControlEffect>) {
+        match *action {
+            PlanAction::Move(ref routes) => {
+                for &route in routes {
+                    let id = self.next_move_id;
+                    self.next_move_id.0 += 1;
+                    self.moves.push(MoveStatus {
+                        id,
+                        route,
+                        phase: MovePhase::Copying,
+                        started_at_ms: ledger_time_ms,
+                    });
+                    effects.push(ControlEffect::Prepare { id, route });
+                    effects.push(ControlEffect::Event(ShardEvent::MoveStarted { id, route }));
+                }
+            }
+            PlanAction::Abort(id) => self.abort_move(id, ledger_time_ms, effects),
+            PlanAction::Pin { bucket, is_pinned: true } => _ = self.pinned.insert(bucket),
+            PlanAction::Pin { bucket, is_pinned: false } => _ = self.pinned.remove(&bucket),
+            PlanAction::PausePlanner { is_paused } => self.is_planner_paused = is_paused,
+        }
+    }
+
+    /// Aborts the move unless it is unknown, finished or switched.
+    pub fn abort_move(&mut self, id: MoveId, ledger_time_ms: u64, effects: &mut Vec<ControlEffect>) {
+        if self.moves.iter().any(|status| status.id == id && status.phase != MovePhase::Switched)
+            && let Some(route) = self.end_move(id, ledger_time_ms)
+        {
+            effects.push(ControlEffect::Abort { id, route });
+            effects.push(ControlEffect::Event(ShardEvent::MoveAborted { id }));
+        }
+    }
+
+    fn end_move(&mut self, id: MoveId, ledger_time_ms: u64) -> Option<BucketMove> {
+        let index = self.moves.iter().position(|status| status.id == id)?;
+        let route = self.moves.remove(index).route;
+        self.move_ended_at_ms.insert(route.bucket, ledger_time_ms);
+        Some(route)
+    }
+
+    /// Replaces the loads of the buckets that `shard` owns. A bucket that has just moved keeps the cost that its
+    /// source reported, because the destination has not yet measured it for a whole interval.
+    pub fn apply_load_report(&mut self, shard: ShardId, report: LoadReport, ledger_time_ms: u64) {
+        let Some(reported_at_ms) = self.reported_at_ms.get_mut(shard.index()) else { return };
+        *reported_at_ms = ledger_time_ms;
+
+        let mut is_measured: Vec<bool> = self.ownership.owners.iter().map(|owner| *owner == shard).collect();
+        for status in self.moves.iter().filter(|status| status.phase == MovePhase::Switched) {
+            is_measured[status.route.bucket.index()] = false;
+        }
+        let partial_ms = self.report_interval_ms.saturating_mul(PARTIAL_REPORT_INTERVALS);
+        for (bucket, ended_at_ms) in &self.move_ended_at_ms {
+            is_measured[bucket.index()] &= ledger_time_ms >= ended_at_ms.saturating_add(partial_ms);
+        }
+        for (load, _) in self.loads.iter_mut().zip(&is_measured).filter(|(_, is_measured)| **is_measured) {
+            load.cost_per_s = 0;
+        }
+        for (bucket, load) in report.buckets {
+            if is_measured.get(bucket.index()) == Some(&true) {
+                self.loads[bucket.index()] = load;
+            }
+        }
+    }
+
+    /// Marks the move for the next switch. An unknown or finished `id` is ignored.
+    pub fn apply_caught_up(&mut self, id: MoveId) {
+        let is_copying = |status: &&mut MoveStatus| status.id == id && status.phase == MovePhase::Copying;
+        if let Some(status) = self.moves.iter_mut().find(is_copying) {
+            status.phase = MovePhase::CaughtUp;
+        }
+    }
+
+    /// Ends a switched move and starts its bucket's cooldown. Any other `id` is ignored.
+    pub fn apply_activated(&mut self, id: MoveId, ledger_time_ms: u64) {
+        if self.moves.iter().any(|status| status.id == id && status.phase == MovePhase::Switched) {
+            self.end_move(id, ledger_time_ms);
+        }
+    }
+
+    /// Starts one epoch with all moves that have caught up, if there are any.
+    pub fn end_block(&mut self, ledger_time_ms: u64, effects: &mut Vec<ControlEffect>) {
+        let retention_ms =
+            self.cooldown_ms.max(self.report_interval_ms.saturating_mul(PARTIAL_REPORT_INTERVALS));
+        self.move_ended_at_ms
+            .retain(|_, ended_at_ms| ledger_time_ms < ended_at_ms.saturating_add(retention_ms));
+
+        let mut moves = Vec::new();
+        for status in self.moves.iter_mut().filter(|status| status.phase == MovePhase::CaughtUp) {
+            status.phase = MovePhase::Switched;
+            self.ownership.owners[status.route.bucket.index()] = status.route.destination;
+            moves.push((status.id, status.route));
+        }
+        if !moves.is_empty() {
+            self.ownership.epoch += 1;
+            effects.push(ControlEffect::Switch { epoch: self.ownership.epoch, moves });
+        }
+    }
+
+    pub fn build_view(&self, ledger_time_ms: u64) -> ControlView {
+        let lifetime_ms = self.report_interval_ms.saturating_mul(REPORT_LIFETIME_INTERVALS);
+        let loads = self.loads.iter().zip(&self.ownership.owners).map(|(load, owner)| {
+            let is_outdated = ledger_time_ms > self.reported_at_ms[owner.index()].saturating_add(lifetime_ms);
+            if is_outdated { BucketLoad { cost_per_s: 0, ..*load } } else { *load }
+        });
+        let cooling_down = (self.move_ended_at_ms.iter())
+            .map(|(bucket, ended_at_ms)| (*bucket, ended_at_ms.saturating_add(self.cooldown_ms)))
+            .filter(|(_, until_ms)| ledger_time_ms < *until_ms);
+        ControlView {
+            ledger_time_ms,
+            ownership: self.ownership.clone(),
+            next_plan_number: self.next_plan_number,
+            is_planner_paused: self.is_planner_paused,
+            loads: loads.collect(),
+            moves: self.moves.clone(),
+            pinned: self.pinned.iter().copied().collect(),
+            cooling_down: cooling_down.collect(),
+            verdicts: self.verdicts.to_vec(),
+        }
+    }
+}

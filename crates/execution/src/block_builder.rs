@@ -1,0 +1,65 @@
+//! The block being executed, and the chain of headers.
+
+use mojave_crypto::{Digest, MerkleTree, hash_leaf};
+use mojave_state::State;
+use mojave_types::{BlockHeader, Height, ShardEvent, encode, hash_events};
+
+use crate::block::{EntryList, ExecutedBlock, RefusedItem};
+use crate::channels::Channels;
+
+pub struct BlockBuilder {
+    /// The epoch, time, eligibility and totals are those of the open block, and the rest is of the previous one.
+    pub header: BlockHeader,
+    pub entries: EntryList,
+    pub events: Vec<ShardEvent>,
+    pub refusals: Vec<RefusedItem>,
+    finished_header: BlockHeader,
+    network_id: Digest,
+}
+
+impl BlockBuilder {
+    pub fn new(network_id: Digest, header: BlockHeader) -> Self {
+        Self {
+            finished_header: header.clone(),
+            header,
+            entries: EntryList::default(),
+            events: Vec::new(),
+            refusals: Vec::new(),
+            network_id,
+        }
+    }
+
+    pub fn get_finished_header(&self) -> &BlockHeader {
+        &self.finished_header
+    }
+
+    /// Closes the open block. The next write and the next message belong to a new one.
+    pub fn finish_block(&mut self, state: &mut State, channels: &mut Channels) -> ExecutedBlock {
+        let sent = channels.release_segments(state);
+        let entry_tree = self.entries.build_tree();
+        let channel_states = channels.list_states();
+        let channel_tree =
+            MerkleTree::new(channel_states.iter().map(|state| hash_leaf(&encode(state))).collect());
+
+        let (header, previous) = (&mut self.header, &self.finished_header);
+        header.height += 1;
+        header.parent = if previous.height == Height(0) { self.network_id } else { previous.compute_hash() };
+        header.entries_root = entry_tree.root();
+        header.channels_root = channel_tree.root();
+        header.events_hash = hash_events(&self.events);
+        header.write_set_hash = state.journal.finish_block();
+        header.totals.held = state.buckets.get_held();
+
+        self.finished_header = header.clone();
+        ExecutedBlock {
+            header: header.clone(),
+            entries: std::mem::take(&mut self.entries),
+            entry_tree,
+            events: std::mem::take(&mut self.events),
+            channel_states,
+            channel_tree,
+            sent,
+            refusals: std::mem::take(&mut self.refusals),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! What a validator asks of the executor between commits. Nothing here changes the replicated state.
+
+use mojave_types::{
+    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, Query, Record, Refusal,
+    RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
+};
+
+use super::Executor;
+use crate::channels::{Channel, ChannelProgress};
+use crate::hops::RecordKeeper;
+use crate::prefetch::{PrefetchPlan, Prefetched};
+use crate::routing;
+
+impl Executor {
+    /// Tells the executor that the snapshot at `height` is in the store, so that its rows may leave memory.
+    pub fn confirm_flush(&mut self, height: Height) {
+        self.state.confirm_flush(height);
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.get_header().height
+    }
+
+    /// Returns the newest header. At height 0 it holds only the shard, the time and the totals of genesis.
+    pub fn get_header(&self) -> &BlockHeader {
+        self.block.get_finished_header()
+    }
+
+    /// Returns the configuration under which the next commit starts.
+    pub fn get_system_config(&self) -> &SystemConfig {
+        &self.system_config
+    }
+
+    /// Returns the consensus position of the newest commit, or `None` at genesis.
+    pub fn get_position(&self) -> Option<&[u8]> {
+        self.position.as_deref()
+    }
+
+    /// Returns the ledger time from which the state needs another block, even an empty one.
+    pub fn get_tick_deadline_ms(&self) -> Option<u64> {
+        if self.channels.has_work()
+            || self.source.has_work(&self.channels, &self.network.genesis.parameters)
+            || self.destination.has_work()
+        {
+            return Some(self.get_header().ledger_time_ms);
+        }
+        self.destination.get_staging_deadline_ms().into_iter().chain(self.snapshots.get_deadline_ms()).min()
+    }
+
+    /// Returns the bulk work that the newest state asks of `validator`.
+    pub fn list_move_tasks(&self, validator: ValidatorIndex) -> Vec<MoveTask> {
+        self.source.list_tasks(validator).chain(self.destination.list_tasks(validator)).collect()
+    }
+
+    /// Returns the leaves of the newest header's `channels_root`.
+    pub fn get_channel_states(&self) -> Vec<ChannelState> {
+        self.channels.list_states()
+    }
+
+    /// Returns zeros if `peer` is not in genesis.
+    pub fn get_channel_progress(&self, peer: ShardId) -> ChannelProgress {
+        self.channels.as_slice().get(peer.index()).map(Channel::get_progress).unwrap_or_default()
+    }
+
+    /// Returns the unacknowledged segments from `first_sequence` that `state`, this shard's view at any height,
+    /// proves: as many as fit in `max_bytes`, but at least one if there is one. Returns `None` if segments after
+    /// `state` are acknowledged already, or if `state` is newer than the executed height.
+    pub fn get_segments(
+        &mut self,
+        state: &ChannelState,
+        first_sequence: u64,
+        max_bytes: usize,
+    ) -> Option<SegmentRun> {
+        let channel = self.channels.as_slice().get(state.peer.index())?;
+        channel.get_segments(&self.state.rows, state, first_sequence, max_bytes)
+    }
+
+    /// Returns an error unless `bucket` is active on this shard.
+    #[inline]
+    pub fn check_route(&self, bucket: BucketId) -> Result<(), Refusal> {
+        routing::check_route(&self.state.buckets, &self.ownership, bucket)
+    }
+
+    /// Returns the refusal that execution would give for the route or a channel backlog. It reads no rows.
+    pub fn check_admission(&self, signed: &SignedRequest) -> Result<(), Refusal> {
+        self.check_route(signed.request.key.account.bucket())?;
+        routing::check_backlog(&self.channels, &self.ownership, &signed.request.operation)
+    }
+
+    /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.
+    pub fn get_record(&mut self, key: RequestKey, account: AccountId) -> Result<Option<Record>, Refusal> {
+        let bucket = account.bucket();
+        self.check_route(bucket)?;
+        let records = RecordKeeper::new(&self.network.genesis.parameters, self.get_header().ledger_time_ms);
+        records.find_record(&self.state, bucket, key)
+    }
+
+    /// Answers `query` at `height`, exactly as every honest validator does. Returns `None` if that height is not
+    /// executed yet or no longer readable.
+    pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
+        self.state.evict_loaded_rows();
+        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query)
+    }
+
+    pub fn plan_prefetch<'a>(&self, items: impl Iterator<Item = &'a Item>) -> PrefetchPlan {
+        PrefetchPlan::for_items(&self.state, &self.channels, items)
+    }
+
+    /// Returns a plan that reads one bucket that is moving in or has moved in, if one is not loaded yet. Call it after
+    /// each commit until it returns `None`.
+    pub fn plan_preload(&mut self) -> Option<PrefetchPlan> {
+        self.preloads.take_plan(&self.state, self.block.header.ledger_time_ms)
+    }
+
+    /// Caches the rows that are certain to be up to date.
+    pub fn insert_prefetched(&mut self, rows: Prefetched) {
+        self.preloads.insert_prefetched(&mut self.state, &self.destination, rows);
+    }
+}

@@ -1,0 +1,276 @@
+//! The executor: turns each commit into blocks.
+
+mod interface;
+mod messages;
+
+use std::sync::Arc;
+
+use mojave_control::ControlState;
+use mojave_ledger::Environment;
+use mojave_state::keys::RowKey;
+use mojave_state::{BucketTable, CacheConfig, State, TOUCH_BATCH_SIZE};
+use mojave_types::storage::{Partition, SharedReader, StateChanges};
+use mojave_types::{
+    Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ShardId, SystemConfig,
+    ValidatorIndex,
+};
+
+use crate::block::{BlockInput, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
+use crate::block_builder::BlockBuilder;
+use crate::channels::{Channels, Message};
+use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
+use crate::load::LoadMeter;
+use crate::moves::{MigrationDestination, MigrationSource};
+use crate::prefetch::PreloadQueue;
+use crate::query::{Version, VersionHistory};
+use crate::shard_row::ShardRow;
+use crate::snapshot::SnapshotSchedule;
+
+/// The most parked receipts that one commit applies.
+const MAX_PARKED_RECEIPTS_PER_COMMIT: usize = 20_000;
+
+/// The deterministic state machine of one shard. It does no I/O but reads of the store.
+///
+/// Each component owns its state. The executor only decides in which order they run, and where blocks end.
+pub struct Executor {
+    network: Arc<Network>,
+    shard: ShardId,
+    system_config: SystemConfig,
+    protocol: &'static ProtocolConfig,
+    /// The consensus position of the newest commit.
+    position: Option<Vec<u8>>,
+    /// Shared with the readable versions and copied on write, like `control`.
+    ownership: Arc<Ownership>,
+    /// Present on the control shard.
+    control: Option<Arc<ControlState>>,
+    state: State,
+    block: BlockBuilder,
+    channels: Channels,
+    source: MigrationSource,
+    destination: MigrationDestination,
+    load: LoadMeter,
+    snapshots: SnapshotSchedule,
+    history: VersionHistory,
+    preloads: PreloadQueue,
+
+    // The remaining fields are empty between commits.
+    finished_blocks: Vec<ExecutedBlock>,
+    has_control_changed: bool,
+}
+
+impl Executor {
+    /// Resumes from the snapshot in `store`, or from genesis if it has only the rows of `genesis::plan_rows`.
+    pub fn open(network: Arc<Network>, shard: ShardId, store: SharedReader, config: CacheConfig) -> Self {
+        let (row, buckets) = ShardRow::load(&network, shard, &*store);
+        let ShardRow { header, position, ownership, control, channels, source, destination, load } = row;
+        let protocol_version = network.genesis.protocol_version;
+        let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
+        let mut executor = Self {
+            system_config: SystemConfig { protocol_version, ..SystemConfig::default() },
+            protocol: protocol_version.get_config(),
+            state: State::open(store, config, BucketTable::new(buckets, header.totals.held), header.height),
+            channels: Channels::new(shard, header.epoch, max_backlog_bytes, channels),
+            block: BlockBuilder::new(network.id, header),
+            snapshots: SnapshotSchedule::default(),
+            history: VersionHistory::default(),
+            preloads: PreloadQueue::default(),
+            finished_blocks: Vec::new(),
+            has_control_changed: false,
+            network,
+            shard,
+            position,
+            ownership,
+            control,
+            source,
+            destination,
+            load,
+        };
+        executor.preloads.add_copies(executor.destination.list_live_copies());
+        executor.publish_version();
+        executor
+    }
+
+    pub fn execute(&mut self, input: BlockInput<'_>) -> Execution {
+        self.advance_ledger_time(input.timestamp_ms);
+        self.block.header.eligible = input.eligible;
+        self.position = Some(input.position.to_vec());
+        self.block.entries.reserve(2 * input.items.len());
+
+        self.channels.start_commit();
+        self.resume_early_segments();
+        for items in input.items.chunks(TOUCH_BATCH_SIZE) {
+            self.touch_accounts(items);
+            for (author, item) in items {
+                self.execute_item(*author, item);
+            }
+        }
+        self.advance_moves();
+        self.send_reports();
+        self.deliver_local_messages();
+        self.switch_epoch();
+        self.finish_block();
+
+        let snapshot = self.take_snapshot_if_due();
+        let ledger_time_ms = self.block.header.ledger_time_ms;
+        self.preloads.add_copies(self.destination.take_new_copies());
+        self.history.prune_versions(&mut self.state, ledger_time_ms);
+        self.state.evict(ledger_time_ms);
+        Execution { blocks: std::mem::take(&mut self.finished_blocks), snapshot }
+    }
+
+    fn advance_ledger_time(&mut self, timestamp_ms: u64) {
+        let previous_ms = self.block.header.ledger_time_ms;
+        let ledger_time_ms = previous_ms.max(timestamp_ms);
+        self.block.header.ledger_time_ms = ledger_time_ms;
+        let period_ms = self.network.genesis.parameters.record_retention_ms.max(1);
+        let period_count = ledger_time_ms / period_ms - previous_ms / period_ms;
+        if period_count > 0 {
+            self.state.buckets.advance_record_periods(period_count);
+        }
+    }
+
+    fn touch_accounts(&mut self, items: &[(ValidatorIndex, &VerifiedItem)]) {
+        let requests = items.iter().filter_map(|(_, item)| {
+            if let Item::Request(signed) = &item.item { Some(&signed.request) } else { None }
+        });
+        let senders = requests.clone().map(|request| request.key.account);
+        self.state
+            .accounts
+            .touch(senders.chain(requests.filter_map(|request| request.operation.get_counterparty())));
+    }
+
+    #[inline]
+    fn create_hop_executor(&mut self) -> HopExecutor<'_> {
+        let (genesis, ledger_time_ms) = (&self.network.genesis, self.block.header.ledger_time_ms);
+        HopExecutor {
+            environment: Environment { genesis, protocol: self.protocol, ledger_time_ms },
+            ledger: ShardLedger {
+                state: &mut self.state,
+                block: &mut self.block,
+                channels: &mut self.channels,
+                ownership: &self.ownership,
+            },
+            records: RecordKeeper::new(&genesis.parameters, ledger_time_ms),
+            destination: &mut self.destination,
+            load: &mut self.load,
+        }
+    }
+
+    fn execute_item(&mut self, author: ValidatorIndex, item: &VerifiedItem) {
+        match &item.item {
+            Item::Request(signed) => {
+                if let Err(refusal) = self.create_hop_executor().execute_request(signed, item.digest) {
+                    let (key, signature) = (signed.request.key, Some(signed.signature));
+                    self.block.refusals.push(RefusedItem { key, account: key.account, signature, refusal });
+                }
+            }
+            &Item::Prove { key, account } => {
+                if let Err(refusal) = self.create_hop_executor().replay_record(key, account, account.bucket())
+                {
+                    self.block.refusals.push(RefusedItem { key, account, signature: None, refusal });
+                }
+            }
+            Item::Bundle(bundle) => self.execute_bundle(bundle),
+            Item::Plan(plan) => self.execute_plan(plan),
+            Item::Attestation(attestation) => self.execute_attestation(author, *attestation),
+            Item::Tick => {}
+        }
+    }
+
+    fn execute_attestation(&mut self, author: ValidatorIndex, attestation: Attestation) {
+        let Self { network, state, channels, .. } = self;
+        match attestation {
+            Attestation::Exported { id, manifest } => {
+                self.source.count_export(state, channels, network.committee_size, author, id, manifest);
+            }
+            Attestation::Staged { id } => {
+                self.destination.count_staged_copy(network, self.block.header.ledger_time_ms, author, id);
+            }
+            Attestation::ExportLost { id } => {
+                self.source.count_lost_export(state, channels, network.committee_size, author, id);
+            }
+        }
+    }
+
+    fn advance_moves(&mut self) {
+        let mut remaining_count = MAX_PARKED_RECEIPTS_PER_COMMIT;
+        for id in self.destination.list_ids() {
+            while remaining_count > 0
+                && let Some(receipt) = self.destination.take_parked_receipt(&mut self.state, id)
+            {
+                remaining_count -= 1;
+                self.create_hop_executor().accept_parked_receipt(receipt);
+            }
+            let ledger_time_ms = self.block.header.ledger_time_ms;
+            self.destination.advance_move(&mut self.state, &mut self.channels, ledger_time_ms, id);
+        }
+        self.source.advance_moves(&mut self.state, &mut self.channels, &self.network.genesis.parameters);
+    }
+
+    fn send_reports(&mut self) {
+        let (parameters, ledger_time_ms) =
+            (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
+        if let Some(report) = self.load.take_report(&mut self.state.buckets, parameters, ledger_time_ms) {
+            self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
+        }
+    }
+
+    /// Closes the current block. The next write belongs to a new one.
+    fn finish_block(&mut self) {
+        self.source.capture_changed_rows(&mut self.state, &mut self.channels);
+        let block = self.block.finish_block(&mut self.state, &mut self.channels);
+        self.snapshots.count_entries(block.entries.len());
+        self.finished_blocks.push(block);
+        self.publish_version();
+    }
+
+    fn publish_version(&mut self) {
+        self.history.push_version(Version {
+            header: self.block.get_finished_header().clone(),
+            ownership: self.ownership.clone(),
+            control: self.control.clone(),
+        });
+    }
+
+    /// Runs after the last block of a commit.
+    fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
+        let header = self.block.get_finished_header();
+        let State { buckets, journal, .. } = &mut self.state;
+        let has_new_exports = self.source.start_exports(header.height);
+        if !has_new_exports && !self.snapshots.finish_commit(&self.network, header, journal) {
+            return None;
+        }
+        self.snapshots = SnapshotSchedule::default();
+        let row = ShardRow {
+            header: header.clone(),
+            position: self.position.clone(),
+            ownership: self.ownership.clone(),
+            control: self.control.clone(),
+            channels: self.channels.as_slice().to_vec(),
+            source: self.source.clone(),
+            destination: self.destination.clone(),
+            load: self.load,
+        };
+        journal.write_log.append(&RowKey::for_shard_state(), Some(&row.encode_row(&self.network, buckets)));
+
+        let mut live_partitions: Vec<Partition> =
+            (buckets.list_active().map(|bucket| buckets[bucket].partition))
+                .chain(self.source.list_partitions())
+                .chain(self.destination.list_live_copies().map(|(_, partition)| partition))
+                .chain([Partition::SHARD])
+                .collect();
+        live_partitions.sort_unstable();
+        live_partitions.dedup();
+        let (rows, dropped_partitions) = journal.take_changes();
+        let watermark_ms =
+            header.ledger_time_ms.saturating_sub(self.network.genesis.parameters.record_retention_ms);
+        Some(StateChanges {
+            height: header.height,
+            rows,
+            live_partitions,
+            dropped_partitions,
+            watermark_ms,
+            record_watermarks_ms: Default::default(),
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! The shard's stores, as the rules of `mojave-ledger` see them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_ledger::{EventReader, EventRow, LedgerState, RangeProgress, SeatPage, TicketRow};
+use mojave_state::keys::RowKey;
+use mojave_state::{AccountSlot, State};
+use mojave_types::storage::Partition;
+use mojave_types::{Account, AccountId, EventId, Height, Ownership, TicketId, Value};
+
+use crate::block_builder::BlockBuilder;
+use crate::channels::Channels;
+use crate::routing;
+
+/// The rows of the active buckets at one height. The open height gives the newest values.
+pub struct RowReader<'a> {
+    pub state: &'a mut State,
+    pub height: Height,
+}
+
+impl RowReader<'_> {
+    /// Returns a row in the bucket of `account`.
+    #[inline]
+    fn load_row<T: BorshDeserialize>(
+        &mut self,
+        account: AccountId,
+        build_key: impl FnOnce(Partition) -> RowKey,
+    ) -> Option<T> {
+        let key = build_key(self.state.buckets[account.bucket()].partition);
+        self.state.rows.get_at(&mut self.state.journal, self.height, key)
+    }
+
+    pub fn load_ticket(&mut self, holder: AccountId, ticket: TicketId) -> Option<TicketRow> {
+        self.load_row(holder, |partition| RowKey::for_ticket(partition, holder, ticket))
+    }
+}
+
+impl EventReader for RowReader<'_> {
+    fn load_event(&mut self, event: EventId) -> Option<EventRow> {
+        self.load_row(event.issuer, |partition| RowKey::for_event(partition, event))
+    }
+
+    fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress {
+        self.load_row(event.issuer, |partition| RowKey::for_range_progress(partition, event, first_seat))
+            .unwrap_or_default()
+    }
+
+    fn load_seat_page(&mut self, event: EventId, page_index: u32) -> SeatPage {
+        self.load_row(event.issuer, |partition| RowKey::for_seat_page(partition, event, page_index))
+            .unwrap_or_default()
+    }
+}
+
+/// The newest state, with the open block.
+pub struct ShardLedger<'a> {
+    pub state: &'a mut State,
+    pub block: &'a mut BlockBuilder,
+    pub channels: &'a mut Channels,
+    pub ownership: &'a Ownership,
+}
+
+impl ShardLedger<'_> {
+    #[inline]
+    fn get_reader(&mut self) -> RowReader<'_> {
+        RowReader { height: self.state.journal.get_open_height(), state: self.state }
+    }
+
+    /// Writes, or with `None` deletes, a row in the bucket of `account`.
+    fn write_row(
+        &mut self,
+        account: AccountId,
+        build_key: impl FnOnce(Partition) -> RowKey,
+        value: Option<&impl BorshSerialize>,
+    ) {
+        let State { buckets, journal, rows, .. } = self.state;
+        let bucket = account.bucket();
+        rows.write(buckets, journal, bucket, build_key(buckets[bucket].partition), value);
+    }
+}
+
+impl EventReader for ShardLedger<'_> {
+    fn load_event(&mut self, event: EventId) -> Option<EventRow> {
+        self.get_reader().load_event(event)
+    }
+
+    fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress {
+        self.get_reader().load_range_progress(event, first_seat)
+    }
+
+    fn load_seat_page(&mut self, event: EventId, page_index: u32) -> SeatPage {
+        self.get_reader().load_seat_page(event, page_index)
+    }
+}
+
+impl LedgerState for ShardLedger<'_> {
+    type AccountHandle = AccountSlot;
+
+    #[inline]
+    fn get_account(&self, slot: AccountSlot) -> Account {
+        self.state.accounts.get(slot)
+    }
+
+    fn update_account(&mut self, slot: AccountSlot, account: &Account) {
+        self.state.accounts.update(&mut self.state.buckets, &mut self.state.journal, slot, account);
+    }
+
+    fn create_account(&mut self, id: AccountId, account: &Account) {
+        self.state.accounts.create(
+            &mut self.state.buckets,
+            &mut self.state.journal,
+            id.bucket(),
+            id,
+            account,
+        );
+    }
+
+    fn load_ticket(&mut self, holder: AccountId, ticket: TicketId) -> Option<TicketRow> {
+        self.get_reader().load_ticket(holder, ticket)
+    }
+
+    fn write_ticket(&mut self, holder: AccountId, ticket: TicketId, row: TicketRow) {
+        self.write_row(holder, |partition| RowKey::for_ticket(partition, holder, ticket), Some(&row));
+    }
+
+    fn delete_ticket(&mut self, holder: AccountId, ticket: TicketId) {
+        self.write_row(holder, |partition| RowKey::for_ticket(partition, holder, ticket), None::<&TicketRow>);
+    }
+
+    fn change_ticket_count(&mut self, holder: AccountId, change: i64) {
+        let change = Value { money: 0, tickets: change as u64 };
+        self.state.buckets.change_held(&mut self.state.journal, holder.bucket(), change);
+    }
+
+    fn count_issued_tickets(&mut self, seat_count: u32) {
+        let totals = &mut self.block.header.totals;
+        totals.issued_tickets = totals.issued_tickets.wrapping_add(seat_count.into());
+    }
+
+    fn write_event(&mut self, event: EventId, row: &EventRow) {
+        self.write_row(event.issuer, |partition| RowKey::for_event(partition, event), Some(row));
+    }
+
+    fn write_range_progress(&mut self, event: EventId, first_seat: u32, progress: RangeProgress) {
+        let build_key = |partition| RowKey::for_range_progress(partition, event, first_seat);
+        self.write_row(event.issuer, build_key, Some(&progress));
+    }
+
+    fn write_seat_page(&mut self, event: EventId, page_index: u32, page: &SeatPage) {
+        let build_key = |partition| RowKey::for_seat_page(partition, event, page_index);
+        self.write_row(event.issuer, build_key, Some(page));
+    }
+
+    fn is_congested(&self, account: AccountId) -> bool {
+        routing::is_congested(self.channels, self.ownership, account)
+    }
+}

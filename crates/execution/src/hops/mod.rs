@@ -1,0 +1,148 @@
+//! Executes requests and receipts: each hop applies a rule of the ledger, writes its entry and routes its receipts.
+
+mod ledger_state;
+mod records;
+
+use mojave_crypto::Digest;
+use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
+use mojave_state::{AccountSlot, BucketStatus, State};
+use mojave_types::{
+    AccountId, Amount, BucketId, Entry, RECEIPT_COST, REQUEST_COST, Receipt, Refusal, RequestKey,
+    SignedRequest, Step,
+};
+
+pub use self::ledger_state::{RowReader, ShardLedger};
+pub use self::records::RecordKeeper;
+use self::records::build_replay_entry;
+use crate::channels::Message;
+use crate::load::LoadMeter;
+use crate::moves::MigrationDestination;
+use crate::routing::{check_backlog, check_route};
+
+/// Everything that a hop may touch.
+pub struct HopExecutor<'a> {
+    pub environment: Environment<'a>,
+    pub ledger: ShardLedger<'a>,
+    pub records: RecordKeeper,
+    pub destination: &'a mut MigrationDestination,
+    pub load: &'a mut LoadMeter,
+}
+
+impl HopExecutor<'_> {
+    #[inline]
+    pub fn execute_request(&mut self, signed: &SignedRequest, digest: Digest) -> Result<(), Refusal> {
+        let request = &signed.request;
+        let (key, account) = (request.key, request.key.account);
+        let bucket = account.bucket();
+        if !request.operation.is_well_formed() {
+            return Err(Refusal::Malformed);
+        }
+        if self.replay_record(key, account, bucket)? {
+            self.add_cost(bucket, REQUEST_COST);
+            return Ok(());
+        }
+        let slot = self.load_account(bucket, account);
+        let sender = mojave_ledger::authenticate_sender(&self.ledger, &self.environment, signed, slot)?;
+        check_backlog(self.ledger.channels, self.ledger.ownership, &request.operation)?;
+        self.add_cost(bucket, REQUEST_COST);
+
+        let RequestEffects { status, balance_change, receipt } =
+            mojave_ledger::apply_request(&mut self.ledger, &self.environment, signed, &sender);
+        let balance = self.change_balance(sender.handle, balance_change);
+        let step =
+            Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation.clone() };
+        let entry = Entry { key, digest, account, step, status, balance_change, balance, seats: Vec::new() };
+        self.ledger.block.entries.push(&entry);
+
+        self.records.start_request(status);
+        let counterparty = receipt.as_ref().map(|receipt| receipt.account);
+        if let Some(AddressedReceipt { account, body }) = receipt {
+            self.route_receipt(Receipt { key, digest, account, body });
+        }
+        self.records.finish_request(self.ledger.state, bucket, key, digest, counterparty);
+        Ok(())
+    }
+
+    /// Emits the record of `key` in `bucket`, the bucket of `account`. Returns whether there is one.
+    #[inline]
+    pub fn replay_record(
+        &mut self,
+        key: RequestKey,
+        account: AccountId,
+        bucket: BucketId,
+    ) -> Result<bool, Refusal> {
+        check_route(&self.ledger.state.buckets, self.ledger.ownership, bucket)?;
+        let Some(record) = self.records.find_record(self.ledger.state, bucket, key)? else {
+            return Ok(false);
+        };
+        self.ledger.block.entries.push(&build_replay_entry(key, account, record));
+        Ok(true)
+    }
+
+    /// Takes `receipt` from a channel.
+    #[inline]
+    pub fn accept_receipt(&mut self, receipt: Receipt) {
+        let totals = &mut self.ledger.block.header.totals;
+        totals.received = totals.received.wrapping_add(receipt.body.get_value());
+        self.route_receipt(receipt);
+    }
+
+    /// Takes `receipt` from those that waited for a handoff.
+    pub fn accept_parked_receipt(&mut self, receipt: Receipt) {
+        let totals = &mut self.ledger.block.header.totals;
+        totals.parked = totals.parked.wrapping_sub(receipt.body.get_value());
+        self.route_receipt(receipt);
+    }
+
+    /// Applies, parks or sends `receipt`, depending on where its bucket is.
+    #[inline]
+    fn route_receipt(&mut self, receipt: Receipt) {
+        let ShardLedger { state, block, channels, ownership } = &mut self.ledger;
+        let (bucket, totals) = (receipt.account.bucket(), &mut block.header.totals);
+        match state.buckets[bucket].status {
+            BucketStatus::Active => self.apply_receipt(bucket, receipt),
+            BucketStatus::AwaitingHandoff(id) => {
+                totals.parked = totals.parked.wrapping_add(receipt.body.get_value());
+                self.destination.park_receipt(state, id, &receipt);
+            }
+            BucketStatus::Absent => {
+                totals.sent = totals.sent.wrapping_add(receipt.body.get_value());
+                channels.send_message(state, ownership.get_owner(bucket), Message::Receipt(receipt));
+            }
+        }
+    }
+
+    fn apply_receipt(&mut self, bucket: BucketId, receipt: Receipt) {
+        let slot = self.load_account(bucket, receipt.account);
+        let ReceiptEffects { status, balance_change, seats, receipts } =
+            mojave_ledger::apply_receipt(&mut self.ledger, &self.environment, &receipt, slot);
+        self.add_cost(bucket, RECEIPT_COST * (1 + receipts.len() as u32));
+        self.records.record_hop(self.ledger.state, bucket, &receipt, status, &seats);
+        // Only the counterparty can be unknown, because accounts are never deleted. Its hop then returns the value.
+        let balance = slot.map_or(0, |slot| self.change_balance(slot, balance_change));
+        let Receipt { key, digest, account, body } = receipt;
+        let entry =
+            Entry { key, digest, account, step: Step::Receipt(body), status, balance_change, balance, seats };
+        self.ledger.block.entries.push(&entry);
+        for AddressedReceipt { account, body } in receipts {
+            self.route_receipt(Receipt { key, digest, account, body });
+        }
+    }
+
+    #[inline]
+    fn load_account(&mut self, bucket: BucketId, id: AccountId) -> Option<AccountSlot> {
+        self.ledger.state.accounts.load(&self.ledger.state.buckets, bucket, id)
+    }
+
+    #[inline]
+    fn change_balance(&mut self, slot: AccountSlot, change: i64) -> Amount {
+        let State { accounts, buckets, journal, .. } = self.ledger.state;
+        accounts.change_balance(buckets, journal, slot, change)
+    }
+
+    #[inline]
+    fn add_cost(&mut self, bucket: BucketId, cost: u32) {
+        self.ledger.state.buckets.add_cost(bucket, cost);
+        self.load.start_interval(&self.environment.genesis.parameters, self.ledger.block);
+    }
+}

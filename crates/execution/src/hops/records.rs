@@ -1,0 +1,133 @@
+//! Checks a request against its record, and decides which records each hop writes.
+
+use mojave_crypto::Digest;
+use mojave_state::State;
+use mojave_types::{
+    AccountId, BucketId, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, RequestKey, Status, Step,
+};
+
+/// The status of a request and the seats that it bought.
+struct Outcome {
+    status: Status,
+    seats: Vec<u32>,
+}
+
+/// The rules for records at one ledger time. Every bucket passed to it is active.
+pub struct RecordKeeper {
+    ledger_time_ms: u64,
+    retention_ms: u64,
+    /// The outcome so far of the request being executed, whose record is written after its local hops.
+    request_outcome: Option<Outcome>,
+}
+
+/// Returns the entry that proves `record` again.
+pub fn build_replay_entry(key: RequestKey, account: AccountId, record: Record) -> Entry {
+    let Record { digest, status, seats, .. } = record;
+    Entry { key, digest, account, step: Step::Replay, status, balance_change: 0, balance: 0, seats }
+}
+
+impl RecordKeeper {
+    #[inline]
+    pub fn new(parameters: &Parameters, ledger_time_ms: u64) -> Self {
+        Self { ledger_time_ms, retention_ms: parameters.record_retention_ms, request_outcome: None }
+    }
+
+    #[inline]
+    pub fn is_pruned(&self, state: &State, bucket: BucketId, key: RequestKey) -> bool {
+        key.id.timestamp_ms() < state.buckets.get_watermark_ms(bucket, self.ledger_time_ms, self.retention_ms)
+    }
+
+    /// Returns the newest record of `key` in `bucket`, or why this shard cannot tell.
+    #[inline]
+    pub fn find_record(
+        &self,
+        state: &State,
+        bucket: BucketId,
+        key: RequestKey,
+    ) -> Result<Option<Record>, Refusal> {
+        if self.is_pruned(state, bucket, key) {
+            return Err(Refusal::OutcomeUnknown);
+        }
+        Ok(state.records.get(&state.buckets, bucket, key))
+    }
+
+    /// Starts a request whose own hop gave `status`. Until `finish_request`, hops only update its outcome.
+    #[inline]
+    pub fn start_request(&mut self, status: Status) {
+        self.request_outcome = Some(Outcome { status, seats: Vec::new() });
+    }
+
+    /// Writes the record of the started request in `bucket`, its sender's.
+    #[inline]
+    pub fn finish_request(
+        &mut self,
+        state: &mut State,
+        bucket: BucketId,
+        key: RequestKey,
+        digest: Digest,
+        counterparty: Option<AccountId>,
+    ) {
+        let Outcome { status, seats } = self.request_outcome.take().expect("the request was started");
+        let next_hop = counterparty.filter(|_| !status.is_final());
+        let record = Record { digest, status, height: state.journal.get_open_height(), next_hop, seats };
+        state.records.insert(&mut state.buckets, &mut state.journal, bucket, key, &record);
+    }
+
+    /// Records that `receipt` was applied in `bucket`, with `status` and `seats` as the result.
+    #[inline]
+    pub fn record_hop(
+        &mut self,
+        state: &mut State,
+        bucket: BucketId,
+        receipt: &Receipt,
+        status: Status,
+        seats: &[u32],
+    ) {
+        match receipt.body {
+            ReceiptBody::Open { .. } | ReceiptBody::Credit { .. } | ReceiptBody::Ticket { .. } => {
+                self.record_counterparty_hop(state, bucket, receipt, status);
+            }
+            ReceiptBody::Delivery { .. }
+            | ReceiptBody::Refund { .. }
+            | ReceiptBody::Return { .. }
+            | ReceiptBody::ReturnTicket { .. } => {
+                self.record_sender_hop(state, bucket, receipt.key, Outcome { status, seats: seats.to_vec() });
+            }
+            ReceiptBody::Order { .. }
+            | ReceiptBody::RefundClaim { .. }
+            | ReceiptBody::Royalty { .. }
+            | ReceiptBody::Fee { .. } => {}
+        }
+    }
+
+    /// Records a hop on the counterparty of a one-way operation.
+    #[inline]
+    fn record_counterparty_hop(
+        &mut self,
+        state: &mut State,
+        bucket: BucketId,
+        receipt: &Receipt,
+        status: Status,
+    ) {
+        if let Some(outcome) = &mut self.request_outcome {
+            outcome.status = status;
+        } else if !self.is_pruned(state, bucket, receipt.key) {
+            let height = state.journal.get_open_height();
+            let next_hop = (!status.is_final()).then_some(receipt.key.account);
+            let record = Record { digest: receipt.digest, status, height, next_hop, seats: Vec::new() };
+            state.records.insert(&mut state.buckets, &mut state.journal, bucket, receipt.key, &record);
+        }
+    }
+
+    /// Records the last hop of a request on its sender.
+    fn record_sender_hop(&mut self, state: &mut State, bucket: BucketId, key: RequestKey, outcome: Outcome) {
+        if self.request_outcome.is_some() {
+            self.request_outcome = Some(outcome);
+        } else if let Ok(Some(old_record)) = self.find_record(state, bucket, key) {
+            let Outcome { status, seats } = outcome;
+            let height = state.journal.get_open_height();
+            let record = Record { digest: old_record.digest, status, height, next_hop: None, seats };
+            state.records.replace(&state.buckets, &mut state.journal, bucket, key, &old_record, &record);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Load reports. A shard without client work sends none, so an idle network stays quiet.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_control::LoadReport;
+use mojave_state::BucketTable;
+use mojave_types::{BucketId, BucketLoad, Parameters};
+
+use crate::block_builder::BlockBuilder;
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct LoadMeter {
+    /// The start of the interval that the next report covers. It is `None` while there is no cost to report.
+    interval_start_ms: Option<u64>,
+}
+
+impl LoadMeter {
+    /// Notes that the open block has a cost.
+    #[inline]
+    pub fn start_interval(&mut self, parameters: &Parameters, block: &BlockBuilder) {
+        if self.interval_start_ms.is_none() {
+            // The work of a commit arrived since the previous one, unless the shard was idle.
+            let min_start_ms =
+                block.header.ledger_time_ms.saturating_sub(parameters.load_report_interval_ms / 2);
+            self.interval_start_ms = Some(block.get_finished_header().ledger_time_ms.max(min_start_ms));
+        }
+    }
+
+    /// Returns a report if one is due, and resets the costs. It runs after the last receipt of each commit.
+    pub fn take_report(
+        &mut self,
+        buckets: &mut BucketTable,
+        parameters: &Parameters,
+        ledger_time_ms: u64,
+    ) -> Option<LoadReport> {
+        let elapsed_ms = ledger_time_ms - self.interval_start_ms?;
+        if elapsed_ms < parameters.load_report_interval_ms.max(1) {
+            return None;
+        }
+        self.interval_start_ms = None;
+        let measure_bucket = |id: BucketId| {
+            let bucket = &buckets[id];
+            let cost_per_s = bucket.cost.saturating_mul(1000).div_ceil(elapsed_ms);
+            let size_bytes =
+                bucket.summary.estimate_size_bytes(ledger_time_ms, parameters.record_retention_ms);
+            (id, BucketLoad { cost_per_s: u32::try_from(cost_per_s).unwrap_or(u32::MAX), size_bytes })
+        };
+        let loads = buckets.list_active().map(measure_bucket);
+        let report =
+            LoadReport { buckets: loads.filter(|(_, load)| *load != BucketLoad::default()).collect() };
+        buckets.reset_costs();
+        Some(report)
+    }
+}

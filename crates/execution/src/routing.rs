@@ -1,0 +1,41 @@
+//! Whether this shard executes a bucket, and whether a receipt can reach another one.
+
+use mojave_state::{BucketStatus, BucketTable};
+use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Operation, Ownership, Refusal};
+
+use crate::channels::Channels;
+
+/// The retry hint for a bucket that waits for its handoff.
+const MIGRATING_RETRY_MS: u32 = 50;
+
+/// Returns an error unless `bucket`, which may be out of range, is active on this shard.
+#[inline]
+pub fn check_route(buckets: &BucketTable, ownership: &Ownership, bucket: BucketId) -> Result<(), Refusal> {
+    if buckets.is_active(bucket) {
+        Ok(())
+    } else if bucket.index() >= BUCKET_COUNT {
+        Err(Refusal::Malformed)
+    } else if buckets[bucket].status == BucketStatus::Absent {
+        Err(Refusal::WrongShard { owner: ownership.get_owner(bucket) })
+    } else {
+        Err(Refusal::Migrating { retry_after_ms: MIGRATING_RETRY_MS })
+    }
+}
+
+/// Returns whether a receipt for `account` needs a channel that is over its backlog limit.
+#[inline]
+pub fn is_congested(channels: &Channels, ownership: &Ownership, account: AccountId) -> bool {
+    channels.is_congested(ownership.get_owner(account.bucket()))
+}
+
+#[inline]
+pub fn check_backlog(
+    channels: &Channels,
+    ownership: &Ownership,
+    operation: &Operation,
+) -> Result<(), Refusal> {
+    if operation.get_counterparty().is_some_and(|account| is_congested(channels, ownership, account)) {
+        return Err(Refusal::Overloaded { retry_after_ms: mojave_types::CONGESTED_CHANNEL_RETRY_MS });
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! The checks of a request's signer and time.
+
+use mojave_types::{Account, AccountId, Amount, Operation, Refusal, RejectCode, SignedRequest};
+
+use crate::state::LedgerState;
+use crate::step::{Environment, require};
+
+/// The authenticated sender of a request.
+pub struct Sender<Handle> {
+    pub handle: Handle,
+    pub(crate) id: AccountId,
+    pub(crate) account: Account,
+    is_recovery_signer: bool,
+}
+
+/// Checks the id time and the signer of a request that has no record. `handle` is the sender's account if it exists.
+#[inline]
+pub fn authenticate_sender<S: LedgerState>(
+    state: &S,
+    environment: &Environment<'_>,
+    signed: &SignedRequest,
+    handle: Option<S::AccountHandle>,
+) -> Result<Sender<S::AccountHandle>, Refusal> {
+    let key = signed.request.key;
+    let max_lead_ms = environment.genesis.parameters.max_id_lead_ms;
+    if key.id.timestamp_ms() > environment.ledger_time_ms.saturating_add(max_lead_ms) {
+        return Err(Refusal::IdInFuture);
+    }
+    let handle = handle.ok_or(Refusal::UnknownKey)?;
+    let account = state.get_account(handle);
+    let is_recovery_signer = account.recovery_key == Some(signed.public_key);
+    if account.key != signed.public_key && !is_recovery_signer {
+        return Err(Refusal::UnknownKey);
+    }
+    Ok(Sender { id: key.account, handle, account, is_recovery_signer })
+}
+
+/// Returns whether a frozen account, and the recovery key, may send `operation`.
+#[inline]
+fn is_key_operation(operation: &Operation) -> bool {
+    match operation {
+        Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount => true,
+        Operation::OpenAccount { .. }
+        | Operation::Transfer { .. }
+        | Operation::IssueTickets { .. }
+        | Operation::ListTicket { .. }
+        | Operation::CancelListing { .. }
+        | Operation::Purchase { .. }
+        | Operation::TransferTicket { .. }
+        | Operation::RedeemTicket { .. }
+        | Operation::CancelEvent { .. }
+        | Operation::RefundTicket { .. } => false,
+    }
+}
+
+impl<Handle> Sender<Handle> {
+    /// Returns whether the account has a recovery key that did not sign.
+    pub(crate) fn is_restricted(&self) -> bool {
+        self.account.recovery_key.is_some() && !self.is_recovery_signer
+    }
+
+    pub(crate) fn check_funds(&self, amount: Amount) -> Result<(), RejectCode> {
+        require(amount <= self.account.balance, RejectCode::InsufficientFunds)
+    }
+
+    #[inline]
+    pub(crate) fn check_permission(
+        &self,
+        signed: &SignedRequest,
+        ledger_time_ms: u64,
+    ) -> Result<(), RejectCode> {
+        if signed.request.expires_at_ms.is_some_and(|expires_at_ms| ledger_time_ms > expires_at_ms) {
+            Err(RejectCode::Expired)
+        } else if is_key_operation(&signed.request.operation) {
+            Ok(())
+        } else if self.account.is_frozen {
+            Err(RejectCode::AccountFrozen)
+        } else if self.account.key != signed.public_key {
+            Err(RejectCode::NotAuthorized)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Events and their unsold seats.
+//!
+//! An event is one row of ranges. Sold seats are bits in pages that exist from their first sale on, so issuing costs
+//! the same for any number of seats and a sale rewrites only small rows.
+
+use mojave_types::{
+    BASIS_POINTS, Event, EventId, MAX_RANGES_PER_EVENT, MAX_SEATS_PER_ISSUE, RejectCode, Seat, SeatChoice,
+    SeatRange,
+};
+
+use crate::rows::{EventRow, SEATS_PER_PAGE, get_end_seat};
+use crate::state::{EventReader, LedgerState};
+use crate::step::{Environment, require};
+
+pub fn issue_tickets(
+    state: &mut impl LedgerState,
+    event: EventId,
+    range: SeatRange,
+) -> Result<(), RejectCode> {
+    let is_valid = (1..=MAX_SEATS_PER_ISSUE).contains(&range.seat_count)
+        && range.first_seat.checked_add(range.seat_count).is_some()
+        && range.terms.royalty_bps <= BASIS_POINTS;
+    require(is_valid, RejectCode::InvalidArgument)?;
+    let mut row = state.load_event(event).unwrap_or_default();
+    require(!row.is_cancelled, RejectCode::EventCancelled)?;
+    let index = row.ranges.partition_point(|issued| get_end_seat(issued) <= range.first_seat);
+    let is_disjoint = row.ranges.get(index).is_none_or(|next| get_end_seat(&range) <= next.first_seat);
+    require(is_disjoint, RejectCode::SeatsAlreadyIssued)?;
+    require(row.ranges.len() < MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)?;
+
+    row.ranges.insert(index, range);
+    state.write_event(event, &row);
+    state.change_ticket_count(event.issuer, range.seat_count.into());
+    state.count_issued_tickets(range.seat_count);
+    Ok(())
+}
+
+pub fn cancel_event(state: &mut impl LedgerState, event: EventId) -> Result<(), RejectCode> {
+    let mut row = state.load_event(event).ok_or(RejectCode::UnknownEvent)?;
+    require(!row.is_cancelled, RejectCode::EventCancelled)?;
+    row.is_cancelled = true;
+    state.write_event(event, &row);
+    Ok(())
+}
+
+/// Appends the seats of `range` from `first_seat` that are unsold at `height`, until `seats` has `limit`.
+fn collect_unsold_seats(
+    state: &mut impl EventReader,
+    event: EventId,
+    range: &SeatRange,
+    first_seat: u32,
+    limit: usize,
+    seats: &mut Vec<u32>,
+) {
+    if seats.len() >= limit || first_seat >= get_end_seat(range) {
+        return;
+    }
+    let progress = state.load_range_progress(event, range.first_seat);
+    if progress.sold_count == range.seat_count {
+        return;
+    }
+    let mut seat = first_seat.max(range.first_seat + progress.skipped_count);
+    while seat < get_end_seat(range) && seats.len() < limit {
+        let page = state.load_seat_page(event, seat / SEATS_PER_PAGE);
+        let end_seat = (seat - seat % SEATS_PER_PAGE).saturating_add(SEATS_PER_PAGE).min(get_end_seat(range));
+        if !page.is_sold_out() {
+            seats.extend((seat..end_seat).filter(|seat| !page.is_sold(*seat)).take(limit - seats.len()));
+        }
+        seat = end_seat;
+    }
+}
+
+/// Returns the seats that a primary sale of `choice` would sell.
+pub fn choose_unsold_seats(
+    state: &mut impl EventReader,
+    environment: &Environment<'_>,
+    event: EventId,
+    row: &EventRow,
+    choice: &SeatChoice,
+) -> Result<Vec<Seat>, RejectCode> {
+    let ledger_time_ms = environment.ledger_time_ms;
+    let mut seats = Vec::new();
+    match choice {
+        SeatChoice::Named(numbers) => {
+            for &number in numbers {
+                let range = row.find_range(number).ok_or(RejectCode::SeatUnavailable)?;
+                let page = state.load_seat_page(event, number / SEATS_PER_PAGE);
+                require(!page.is_sold(number), RejectCode::SeatUnavailable)?;
+                require(ledger_time_ms >= range.opens_at_ms, RejectCode::SaleNotOpen)?;
+                seats.push(Seat { number, terms: range.terms });
+            }
+        }
+        SeatChoice::Any(count) => {
+            let mut open_ranges =
+                row.ranges.iter().filter(|range| ledger_time_ms >= range.opens_at_ms).peekable();
+            require(open_ranges.peek().is_some(), RejectCode::SaleNotOpen)?;
+            let mut numbers = Vec::new();
+            for range in open_ranges {
+                collect_unsold_seats(state, event, range, 0, usize::from(*count), &mut numbers);
+                let new_numbers = &numbers[seats.len()..];
+                seats.extend(new_numbers.iter().map(|&number| Seat { number, terms: range.terms }));
+            }
+            require(seats.len() == usize::from(*count), RejectCode::SeatUnavailable)?;
+        }
+    }
+    Ok(seats)
+}
+
+/// Sells the result of `choose_unsold_seats` for `choice`.
+pub fn mark_seats_sold(
+    state: &mut impl LedgerState,
+    event: EventId,
+    row: &EventRow,
+    choice: &SeatChoice,
+    seats: &[Seat],
+) {
+    for seat in seats {
+        let page_index = seat.number / SEATS_PER_PAGE;
+        let mut page = state.load_seat_page(event, page_index);
+        page.mark_sold(seat.number);
+        state.write_seat_page(event, page_index, &page);
+
+        let range = row.find_range(seat.number).expect("a chosen seat is issued");
+        let mut progress = state.load_range_progress(event, range.first_seat);
+        progress.sold_count += 1;
+        let seat_index = seat.number - range.first_seat;
+        if matches!(choice, SeatChoice::Any(_)) || seat_index == progress.skipped_count {
+            progress.skipped_count = seat_index + 1;
+        }
+        state.write_range_progress(event, range.first_seat, progress);
+    }
+    state.change_ticket_count(event.issuer, -(seats.len() as i64));
+}
+
+pub fn read_event(state: &mut impl EventReader, event: EventId) -> Option<Event> {
+    let EventRow { ranges, is_cancelled } = state.load_event(event)?;
+    let count_unsold = |range: &SeatRange| {
+        let progress = state.load_range_progress(event, range.first_seat);
+        u64::from(range.seat_count - progress.sold_count)
+    };
+    let unsold_count = ranges.iter().map(count_unsold).sum();
+    Some(Event { ranges, unsold_count, is_cancelled })
+}
+
+pub fn list_unsold_seats(
+    state: &mut impl EventReader,
+    event: EventId,
+    first_seat: u32,
+    limit: usize,
+) -> Vec<u32> {
+    let row = state.load_event(event).unwrap_or_default();
+    let mut seats = Vec::new();
+    for range in &row.ranges {
+        collect_unsold_seats(state, event, range, first_seat, limit, &mut seats);
+    }
+    seats
+}

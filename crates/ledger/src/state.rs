@@ -1,0 +1,41 @@
+//! What the rules read and write. All rows of an event are under its issuer's account.
+
+use mojave_types::{Account, AccountId, EventId, TicketId};
+
+use crate::rows::{EventRow, RangeProgress, SeatPage, TicketRow};
+
+/// The rows of events, at the newest or at an earlier height.
+pub trait EventReader {
+    fn load_event(&mut self, event: EventId) -> Option<EventRow>;
+    /// Returns the progress of the range that starts at `first_seat`, or the default.
+    fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress;
+    /// Returns the page, or the default.
+    fn load_seat_page(&mut self, event: EventId, page_index: u32) -> SeatPage;
+}
+
+/// The newest state. The rules load a row that exists before they overwrite or delete it.
+pub trait LedgerState: EventReader {
+    /// Refers to an existing account for the rest of a step, so that the step looks it up once.
+    type AccountHandle: Copy;
+
+    fn get_account(&self, handle: Self::AccountHandle) -> Account;
+    /// Replaces the keys and the frozen flag. The balance in `account` is the current one.
+    fn update_account(&mut self, handle: Self::AccountHandle, account: &Account);
+    /// Creates the absent account `id`. The balance in `account` is 0.
+    fn create_account(&mut self, id: AccountId, account: &Account);
+
+    fn load_ticket(&mut self, holder: AccountId, ticket: TicketId) -> Option<TicketRow>;
+    fn write_ticket(&mut self, holder: AccountId, ticket: TicketId, row: TicketRow);
+    fn delete_ticket(&mut self, holder: AccountId, ticket: TicketId);
+    /// Changes the number of tickets and unsold seats that `holder` has.
+    fn change_ticket_count(&mut self, holder: AccountId, change: i64);
+    /// Adds to the supply of tickets.
+    fn count_issued_tickets(&mut self, seat_count: u32);
+
+    fn write_event(&mut self, event: EventId, row: &EventRow);
+    fn write_range_progress(&mut self, event: EventId, first_seat: u32, progress: RangeProgress);
+    fn write_seat_page(&mut self, event: EventId, page_index: u32, page: &SeatPage);
+
+    /// Returns whether a receipt for `account` would join a backlog that is over its limit.
+    fn is_congested(&self, account: AccountId) -> bool;
+}

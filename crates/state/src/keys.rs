@@ -1,0 +1,243 @@
+//! The layout of state keys: `partition (4) || table (1) || fields`, with integers in big-endian order.
+
+use std::cmp::Ordering;
+
+use borsh::BorshDeserialize;
+use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
+use mojave_types::{AccountId, EventId, MoveId, RequestId, RequestKey, ShardId, TicketId};
+
+const PARTITION_BYTES: usize = 4;
+/// The longest key is that of a ticket in a move's backlog.
+const MAX_KEY_BYTES: usize = 47;
+
+// The tables of a bucket.
+pub const ACCOUNT_TABLE: u8 = 1;
+const EVENT_TABLE: u8 = 2;
+const RANGE_PROGRESS_TABLE: u8 = 3;
+const SEAT_PAGE_TABLE: u8 = 4;
+const TICKET_TABLE: u8 = 5;
+/// A row here overrides the balance in the account's row, so that a transfer does not rewrite the keys.
+pub const BALANCE_TABLE: u8 = 6;
+pub const RECORD_TABLE: u8 = FIRST_EXPIRING_TABLE;
+
+// The tables of `Partition::SHARD`.
+const SHARD_STATE_TABLE: u8 = 0x10;
+const SEGMENT_TABLE: u8 = 0x11;
+const EARLY_SEGMENT_TABLE: u8 = 0x12;
+const PARKED_RECEIPT_TABLE: u8 = 0x13;
+
+/// The only table of a backlog partition. It does not expire, so the store prunes no record in it.
+const BACKLOG_TABLE: u8 = 0x20;
+
+/// Returns the partition that holds the rows changed during the copy of move `id`.
+pub fn get_backlog_partition(id: MoveId) -> Partition {
+    Partition(Partition::SHARD.0 - 1 - id.0)
+}
+
+/// Returns the partition of an encoded key.
+pub fn parse_partition(key: &[u8]) -> Partition {
+    Partition(u32::from_be_bytes(read_array(key, 0)))
+}
+
+#[inline]
+pub fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
+    bytes[offset..offset + N].try_into().expect("the slice has N bytes")
+}
+
+/// Decodes a value that execution itself encoded.
+pub fn decode_row<T: BorshDeserialize>(value: &[u8]) -> T {
+    mojave_types::decode(value).expect("a state row has the encoding of its table")
+}
+
+/// A key with its encoded value.
+pub type EncodedRow = (RowKey, Box<[u8]>);
+
+/// A state key, stored inline.
+#[derive(Clone, Copy)]
+pub struct RowKey {
+    length: u8,
+    bytes: [u8; MAX_KEY_BYTES],
+}
+
+impl RowKey {
+    #[inline]
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self { length: 0, bytes: [0; MAX_KEY_BYTES] }.append(bytes)
+    }
+
+    #[inline]
+    pub fn for_table(partition: Partition, table: u8) -> Self {
+        Self::from_bytes(&partition.prefix()).append(&[table])
+    }
+
+    /// Joins `partition` with the result of [`Self::get_suffix`].
+    pub fn from_suffix(partition: Partition, suffix: &[u8]) -> Self {
+        Self::from_bytes(&partition.prefix()).append(suffix)
+    }
+
+    #[inline]
+    fn append(mut self, field: &[u8]) -> Self {
+        let start = usize::from(self.length);
+        self.bytes[start..start + field.len()].copy_from_slice(field);
+        self.length += field.len() as u8;
+        self
+    }
+
+    fn append_event(self, event: EventId) -> Self {
+        self.append(&event.issuer.0).append(&event.number.to_be_bytes())
+    }
+
+    #[inline]
+    pub fn for_account(partition: Partition, id: AccountId) -> Self {
+        Self::for_table(partition, ACCOUNT_TABLE).append(&id.0)
+    }
+
+    #[inline]
+    pub fn for_balance(partition: Partition, id: AccountId) -> Self {
+        Self::for_table(partition, BALANCE_TABLE).append(&id.0)
+    }
+
+    /// Returns the start and the end of the records whose id time is at least `from_ms`.
+    pub fn get_record_range(partition: Partition, from_ms: u64) -> (Self, Self) {
+        let prefix = Self::for_table(partition, RECORD_TABLE);
+        (prefix.append(&from_ms.to_be_bytes()[2..]), prefix.get_prefix_end())
+    }
+
+    /// Returns the start and the end of the events, seats and tickets.
+    pub fn get_ticketing_range(partition: Partition) -> (Self, Self) {
+        (Self::for_table(partition, EVENT_TABLE), Self::for_table(partition, TICKET_TABLE).get_prefix_end())
+    }
+
+    pub fn is_ticketing_row(&self) -> bool {
+        (EVENT_TABLE..=TICKET_TABLE).contains(&self.get_table())
+    }
+
+    #[inline]
+    pub fn for_record(partition: Partition, key: RequestKey) -> Self {
+        Self::for_table(partition, RECORD_TABLE).append(&key.id.0).append(&key.account.0)
+    }
+
+    pub fn for_event(partition: Partition, event: EventId) -> Self {
+        Self::for_table(partition, EVENT_TABLE).append_event(event)
+    }
+
+    pub fn for_range_progress(partition: Partition, event: EventId, first_seat: u32) -> Self {
+        Self::for_table(partition, RANGE_PROGRESS_TABLE).append_event(event).append(&first_seat.to_be_bytes())
+    }
+
+    pub fn for_seat_page(partition: Partition, event: EventId, page_index: u32) -> Self {
+        Self::for_table(partition, SEAT_PAGE_TABLE).append_event(event).append(&page_index.to_be_bytes())
+    }
+
+    /// Returns the common prefix of the tickets of `holder`.
+    pub fn for_holder(partition: Partition, holder: AccountId) -> Self {
+        Self::for_table(partition, TICKET_TABLE).append(&holder.0)
+    }
+
+    pub fn for_ticket(partition: Partition, holder: AccountId, ticket: TicketId) -> Self {
+        Self::for_holder(partition, holder).append_event(ticket.event).append(&ticket.seat.to_be_bytes())
+    }
+
+    pub fn for_shard_state() -> Self {
+        Self::for_table(Partition::SHARD, SHARD_STATE_TABLE)
+    }
+
+    pub fn for_segment(destination: ShardId, sequence: u64) -> Self {
+        Self::for_queue(SEGMENT_TABLE, destination.0.into(), sequence)
+    }
+
+    pub fn for_early_segment(source: ShardId, sequence: u64) -> Self {
+        Self::for_queue(EARLY_SEGMENT_TABLE, source.0.into(), sequence)
+    }
+
+    pub fn for_parked_receipt(id: MoveId, index: u64) -> Self {
+        Self::for_queue(PARKED_RECEIPT_TABLE, id.0, index)
+    }
+
+    fn for_queue(table: u8, queue: u32, index: u64) -> Self {
+        Self::for_table(Partition::SHARD, table).append(&queue.to_be_bytes()).append(&index.to_be_bytes())
+    }
+
+    /// `suffix` identifies the changed row of the bucket. With an empty one, this is the prefix of the backlog.
+    pub fn for_backlog(id: MoveId, suffix: &[u8]) -> Self {
+        Self::for_table(get_backlog_partition(id), BACKLOG_TABLE).append(suffix)
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+
+    pub fn get_partition(&self) -> Partition {
+        parse_partition(&self.bytes)
+    }
+
+    pub fn get_table(&self) -> u8 {
+        self.bytes[PARTITION_BYTES]
+    }
+
+    /// Returns the table and the fields, which stay the same when the bucket moves.
+    pub fn get_suffix(&self) -> &[u8] {
+        &self.as_bytes()[PARTITION_BYTES..]
+    }
+
+    pub fn get_fields(&self) -> &[u8] {
+        &self.get_suffix()[1..]
+    }
+
+    pub fn parse_account_id(&self) -> AccountId {
+        AccountId(read_array(self.get_fields(), 0))
+    }
+
+    pub fn parse_request_key(&self) -> RequestKey {
+        let fields = self.get_fields();
+        RequestKey { id: RequestId(read_array(fields, 0)), account: AccountId(read_array(fields, 16)) }
+    }
+
+    pub fn parse_ticket_id(&self) -> TicketId {
+        let fields = self.get_fields();
+        let issuer = AccountId(read_array(fields, 16));
+        let event = EventId { issuer, number: u32::from_be_bytes(read_array(fields, 32)) };
+        TicketId { event, seat: u32::from_be_bytes(read_array(fields, 36)) }
+    }
+
+    /// Returns the smallest key after this one.
+    pub fn get_successor(self) -> Self {
+        self.append(&[0])
+    }
+
+    /// Returns a key after every row that starts with this one, and before every later row.
+    pub fn get_prefix_end(mut self) -> Self {
+        self.bytes[self.length.into()..].fill(u8::MAX);
+        self.length = MAX_KEY_BYTES as u8;
+        self
+    }
+}
+
+impl Ord for RowKey {
+    /// Unused bytes are zero, so whole words order like the slices.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        for offset in [0, 16, MAX_KEY_BYTES - 16] {
+            let [left, right] = [self, other].map(|key| u128::from_be_bytes(read_array(&key.bytes, offset)));
+            if left != right {
+                return left.cmp(&right);
+            }
+        }
+        self.length.cmp(&other.length)
+    }
+}
+
+impl PartialOrd for RowKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for RowKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.length == other.length && self.bytes == other.bytes
+    }
+}
+
+impl Eq for RowKey {}

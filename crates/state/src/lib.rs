@@ -1,0 +1,34 @@
+//! The rows of a shard: caches in front of the store, the write log and the undo log.
+//!
+//! Invariant: a row written above `evictable_height` is in memory. Any other row is the same in the store and at
+//! every readable height, so no result depends on what is cached or on how far a background flush has come.
+
+#![deny(clippy::disallowed_methods)]
+
+mod account_cache;
+mod accounts;
+mod bucket;
+mod config;
+mod evicted_records;
+mod journal;
+pub mod keys;
+pub mod planted_bugs;
+mod preload;
+mod record_cache;
+mod records;
+mod row_cache;
+mod rows;
+mod state;
+mod undo;
+mod values;
+mod write_log;
+
+pub use account_cache::AccountSlot;
+pub use accounts::{AccountStore, read_stored_account};
+pub use bucket::{Bucket, BucketStatus, BucketSummary, BucketTable};
+pub use config::{CacheConfig, TOUCH_BATCH_SIZE};
+pub use journal::Journal;
+pub use preload::BucketRows;
+pub use records::RecordStore;
+pub use rows::RowStore;
+pub use state::State;

@@ -1,0 +1,32 @@
+//! Deliberate bugs that the simulator must catch. Without the feature `planted-bugs` none can be selected.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// The source executes a bucket for one more block after it has sent the handoff.
+    CutOffByOneBlock,
+    /// The destination ignores the request records of a bucket that it receives.
+    RecordsLeftBehind,
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local! {
+    static SELECTED: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Selects the bug of every executor that runs on this thread.
+#[cfg(feature = "planted-bugs")]
+pub fn select_bug(bug: Option<PlantedBug>) {
+    SELECTED.set(bug);
+}
+
+#[cfg(feature = "planted-bugs")]
+#[inline]
+pub fn is_selected(bug: PlantedBug) -> bool {
+    SELECTED.get() == Some(bug)
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+#[inline]
+pub fn is_selected(_: PlantedBug) -> bool {
+    false
+}
