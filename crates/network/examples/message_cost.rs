@@ -33,6 +33,8 @@ struct Arguments {
     emulate_link: Option<LinkEmulation>,
     #[arg(long, default_value_t = 0)]
     min_turn_interval_us: u64,
+    #[arg(long)]
+    no_datagrams: bool,
     #[arg(long, default_value_t = 4)]
     duration_s: u64,
 }
@@ -69,7 +71,7 @@ fn run_validator(
             if Instant::now() >= next_broadcast {
                 next_broadcast += interval;
                 message[..8].copy_from_slice(&(start.elapsed().as_micros() as u64).to_le_bytes());
-                peers.iter().for_each(|peer| endpoint.send(Peer::Validator(*peer), Lane::Control, &message));
+                peers.iter().for_each(|peer| endpoint.send(Peer::Validator(*peer), Lane::Data, &message));
                 endpoint.flush();
             }
             endpoint.poll(Some(next_broadcast.duration_since(Instant::now())), &mut |event| {
@@ -108,6 +110,7 @@ fn main() -> Result<()> {
             emulation: arguments.emulate_link,
             limits: Limits {
                 min_turn_interval: Duration::from_micros(arguments.min_turn_interval_us),
+                uses_datagrams: !arguments.no_datagrams,
                 ..Limits::default()
             },
         };
