@@ -14,6 +14,8 @@ pub struct ClientConfig {
     pub backlog_drain_time: Micros,
     /// The time after which a call fails with an unknown outcome.
     pub timeout: Micros,
+    /// Whether `timeout` is multiplied by the measured round trip in seconds, where that is above 1 s.
+    pub scales_timeout: bool,
     /// The time after which a silent validator is replaced, until latency has been measured.
     pub initial_retry_timeout: Micros,
     /// The least time by which an answer may be later than usual before it is considered lost.
@@ -30,6 +32,7 @@ impl Default for ClientConfig {
             max_in_flight: 1_000_000,
             backlog_drain_time: 5_000_000,
             timeout: 60_000_000,
+            scales_timeout: true,
             initial_retry_timeout: 1_000_000,
             min_retry_timeout: 50_000,
             certificates: CertificateCache::default(),

@@ -30,6 +30,11 @@ impl<T> Pending<T> {
         self.guard.clone()
     }
 
+    /// Returns the result if the call has ended. It must not be called again after that.
+    pub fn try_take(&mut self) -> Option<Result<T, ClientError>> {
+        self.receiver.try_recv().unwrap_or(Some(Err(ClientError::Stopped)))
+    }
+
     /// Blocks the thread until the call ends.
     pub fn wait(self) -> Result<T, ClientError> {
         pollster::block_on(self)

@@ -2,11 +2,12 @@
 
 mod worker;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use mojave_crypto::SecretKey;
-use mojave_network::{Clock, LinkEmulation};
+use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::{
     Account, AccountId, Answer, CertifiedBlock, ControlView, Height, Micros, Network, Operation, PlanVerdict,
     Query, Request, RequestId, RequestKey, ShardId, SignedPlan, SignedRequest, ValidatorId, ValidatorStatus,
@@ -52,9 +53,9 @@ impl Client {
         config: ClientConfig,
         emulation: Option<LinkEmulation>,
     ) -> io::Result<Self> {
-        let (max_in_flight, timeout) = (config.max_in_flight, config.timeout);
+        let max_in_flight = config.max_in_flight;
         let driver = Driver::new(network.clone(), config, emulation)?;
-        Ok(Self { network, connection: Arc::new(Connection::spawn(driver, max_in_flight, timeout)?) })
+        Ok(Self { network, connection: Arc::new(Connection::spawn(driver, max_in_flight)?) })
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -66,8 +67,16 @@ impl Client {
         self.connection.get_connection_error()
     }
 
+    pub fn get_timeout(&self) -> Micros {
+        self.connection.get_timeout()
+    }
+
+    pub fn get_invalid_reply_counts(&self) -> BTreeMap<ValidatorId, u64> {
+        self.connection.get_invalid_reply_counts()
+    }
+
     pub fn create_request_id(&self) -> RequestId {
-        RequestId::new(Clock::new().now() / 1000, rand::random())
+        RequestId::new(read_wall_clock() / 1000, rand::random())
     }
 
     /// Signs `operation` under a new id, without an expiry. To retry, submit the result again; never sign again.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use mojave_network::Waker;
-use mojave_types::Micros;
+use mojave_types::{Micros, ValidatorId};
 
 use crate::{CallId, ClientCore, ClientError, ClientEvent, Driver};
 
@@ -35,6 +35,8 @@ struct Inbox {
     commands: Vec<Command>,
     is_closed: bool,
     connection_error: Option<String>,
+    timeout: Micros,
+    invalid_reply_counts: BTreeMap<ValidatorId, u64>,
 }
 
 /// The handles' end of the queue. Dropping it stops the thread.
@@ -55,21 +57,30 @@ fn lock(inbox: &Mutex<Inbox>) -> MutexGuard<'_, Inbox> {
 }
 
 impl Connection {
-    pub fn spawn(driver: Driver, max_in_flight: usize, timeout: Micros) -> std::io::Result<Self> {
+    pub fn spawn(driver: Driver, max_in_flight: usize) -> std::io::Result<Self> {
         let (inbox, waker) = (Arc::<Mutex<Inbox>>::default(), driver.get_waker());
-        let worker = Worker {
+        let mut worker = Worker {
             driver,
             inbox: inbox.clone(),
-            timeout,
+            published: (0, 0),
             calls: HashMap::default(),
-            deadlines: BTreeMap::new(),
+            start_times: BTreeMap::new(),
         };
+        worker.publish_measurements();
         std::thread::Builder::new().name("mojave-client".to_owned()).spawn(move || worker.run())?;
         Ok(Self { inbox, waker, max_in_flight })
     }
 
     pub fn get_connection_error(&self) -> Option<String> {
         lock(&self.inbox).connection_error.clone()
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        lock(&self.inbox).timeout
+    }
+
+    pub fn get_invalid_reply_counts(&self) -> BTreeMap<ValidatorId, u64> {
+        lock(&self.inbox).invalid_reply_counts.clone()
     }
 
     fn push(&self, command: Command) {
@@ -120,10 +131,11 @@ impl Drop for CallGuard {
 struct Worker {
     driver: Driver,
     inbox: Arc<Mutex<Inbox>>,
-    timeout: Micros,
+    /// The timeout and the total of invalid replies that `inbox` shows.
+    published: (Micros, u64),
     calls: HashMap<CallId, (Arc<CallState>, Handler)>,
-    /// Deadlines ascend with the id.
-    deadlines: BTreeMap<CallId, Micros>,
+    /// The calls that need a deadline. Start times ascend with the id.
+    start_times: BTreeMap<CallId, Micros>,
 }
 
 impl Worker {
@@ -131,13 +143,11 @@ impl Worker {
         while let Some(commands) = self.take_commands() {
             let now = self.driver.now();
             commands.into_iter().for_each(|command| self.apply_command(command, now));
-            while let Some((&call, _)) =
-                self.deadlines.iter().next().filter(|(_, deadline)| **deadline <= now)
-            {
+            while let Some((call, _)) = self.get_first_deadline().filter(|(_, deadline)| *deadline <= now) {
                 self.finish(call, Some(Err(ClientError::Timeout { last_refusal: None })));
             }
             let deadline_wait =
-                self.deadlines.values().next().map(|deadline| Duration::from_micros(deadline - now));
+                self.get_first_deadline().map(|(_, deadline)| Duration::from_micros(deadline - now));
             if let Err(error) =
                 self.driver.run_once(deadline_wait.unwrap_or(MAX_IDLE_WAIT).min(MAX_IDLE_WAIT))
             {
@@ -147,6 +157,7 @@ impl Worker {
             if let Some(error) = self.driver.take_connection_error() {
                 lock(&self.inbox).connection_error = Some(error);
             }
+            self.publish_measurements();
             while let Some(event) = self.driver.core.next_event() {
                 if !matches!(event, ClientEvent::Saved { .. }) {
                     self.finish(event.call(), Some(Ok(event)));
@@ -167,6 +178,21 @@ impl Worker {
         drop(commands);
     }
 
+    fn get_first_deadline(&self) -> Option<(CallId, Micros)> {
+        let (call, started_at) = self.start_times.first_key_value()?;
+        Some((*call, started_at.saturating_add(self.driver.core.get_timeout())))
+    }
+
+    fn publish_measurements(&mut self) {
+        let core = &self.driver.core;
+        let current = (core.get_timeout(), core.get_counters().invalid_replies);
+        if std::mem::replace(&mut self.published, current) != current {
+            let mut inbox = lock(&self.inbox);
+            (inbox.timeout, inbox.invalid_reply_counts) =
+                (current.0, core.get_invalid_reply_counts().clone());
+        }
+    }
+
     fn take_commands(&self) -> Option<Vec<Command>> {
         let mut inbox = lock(&self.inbox);
         (!inbox.is_closed).then(|| std::mem::take(&mut inbox.commands))
@@ -180,7 +206,7 @@ impl Worker {
                         state.id.store(call.0 + 1, Ordering::Relaxed);
                         self.calls.insert(call, (state, handler));
                         if needs_deadline {
-                            self.deadlines.insert(call, now.saturating_add(self.timeout));
+                            self.start_times.insert(call, now);
                         }
                     }
                     Err(error) => handler(Err(error)),
@@ -197,7 +223,7 @@ impl Worker {
     /// Ends `call`, and passes `result` to its handler unless the call was cancelled.
     fn finish(&mut self, call: CallId, result: Option<Result<ClientEvent, ClientError>>) {
         let Some((state, mut handler)) = self.calls.remove(&call) else { return };
-        if self.deadlines.remove(&call).is_some() || result.is_none() {
+        if self.start_times.remove(&call).is_some() || result.is_none() {
             self.driver.core.cancel(call);
         }
         state.is_finished.store(true, Ordering::Relaxed);

@@ -10,11 +10,7 @@ use super::ClientCore;
 use super::follower::Follower;
 use super::procedures::Procedure;
 use super::reads::Target;
-use super::submissions::Submission;
 use crate::{CallId, ClientError};
-
-/// The longest wait for one validator's status.
-const STATUS_TIMEOUT: Micros = 2_000_000;
 
 fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), ClientError> {
     if condition { Ok(()) } else { Err(ClientError::InvalidArgument(describe())) }
@@ -27,6 +23,7 @@ impl ClientCore {
             return Err(ClientError::TooManyCalls { limit });
         }
         self.set_time(now);
+        self.context.measure_slow_round_trips();
         self.call_count += 1;
         Ok(CallId(self.call_count - 1))
     }
@@ -42,12 +39,11 @@ impl ClientCore {
 
     /// Sends `request`, always as the same bytes, until it is final. Several calls may share one request key.
     pub fn submit(&mut self, request: SignedRequest, now: Micros) -> Result<CallId, ClientError> {
-        let is_oversized = || encode(&request).len() >= MAX_CLIENT_FRAME_BYTES;
-        if !request.request.operation.is_well_formed() && is_oversized() {
+        if !request.request.operation.is_well_formed() {
             return Err(ClientError::Refused(Refusal::Malformed));
         }
         let call = self.allocate_call(now)?;
-        self.submissions.insert(Submission::submit(call, request, &mut self.context));
+        self.submissions.submit(call, request, &mut self.context);
         Ok(call)
     }
 
@@ -80,8 +76,7 @@ impl ClientCore {
             format!("bucket must be below {BUCKET_COUNT}, got {bucket}")
         })?;
         let call = self.allocate_call(now)?;
-        let deadline = self.context.add_to_now(self.context.config.timeout);
-        self.reads.start(call, query, target, 0, deadline, &mut self.context);
+        self.reads.start(call, query, target, 0, self.context.now, &mut self.context);
         Ok(call)
     }
 
@@ -110,9 +105,8 @@ impl ClientCore {
 
     fn start_procedure(&mut self, mut procedure: Procedure, now: Micros) -> Result<CallId, ClientError> {
         let call = self.allocate_call(now)?;
-        let deadline = self.context.add_to_now(self.context.config.timeout);
         let continuation = procedure.start(&mut self.context);
-        self.continue_procedure(call, procedure, deadline, continuation);
+        self.continue_procedure(call, procedure, self.context.now, continuation);
         Ok(call)
     }
 
@@ -142,14 +136,13 @@ impl ClientCore {
         require(is_known, || format!("validator {validator} is not in genesis"))?;
         let call = self.allocate_call(now)?;
         self.context.send(validator, &ClientMessage::GetStatus { id: call.0 });
-        let deadline = self.context.add_to_now(self.context.config.timeout.min(STATUS_TIMEOUT));
-        self.status_calls.insert(call, (validator, deadline));
+        self.status_calls.insert(call, (validator, self.context.now));
         Ok(call)
     }
 
     /// Ends `call` without a further event, apart from those already queued. A sent request may still execute.
     pub fn cancel(&mut self, call: CallId) {
-        self.submissions.remove(call);
+        self.submissions.cancel(call, &mut self.context);
         self.reads.remove(call);
         self.procedures.remove(&call);
         self.followers.remove(&call);

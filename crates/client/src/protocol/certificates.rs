@@ -20,7 +20,7 @@ struct Generations {
     older: HashMap<CacheKey, Arc<Certificate>>,
 }
 
-/// The newest verified certificates. Clones share them.
+/// The newest verified certificates without descendants, so each has a bounded size. Clones share them.
 #[derive(Clone, Default)]
 pub struct CertificateCache(Arc<Mutex<Generations>>);
 
@@ -62,14 +62,17 @@ pub fn verify_certificates(
     let mut accept = |key: CacheKey, certificate: &Certificate| {
         counters.verified_certificates += 1;
         let certificate = Arc::new(certificate.clone());
-        cache.insert(key, certificate.clone());
+        if certificate.descendants.is_empty() {
+            cache.insert(key, certificate.clone());
+        }
         certificate
     };
 
     let mut verifier = BatchVerifier::default();
     let mut unverified = BTreeMap::new();
     for (key, certificate) in keys.iter().zip(certificates) {
-        if cache.get(key).is_none()
+        if certificate.descendants.is_empty()
+            && cache.get(key).is_none()
             && !unverified.contains_key(key)
             && certificate.prepare_verification(network, &mut verifier).is_ok()
         {
@@ -81,7 +84,7 @@ pub fn verify_certificates(
             accept(key, certificate);
         }
     }
-    // Only if the batch failed is anything verified here.
+    // This verifies only the rare certificates with descendants, unless the batch failed.
     let resolve = |(key, certificate): (&CacheKey, &&Certificate)| {
         cache.get(key).or_else(|| certificate.verify(network, rng).is_ok().then(|| accept(*key, certificate)))
     };

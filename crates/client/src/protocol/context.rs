@@ -1,18 +1,19 @@
 //! The state that all kinds of call share: what is known about each committee, and the outputs.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mojave_types::{
-    BlockHeader, ClientMessage, Height, Micros, Network, Refusal, ShardId, ValidatorId, ValidatorIndex,
-    ValidatorSet, encode_into,
+    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, ShardId, ValidatorId,
+    ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::health::Health;
-use super::latency::{LatencyEstimate, compute_backoff};
+use super::latency::LatencyEstimate;
 use super::liveness::{Liveness, PING_ID, PingStatus};
+use super::round_trips::{NOMINAL_ROUND_TRIP, RoundTrips, scale_timeout};
 use super::routing::Routes;
 use super::send_queue::SendQueue;
 use super::timers::{Timer, Timers};
@@ -26,6 +27,9 @@ const MAX_MOVE_POLL_COUNT: u8 = 12;
 const MOVE_POLL_DELAY: Micros = 5000;
 /// One turn sends this many submissions and watches to one validator of a shard before it takes the next.
 const MAX_RUN_LENGTH: usize = 32;
+/// A shard that answers nothing gets this many resends per second. The first answer releases the others.
+const STALLED_RESENDS_PER_S: u64 = 100;
+const STALLED_RESEND_BURST: u64 = 64;
 
 pub struct ShardState {
     /// The validator that gets this turn's messages, so that they share one write, and how many it has got.
@@ -43,8 +47,8 @@ pub struct ShardState {
     pub completion_latencies: [LatencyEstimate; 2],
     pub probe_latency: LatencyEstimate,
     pub read_latency: LatencyEstimate,
-    /// The theoretical arrival time of the rate limiter on resends to a stalled shard.
-    pub stalled_resend_at: Micros,
+    pub round_trips: RoundTrips,
+    pub stalled_resends: RateLimiter,
     pub send_queue: SendQueue,
 }
 
@@ -57,6 +61,9 @@ pub struct Context {
     pub routes: Routes,
     pub timers: Timers,
     pub counters: ClientCounters,
+    pub invalid_reply_counts: BTreeMap<ValidatorId, u64>,
+    /// The longest estimate among the shards.
+    pub max_round_trip: Micros,
     pub events: VecDeque<ClientEvent>,
     /// Validators whose unanswered submissions and watches must be sent elsewhere.
     pub failed_validators: BTreeSet<ValidatorId>,
@@ -82,7 +89,8 @@ impl Context {
             completion_latencies: Default::default(),
             probe_latency: LatencyEstimate::default(),
             read_latency: LatencyEstimate::default(),
-            stalled_resend_at: 0,
+            round_trips: RoundTrips::new(size),
+            stalled_resends: RateLimiter::new(STALLED_RESENDS_PER_S, STALLED_RESEND_BURST),
             send_queue: SendQueue::new(config.backlog_drain_time),
         });
         Self {
@@ -94,6 +102,8 @@ impl Context {
             now: 0,
             timers: Timers::default(),
             counters: ClientCounters::default(),
+            invalid_reply_counts: BTreeMap::new(),
+            max_round_trip: 0,
             events: VecDeque::new(),
             failed_validators: BTreeSet::new(),
             frame_bytes: Vec::new(),
@@ -103,6 +113,60 @@ impl Context {
 
     pub fn add_to_now(&self, delay: Micros) -> Micros {
         self.now.saturating_add(delay)
+    }
+
+    pub fn get_timeout(&self) -> Micros {
+        scale_timeout(self.config.timeout, if self.config.scales_timeout { self.max_round_trip } else { 0 })
+    }
+
+    pub fn get_deadline(&self, started_at: Micros) -> Micros {
+        started_at.saturating_add(self.get_timeout())
+    }
+
+    /// Returns when to resend a message to `shard` whose answer takes `round_trip_count` round trips.
+    pub fn compute_resend_time(&self, shard: ShardId, timeout: Micros, round_trip_count: u64) -> Micros {
+        let round_trips = &self.shards[shard.index()].round_trips;
+        let min_timeout = if round_trips.is_slow() {
+            round_trips.get_estimate().saturating_mul(round_trip_count + 1)
+        } else {
+            0
+        };
+        self.add_to_now(timeout.max(min_timeout))
+    }
+
+    /// Finds out whether a timeout was caused by a long round trip to `shard`.
+    pub fn measure_round_trip(&mut self, shard: ShardId) {
+        if let Some(id) = self.shards[shard.index()].round_trips.start_measurement(self.now) {
+            self.send_to_members(
+                shard,
+                self.network.committee_size.members(),
+                &ClientMessage::ProbeHeight { id },
+            );
+        }
+    }
+
+    /// Keeps long estimates current, so that timeouts also fall with the delay.
+    pub fn measure_slow_round_trips(&mut self) {
+        if self.max_round_trip <= NOMINAL_ROUND_TRIP {
+            return;
+        }
+        for shard in self.network.clone().shards() {
+            if self.shards[shard.index()].round_trips.is_slow() {
+                self.measure_round_trip(shard);
+            }
+        }
+    }
+
+    pub fn handle_echo(&mut self, from: ValidatorId, id: u64) {
+        if let Some(id) = self.shards[from.shard.index()].round_trips.record_reply(from.index, id, self.now) {
+            self.send(from, &ClientMessage::ProbeHeight { id });
+        }
+        self.max_round_trip =
+            self.shards.iter().map(|state| state.round_trips.get_estimate()).max().unwrap_or(0);
+    }
+
+    pub fn send_to_members(&mut self, shard: ShardId, members: ValidatorSet, message: &ClientMessage) {
+        members.iter().for_each(|index| self.send(ValidatorId { shard, index }, message));
     }
 
     pub fn send(&mut self, to: ValidatorId, message: &ClientMessage) {
@@ -215,6 +279,7 @@ impl Context {
 
     pub fn report_invalid_reply(&mut self, validator: ValidatorId) {
         self.counters.invalid_replies += 1;
+        *self.invalid_reply_counts.entry(validator).or_default() += 1;
         self.report_failure(validator);
     }
 
@@ -249,7 +314,7 @@ impl Context {
 
     /// Returns the error of a call to `shard` that has reached its deadline.
     pub fn build_timeout_error(&self, shard: ShardId, last_refusal: Option<Refusal>) -> ClientError {
-        let started_at = self.now.saturating_sub(self.config.timeout);
+        let started_at = self.now.saturating_sub(self.get_timeout());
         if last_refusal.is_none() && self.shards[shard.index()].last_heard_at < Some(started_at) {
             ClientError::Unreachable { shard }
         } else {

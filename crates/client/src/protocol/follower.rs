@@ -5,7 +5,7 @@ use mojave_types::{
 };
 
 use super::context::Context;
-use super::latency::{MAX_RETRY_TIMEOUT, compute_backoff};
+use super::latency::MAX_RETRY_TIMEOUT;
 use super::timers::Timer;
 use crate::{CallId, ClientError};
 
@@ -50,11 +50,8 @@ impl Follower {
         self.tried.insert(index);
         let message = ClientMessage::GetBlocks { id: self.call.0, first_height: self.next_height };
         context.send(ValidatorId { shard: self.shard, index }, &message);
-        self.wait(
-            index,
-            compute_backoff(context.config.initial_retry_timeout, 0, MAX_RETRY_TIMEOUT),
-            context,
-        );
+        let timeout = context.config.initial_retry_timeout.min(MAX_RETRY_TIMEOUT);
+        self.wait_until(index, context.compute_resend_time(self.shard, timeout, 1), context);
     }
 
     /// Requests the next page at the next timer tick.
@@ -63,9 +60,9 @@ impl Follower {
         self.is_resumed = true;
     }
 
-    fn wait(&mut self, validator: ValidatorIndex, delay: Micros, context: &mut Context) {
-        self.request = Some((validator, context.add_to_now(delay)));
-        context.timers.schedule(context.add_to_now(delay), Timer::Follower(self.call));
+    fn wait_until(&mut self, validator: ValidatorIndex, due_at: Micros, context: &mut Context) {
+        self.request = Some((validator, due_at));
+        context.timers.schedule(due_at, Timer::Follower(self.call));
     }
 
     /// Silence is normal while the shard is idle, so it only moves the request to the next validator.
@@ -92,6 +89,7 @@ impl Follower {
                 });
             }
             self.start_cycle();
+            context.measure_round_trip(self.shard);
         }
         self.request_page(context);
         Ok(())
@@ -105,7 +103,8 @@ impl Follower {
     pub fn handle_failure(&mut self, validator: ValidatorId, context: &mut Context) {
         if validator.shard == self.shard && self.request.is_some_and(|(index, _)| index == validator.index) {
             let is_cycle_complete = self.tried == context.network.committee_size.members();
-            self.wait(validator.index, if is_cycle_complete { CYCLE_DELAY } else { 0 }, context);
+            let delay = if is_cycle_complete { CYCLE_DELAY } else { 0 };
+            self.wait_until(validator.index, context.add_to_now(delay), context);
         }
     }
 

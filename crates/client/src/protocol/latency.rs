@@ -1,18 +1,13 @@
 //! Latency estimates and backoff.
 
-use mojave_types::{Micros, SUBSCRIPTION_LIFETIME_MS};
+use mojave_types::{Micros, compute_backoff};
 
 use crate::ClientConfig;
 
-/// The longest wait for one validator, which must end before the validator forgets a subscription.
-pub const MAX_RETRY_TIMEOUT: Micros = SUBSCRIPTION_LIFETIME_MS * 800;
+/// The longest interval between resends, unless the round trip is longer. A resend never invalidates an earlier reply.
+pub const MAX_RETRY_TIMEOUT: Micros = 8_000_000;
 /// The estimate averages about this many samples. Answers come in bursts, one per block, so it spans several.
 const WINDOW_SAMPLE_COUNT: u64 = 128;
-
-/// Returns `base` doubled `count` times, at most `limit`.
-pub fn compute_backoff(base: Micros, count: u8, limit: Micros) -> Micros {
-    base.max(1000).saturating_mul(1 << count.min(32)).min(limit)
-}
 
 /// A moving average of a latency and of its absolute deviation.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +24,11 @@ impl LatencyEstimate {
         self.sample_count = (self.sample_count + 1).min(WINDOW_SAMPLE_COUNT);
         let average = |old: Micros, new: Micros| (old * (self.sample_count - 1) + new) / self.sample_count;
         (self.mean, self.deviation) = (average(self.mean, latency), average(self.deviation, deviation));
+    }
+
+    /// Records the latency of an exchange that may have outlasted an outage.
+    pub fn record_bounded(&mut self, latency: Micros, config: &ClientConfig) {
+        self.record(latency.min(self.get_timeout(config, 1)));
     }
 
     pub fn get_mean(&self) -> Option<Micros> {

@@ -4,9 +4,9 @@
 //! same write as its next message. It gets no new messages while the ping is late, and loses those that it has once
 //! its peers have replied and it has not. A validator that answers pings and drops requests is left to `health`.
 
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet, compute_backoff};
 
-use super::latency::{LatencyEstimate, compute_backoff};
+use super::latency::LatencyEstimate;
 use crate::ClientConfig;
 
 /// The id of a `ProbeHeight` that serves as a ping. No read uses it.

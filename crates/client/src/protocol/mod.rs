@@ -12,6 +12,7 @@ mod liveness;
 mod procedures;
 mod reads;
 mod reply;
+mod round_trips;
 mod routing;
 mod send_queue;
 mod submissions;
@@ -28,6 +29,7 @@ use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, Shar
 use procedures::{Continuation, Procedure};
 use reads::{Reads, Target};
 use reply::decode_reply;
+use round_trips::is_echo_id;
 use submissions::{Reply, Submissions};
 use timers::Timer;
 
@@ -35,6 +37,9 @@ use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, Read
 
 /// The submissions of this many timers fit in the first-level cache.
 const TIMER_BATCH_SIZE: usize = 32;
+/// The timeout of a call for one validator's status, which may have to connect first.
+const MIN_STATUS_TIMEOUT: Micros = 2_000_000;
+const STATUS_ROUND_TRIP_COUNT: u64 = 5;
 
 /// A client of all shards. It is deterministic, given its seed.
 ///
@@ -45,10 +50,10 @@ pub struct ClientCore {
     call_count: u64,
     submissions: Submissions,
     reads: Reads,
-    /// Each has one read in `reads`, under its own id, and a deadline.
+    /// Each has one read in `reads`, under its own id, and a start time.
     procedures: BTreeMap<CallId, (Procedure, Micros)>,
     followers: BTreeMap<CallId, Follower>,
-    /// The validator and the deadline of each call. Deadlines ascend with the id.
+    /// The validator and the start time of each call. Start times ascend with the id.
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
 }
 
@@ -76,13 +81,30 @@ impl ClientCore {
     }
 
     pub fn count_in_flight(&self) -> usize {
-        let internal_count = usize::from(self.context.routes.get_refresh().is_some());
+        let internal_count = self.context.routes.get_refreshes().len();
         self.submissions.len() + self.reads.len() + self.followers.len() + self.status_calls.len()
             - internal_count
     }
 
     pub fn get_counters(&self) -> ClientCounters {
         self.context.counters
+    }
+
+    /// Returns how many replies of each validator did not verify or contradicted a quorum.
+    pub fn get_invalid_reply_counts(&self) -> &BTreeMap<ValidatorId, u64> {
+        &self.context.invalid_reply_counts
+    }
+
+    /// Returns the current timeout of a call, which follows the measured round trip.
+    pub fn get_timeout(&self) -> Micros {
+        self.context.get_timeout()
+    }
+
+    fn get_status_deadline(&self) -> Option<Micros> {
+        let timeout = MIN_STATUS_TIMEOUT
+            .max(self.context.max_round_trip.saturating_mul(STATUS_ROUND_TRIP_COUNT))
+            .min(self.context.get_timeout());
+        self.status_calls.values().next().map(|(_, started_at)| started_at.saturating_add(timeout))
     }
 
     fn set_time(&mut self, now: Micros) {
@@ -111,6 +133,7 @@ impl ClientCore {
             ServerMessage::Height { id: PING_ID, .. } => {
                 context.shards[from.shard.index()].liveness.record_ping_reply(from.index, context.now);
             }
+            ServerMessage::Height { id, .. } if is_echo_id(id) => context.handle_echo(from, id),
             ServerMessage::Height { id, executed } => self.reads.handle_height(from, id, executed, context),
             ServerMessage::Answers { id, answers } => {
                 self.reads.handle_answers(from, id, Some(answers), context)
@@ -170,16 +193,16 @@ impl ClientCore {
         for (call, result) in std::mem::take(&mut self.reads.finished) {
             self.handle_read(call, result);
         }
-        let context = &mut self.context;
-        self.submissions.poll(context);
-        while let Some(oldest) =
-            self.status_calls.first_entry().filter(|oldest| oldest.get().1 <= context.now)
+        self.submissions.poll(&mut self.context);
+        while self.get_status_deadline().is_some_and(|deadline| deadline <= self.context.now)
+            && let Some((call, (validator, _))) = self.status_calls.pop_first()
         {
             let result = Err(ClientError::Timeout { last_refusal: None });
-            context.events.push_back(ClientEvent::ValidatorStatus { call: oldest.remove_entry().0, result });
+            self.context.events.push_back(ClientEvent::ValidatorStatus { call, result });
+            self.context.measure_round_trip(validator.shard);
         }
-        if let Some((call, shard, replaced)) = context.routes.start_refresh(context.now) {
-            replaced.into_iter().for_each(|replaced| self.reads.remove(replaced));
+        let context = &mut self.context;
+        if let Some((call, shard)) = context.routes.start_refresh(context.now) {
             self.reads.start(call, Query::Ownership, Target::Shard(shard), 0, Micros::MAX, context);
         }
         self.reads.send_due(context);
@@ -205,7 +228,8 @@ impl ClientCore {
     }
 
     fn handle_read(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
-        if self.context.routes.get_refresh() == Some(call) {
+        if call.0 >= self.call_count {
+            self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.remove(*refresh));
             let ownership = match result {
                 Ok(ReadResult { answer: Answer::Ownership(ownership), .. }) => Some(ownership),
                 _ => None,
@@ -213,9 +237,9 @@ impl ClientCore {
             if self.context.routes.finish_refresh(ownership) {
                 self.submissions.handle_new_routes();
             }
-        } else if let Some((mut procedure, deadline)) = self.procedures.remove(&call) {
-            let continuation = procedure.handle_read(call, deadline, result, &mut self.context);
-            self.continue_procedure(call, procedure, deadline, continuation);
+        } else if let Some((mut procedure, started_at)) = self.procedures.remove(&call) {
+            let continuation = procedure.handle_read(call, started_at, result, &mut self.context);
+            self.continue_procedure(call, procedure, started_at, continuation);
         } else {
             self.context.events.push_back(ClientEvent::Read { call, result });
         }
@@ -225,13 +249,13 @@ impl ClientCore {
         &mut self,
         call: CallId,
         procedure: Procedure,
-        deadline: Micros,
+        started_at: Micros,
         next: Continuation,
     ) {
         match next {
             Continuation::Read { query, delay } => {
-                self.reads.start(call, query, Target::Owner, delay, deadline, &mut self.context);
-                self.procedures.insert(call, (procedure, deadline));
+                self.reads.start(call, query, Target::Owner, delay, started_at, &mut self.context);
+                self.procedures.insert(call, (procedure, started_at));
             }
             Continuation::Watch(submission) => self.submissions.insert(*submission),
             Continuation::Finish(event) => self.context.events.push_back(*event),
@@ -264,8 +288,8 @@ impl ClientCore {
             self.context.timers.next_deadline(),
             self.context.routes.next_deadline(),
             self.submissions.next_deadline(&self.context),
-            self.reads.next_deadline(),
-            self.status_calls.values().next().map(|(_, deadline)| *deadline),
+            self.reads.next_deadline(&self.context),
+            self.get_status_deadline(),
         ];
         deadlines.into_iter().flatten().min().filter(|deadline| *deadline != Micros::MAX)
     }

@@ -55,7 +55,7 @@ impl Procedure {
                         let validator = context.choose_writer(CONTROL_SHARD, &mut tried);
                         context.send(validator, &message);
                     }
-                    *resend_at = context.add_to_now(10 * POLL_INTERVAL);
+                    *resend_at = context.compute_resend_time(CONTROL_SHARD, 10 * POLL_INTERVAL, 4);
                 }
                 Continuation::Read { query: Query::Control, delay: POLL_INTERVAL }
             }
@@ -65,7 +65,7 @@ impl Procedure {
     pub fn handle_read(
         &mut self,
         call: CallId,
-        deadline: Micros,
+        started_at: Micros,
         result: Result<ReadResult, ClientError>,
         context: &mut Context,
     ) -> Continuation {
@@ -97,7 +97,7 @@ impl Procedure {
             }
             (Self::Prove { key }, Answer::Record(Some(record))) => {
                 let submission =
-                    Submission::watch(call, *key, record.digest, record.next_hop, deadline, context);
+                    Submission::watch(call, *key, record.digest, record.next_hop, started_at, context);
                 Continuation::Watch(Box::new(submission))
             }
             (Self::Prove { key }, _) => read_record(*key, key.account, POLL_INTERVAL),

@@ -1,20 +1,23 @@
 //! The routing table. Only a quorum read changes it; a hint redirects one call and requests such a read.
 
+use std::collections::BTreeMap;
+
 use mojave_types::{BUCKET_COUNT, BucketId, Epoch, Micros, Ownership, ShardId};
 
 use crate::CallId;
 
 const MIN_REFRESH_INTERVAL: Micros = 50_000;
-/// A refresh that takes longer gives way to one on another shard.
-const REFRESH_TIMEOUT: Micros = 1_000_000;
+/// A refresh that takes longer is joined by one on another shard.
+const PARALLEL_REFRESH_INTERVAL: Micros = 1_000_000;
 
 pub struct Routes {
     shard_count: usize,
     ownership: Ownership,
     /// The shard to read the map from, and the epoch that it is known to have reached, if any.
     requested: Option<(ShardId, Option<Epoch>)>,
-    /// The read in flight. Its id counts down from the top, apart from the caller's ids.
-    refresh: Option<CallId>,
+    /// The reads in flight, so that a silent shard does not delay one on another. Their ids count down from the top,
+    /// apart from the caller's ids.
+    refreshes: BTreeMap<CallId, ShardId>,
     refresh_count: u64,
     refresh_started_at: Option<Micros>,
 }
@@ -25,7 +28,7 @@ impl Routes {
             shard_count,
             ownership: Ownership::for_genesis(shard_count),
             requested: None,
-            refresh: None,
+            refreshes: BTreeMap::new(),
             refresh_count: 0,
             refresh_started_at: None,
         }
@@ -49,27 +52,31 @@ impl Routes {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        let interval = if self.refresh.is_some() { REFRESH_TIMEOUT } else { MIN_REFRESH_INTERVAL };
-        self.requested.map(|_| self.refresh_started_at.map_or(0, |time| time.saturating_add(interval)))
+        let interval =
+            if self.refreshes.is_empty() { MIN_REFRESH_INTERVAL } else { PARALLEL_REFRESH_INTERVAL };
+        self.requested
+            .filter(|(shard, _)| !self.refreshes.values().any(|other| other == shard))
+            .map(|_| self.refresh_started_at.map_or(0, |time| time.saturating_add(interval)))
     }
 
-    /// Returns the id and the shard of a refresh that is due, and the read that it replaces.
-    pub fn start_refresh(&mut self, now: Micros) -> Option<(CallId, ShardId, Option<CallId>)> {
+    /// Returns the id and the shard of a refresh that is due.
+    pub fn start_refresh(&mut self, now: Micros) -> Option<(CallId, ShardId)> {
         self.next_deadline().filter(|deadline| *deadline <= now)?;
         let (shard, _) = self.requested.take()?;
         let call = CallId(u64::MAX - self.refresh_count);
         self.refresh_count += 1;
         self.refresh_started_at = Some(now);
-        Some((call, shard, self.refresh.replace(call)))
+        self.refreshes.insert(call, shard);
+        Some((call, shard))
     }
 
-    pub fn get_refresh(&self) -> Option<CallId> {
-        self.refresh
+    pub fn get_refreshes(&self) -> &BTreeMap<CallId, ShardId> {
+        &self.refreshes
     }
 
-    /// Ends the refresh. Returns whether the table changed.
+    /// Ends all refreshes. Returns whether the table changed.
     pub fn finish_refresh(&mut self, ownership: Option<Ownership>) -> bool {
-        self.refresh = None;
+        self.refreshes.clear();
         let Some(ownership) = ownership.filter(|ownership| {
             ownership.epoch > self.ownership.epoch
                 && ownership.owners.len() == BUCKET_COUNT

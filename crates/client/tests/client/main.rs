@@ -5,6 +5,7 @@
 mod blocks;
 mod key_file;
 mod ledger;
+mod long_delay;
 mod reads;
 mod submissions;
 mod world;

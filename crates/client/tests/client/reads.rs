@@ -105,3 +105,12 @@ fn look_up_and_proof_follow_the_route() {
     let late_proof = world.core.prove(key, world.now).unwrap();
     assert_eq!(world.wait_for_outcome(late_proof).unwrap().entry().step, Step::Replay);
 }
+
+#[test]
+fn answer_to_another_query_is_never_returned() {
+    let mut world = World::new();
+    // The model answers this query with an account.
+    let call = world.core.read(Query::Control, world.now).unwrap();
+    assert!(matches!(world.wait(call), ClientEvent::Read { result: Err(ClientError::Timeout { .. }), .. }));
+    assert_eq!(world.core.get_invalid_reply_counts().len(), 10);
+}

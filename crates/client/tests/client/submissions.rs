@@ -382,3 +382,20 @@ fn refusals_that_arrive_after_a_resend_end_a_request() {
     world.run_for(1000);
     assert_eq!(world.wait_for_outcome(call), Err(ClientError::Refused(refusal)));
 }
+
+#[test]
+fn copies_of_one_request_cause_a_bounded_number_of_messages() {
+    for refusal in [None, Some(Refusal::UnknownKey)] {
+        let mut world = World::new();
+        refusal.into_iter().for_each(|refusal| world.set_behavior(10, Behavior::Refuse(refusal)));
+        let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+        let calls: Vec<_> =
+            (0..50_000).map(|_| world.core.submit(request.clone(), world.now).unwrap()).collect();
+        calls[..100].iter().for_each(|call| world.core.cancel(*call));
+        world.run_until_idle();
+        let expected = refusal.map_or(Ok(Status::Settled), |refusal| Err(ClientError::Refused(refusal)));
+        let is_expected = |event: &ClientEvent| matches!(event, ClientEvent::Finished { result, .. } if result.clone().map(|outcome| outcome.status()) == expected);
+        assert_eq!(world.events.iter().filter(|(_, event)| is_expected(event)).count(), 49_900);
+        assert!(count_submits(&world, None) < 300);
+    }
+}

@@ -40,6 +40,7 @@ pub struct World {
     pub network: Arc<Network>,
     pub core: ClientCore,
     pub now: Micros,
+    pub one_way_delay: Micros,
     pub ownership: Ownership,
     pub ledgers: Vec<Ledger>,
     pub behaviors: BTreeMap<ValidatorId, Behavior>,
@@ -69,6 +70,7 @@ impl World {
             core: ClientCore::new(network.clone(), config, [7; 32]),
             network,
             now: 1_000_000_000,
+            one_way_delay: ONE_WAY_DELAY,
             ownership: Ownership::for_genesis(2),
             ledgers: vec![Ledger::default(), Ledger::default()],
             behaviors: BTreeMap::new(),
@@ -143,7 +145,7 @@ impl World {
     }
 
     pub fn run_until_idle(&mut self) {
-        let limit = self.now + 120_000_000;
+        let limit = self.now + 120_000_000.max(20 * self.one_way_delay);
         while self.core.count_in_flight() > 0 {
             assert!(self.now < limit, "{} calls never end", self.core.count_in_flight());
             self.run_for(TICK);
@@ -163,7 +165,7 @@ impl World {
                 self.core.poll(self.now);
             }
             self.events.extend(std::iter::from_fn(|| self.core.next_event()).map(|event| (self.now, event)));
-            let arrivals = self.to_validators.entry(self.now + ONE_WAY_DELAY).or_default();
+            let arrivals = self.to_validators.entry(self.now + self.one_way_delay).or_default();
             self.core.drain_frames(|to, frame| arrivals.push((to, decode(frame).unwrap())));
             self.sent.extend(arrivals.iter().cloned());
             for (to, message) in self.to_validators.remove(&self.now).unwrap_or_default() {
@@ -178,7 +180,7 @@ impl World {
 
     fn reply(&mut self, from: ValidatorId, message: ServerMessage) {
         let lead = if self.behaviors.contains_key(&from) { TICK } else { 0 };
-        self.to_client.entry(self.now + ONE_WAY_DELAY - lead).or_default().push((from, Some(message)));
+        self.to_client.entry(self.now + self.one_way_delay - lead).or_default().push((from, Some(message)));
     }
 
     fn handle_message(&mut self, to: ValidatorId, message: ClientMessage) {
@@ -188,7 +190,7 @@ impl World {
             (_, Some(Behavior::Silent)) => return,
             (ClientMessage::Submit(_) | ClientMessage::Watch { .. }, Some(Behavior::OnlyProbe)) => return,
             (_, Some(Behavior::Down)) => {
-                return self.to_client.entry(self.now + ONE_WAY_DELAY).or_default().push((to, None));
+                return self.to_client.entry(self.now + self.one_way_delay).or_default().push((to, None));
             }
             (ClientMessage::Submit(SignedRequest { request, .. }), _) => {
                 let (key, digest) = (request.key, request.compute_digest());
@@ -242,6 +244,7 @@ impl World {
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {
             _ if owner != shard => Answer::Refused(Refusal::WrongShard { owner }),
+            Query::Header => Answer::Header(Box::new(BlockHeader { shard, height, ..Default::default() })),
             Query::Ownership => Answer::Ownership(self.ownership.clone()),
             Query::Record { key, account } => {
                 Answer::Record(self.ledgers[shard.index()].records.get(&(*key, *account)).cloned())

@@ -23,7 +23,7 @@ pub struct Batch {
 #[derive(Default)]
 pub struct Progress {
     pub due_at: Micros,
-    pub has_timed_out: bool,
+    has_timed_out: bool,
     /// The validators that no longer have the height or are too busy.
     pub unavailable: ValidatorSet,
     sent_at: Micros,
@@ -48,7 +48,7 @@ impl Batch {
     fn start_timer(&mut self, timeout_count: u8, context: &mut Context) {
         let timeout =
             context.shards[self.shard.index()].read_latency.get_timeout(&context.config, timeout_count);
-        self.progress.due_at = context.add_to_now(timeout);
+        self.progress.due_at = context.compute_resend_time(self.shard, timeout, 1);
         context.timers.schedule(self.progress.due_at, Timer::ReadBatch(self.id));
     }
 
@@ -57,9 +57,7 @@ impl Batch {
             return;
         }
         let message = ClientMessage::Read { id: self.id, height: self.height, queries: self.queries.clone() };
-        for index in validators.iter() {
-            context.send(ValidatorId { shard: self.shard, index }, &message);
-        }
+        context.send_to_members(self.shard, validators, &message);
     }
 
     /// Asks further validators until those awaited can complete f+1 matches. Returns whether they can.
@@ -79,8 +77,15 @@ impl Batch {
         self.progress.awaited.len() >= missing_count
     }
 
-    /// Asks all remaining validators. The silent ones become suspects if another has answered.
-    pub fn ask_all(&mut self, timeout_count: u8, context: &mut Context) {
+    /// Asks all remaining validators, and from the second timeout on the silent ones again. Those become suspects if
+    /// another has answered. Returns false if only faulty validators may be left to answer.
+    pub fn handle_timeout(&mut self, timeout_count: u8, context: &mut Context) -> bool {
+        if self.progress.has_timed_out {
+            if self.progress.awaited.len() <= context.network.committee_size.max_faulty() {
+                return false;
+            }
+            self.send(self.progress.awaited, context);
+        }
         let progress = &mut self.progress;
         if !progress.votes.is_empty() {
             for validator in progress.awaited.iter() {
@@ -92,7 +97,31 @@ impl Batch {
         progress.awaited.0 |= added.0;
         progress.has_timed_out = true;
         self.send(added, context);
-        self.start_timer(timeout_count.saturating_add(1), context);
+        self.start_timer(timeout_count, context);
+        true
+    }
+
+    /// Returns whether `answers` are about the queries, as far as their contents show.
+    pub fn is_answered_by(&self, answers: &[Answer]) -> bool {
+        let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
+            (Query::Ticket { ticket, .. }, Answer::Ticket(found)) => {
+                found.is_none_or(|found| found.id == *ticket)
+            }
+            (Query::Accounts { bucket, .. }, Answer::Accounts { accounts, .. }) => {
+                accounts.iter().all(|(id, _)| id.bucket() == *bucket)
+            }
+            (Query::Header, Answer::Header(header)) => header.shard == self.shard,
+            (_, Answer::Refused(_)) => true,
+            (Query::Account(_), _) => matches!(answer, Answer::Account(_)),
+            (Query::Record { .. }, _) => matches!(answer, Answer::Record(_)),
+            (Query::Tickets { .. }, _) => matches!(answer, Answer::Tickets(_)),
+            (Query::Event(_), _) => matches!(answer, Answer::Event(_)),
+            (Query::UnsoldSeats { .. }, _) => matches!(answer, Answer::UnsoldSeats(_)),
+            (Query::Ownership, _) => matches!(answer, Answer::Ownership(_)),
+            (Query::Control, _) => matches!(answer, Answer::Control(_)),
+            (Query::Ticket { .. } | Query::Accounts { .. } | Query::Header, _) => false,
+        };
+        answers.len() == self.queries.len() && self.queries.iter().zip(answers).all(is_match)
     }
 
     /// Stops waiting for `validator`. Returns whether it was awaited.
@@ -121,7 +150,7 @@ impl Batch {
         let (answers, voters) = votes.swap_remove(index);
         let state = &mut context.shards[self.shard.index()];
         if !*has_timed_out || state.read_health.list_answered_since(*sent_at).is_empty() {
-            state.read_latency.record(context.now.saturating_sub(*sent_at));
+            state.read_latency.record_bounded(context.now.saturating_sub(*sent_at), &context.config);
         }
         for voter in voters.iter() {
             state.read_health.record_answer(voter, *sent_at, context.now);

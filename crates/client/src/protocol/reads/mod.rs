@@ -3,12 +3,12 @@
 mod batch;
 mod probe;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use batch::{Batch, Progress};
 use mojave_types::{
-    Answer, CONTROL_SHARD, ClientMessage, Height, MAX_READ_WEIGHT, Micros, Query, Refusal, ShardId,
-    ValidatorId, ValidatorSet,
+    Answer, CONTROL_SHARD, Height, MAX_READ_WEIGHT, Micros, Query, Refusal, ShardId, ValidatorId,
+    ValidatorSet,
 };
 use probe::Probe;
 
@@ -33,7 +33,9 @@ struct Read {
     target: Target,
     /// Where the read is, or is about to be, in progress.
     shard: ShardId,
-    deadline: Micros,
+    /// The owner in the routing table when `shard` was chosen. `shard` differs from it after a refusal.
+    routed_shard: ShardId,
+    started_at: Micros,
     timeout_count: u8,
     refusal_count: u8,
     last_refusal: Option<Refusal>,
@@ -41,7 +43,7 @@ struct Read {
 
 #[derive(Default)]
 pub struct Reads {
-    /// Deadlines ascend with the id.
+    /// Start times ascend with the id.
     calls: BTreeMap<CallId, Read>,
     /// The reads that wait for their shard's next probe.
     unprobed: BTreeMap<ShardId, Vec<CallId>>,
@@ -49,6 +51,8 @@ pub struct Reads {
     /// The reads at a given height that wait for the next poll.
     unsent: BTreeMap<(ShardId, Height), Vec<CallId>>,
     probes: BTreeMap<u64, Probe>,
+    /// The probes that lack a quorum of replies.
+    unanswered_probes: BTreeSet<(ShardId, u64)>,
     batches: BTreeMap<u64, Batch>,
     last_message_id: u64,
     pub finished: Vec<(CallId, Result<ReadResult, ClientError>)>,
@@ -77,12 +81,20 @@ impl Reads {
         query: Query,
         target: Target,
         delay: Micros,
-        deadline: Micros,
+        started_at: Micros,
         context: &mut Context,
     ) {
         let shard = find_shard(&query, target, context);
-        let read =
-            Read { query, target, shard, deadline, timeout_count: 0, refusal_count: 0, last_refusal: None };
+        let read = Read {
+            query,
+            target,
+            shard,
+            routed_shard: shard,
+            started_at,
+            timeout_count: 0,
+            refusal_count: 0,
+            last_refusal: None,
+        };
         self.calls.insert(call, read);
         self.enqueue_after(call, delay, context);
     }
@@ -125,11 +137,31 @@ impl Reads {
                 context.compute_refusal_delay(Refusal::Migrating { retry_after_ms: 0 }, read.timeout_count);
             read.timeout_count = read.timeout_count.saturating_add(1);
             read.shard = find_shard(&read.query, read.target, context);
+            read.routed_shard = read.shard;
             if read.target == Target::Owner {
                 context.refresh_routes_anywhere();
             }
             self.enqueue_after(call, delay, context);
         }
+    }
+
+    /// Counts a timeout of `calls`. Returns those whose bucket has moved; the replies to the others may only be slow.
+    fn record_timeout(&mut self, calls: &[CallId], context: &mut Context) -> Vec<CallId> {
+        let mut moved = Vec::new();
+        for call in calls {
+            let Some(read) = self.calls.get_mut(call) else { continue };
+            if read.timeout_count > 0 {
+                context.measure_round_trip(read.shard);
+                if read.target == Target::Owner {
+                    context.refresh_routes_anywhere();
+                }
+            }
+            read.timeout_count = read.timeout_count.saturating_add(1);
+            if ![read.shard, read.routed_shard].contains(&find_shard(&read.query, read.target, context)) {
+                moved.push(*call);
+            }
+        }
+        moved
     }
 
     fn count_timeouts(&self, calls: &[CallId]) -> u8 {
@@ -139,7 +171,7 @@ impl Reads {
     /// Fails the reads that have reached their deadline.
     pub fn expire(&mut self, context: &Context) {
         while let Some((&call, read)) =
-            self.calls.iter().next().filter(|(_, read)| read.deadline <= context.now)
+            self.calls.iter().next().filter(|(_, read)| context.get_deadline(read.started_at) <= context.now)
         {
             self.finish(call, Err(context.build_timeout_error(read.shard, read.last_refusal)));
         }
@@ -156,25 +188,29 @@ impl Reads {
         for (shard, calls) in self.unprobed.extract_if(.., is_due).collect::<Vec<_>>() {
             self.last_message_id += 1;
             let id = self.last_message_id;
-            for index in context.network.committee_size.members().iter() {
-                context.send(ValidatorId { shard, index }, &ClientMessage::ProbeHeight { id });
-            }
-            let latency = context.shards[shard.index()].probe_latency;
-            let due_at = context.add_to_now(
-                latency.get_timeout(&context.config, self.count_timeouts(&calls).saturating_add(1)),
-            );
-            context.timers.schedule(due_at, Timer::Probe(id));
-            self.probes.insert(id, Probe::new(shard, calls, now, due_at));
+            let probe = Probe::new(shard, calls, now, now);
+            probe.send(id, context);
+            self.await_probe(id, probe, context);
             self.next_probe_at.insert(shard, context.add_to_now(get_probe_interval(shard, context)));
         }
     }
 
-    pub fn next_deadline(&self) -> Option<Micros> {
+    fn await_probe(&mut self, id: u64, mut probe: Probe, context: &mut Context) {
+        let timeout_count = self.count_timeouts(&probe.reads).saturating_add(1);
+        let timeout =
+            context.shards[probe.shard.index()].probe_latency.get_timeout(&context.config, timeout_count);
+        probe.due_at = context.compute_resend_time(probe.shard, timeout, 1);
+        context.timers.schedule(probe.due_at, Timer::Probe(id));
+        self.unanswered_probes.insert((probe.shard, id));
+        self.probes.insert(id, probe);
+    }
+
+    pub fn next_deadline(&self, context: &Context) -> Option<Micros> {
         let probe_times =
             self.unprobed.keys().map(|shard| self.next_probe_at.get(shard).copied().unwrap_or(0));
         let has_work = !self.unsent.is_empty() || !self.finished.is_empty();
         probe_times
-            .chain(self.calls.values().next().map(|read| read.deadline))
+            .chain(self.calls.values().next().map(|read| context.get_deadline(read.started_at)))
             .chain(has_work.then_some(0))
             .min()
     }
@@ -190,7 +226,7 @@ impl Reads {
         if previous_height.is_none() {
             context.shards[from.shard.index()]
                 .probe_latency
-                .record(context.now.saturating_sub(probe.sent_at));
+                .record_bounded(context.now.saturating_sub(probe.sent_at), &context.config);
             // A height that f or fewer report may be false, so wait briefly for replies that lower it.
             probe.due_at = context.add_to_now(get_probe_interval(from.shard, context));
             context.timers.schedule(probe.due_at, Timer::Probe(id));
@@ -200,7 +236,14 @@ impl Reads {
                 probe.reads.extend(batch.reads);
             }
         }
-        if probe.is_confirmed(height, size) || probe.due_at <= context.now {
+        let is_ready = probe.is_confirmed(height, size) || probe.due_at <= context.now;
+        // The probe also started after the reads of all older ones.
+        let answered = self.unanswered_probes.extract_if((from.shard, 0)..=(from.shard, id), |_| true);
+        let older =
+            answered.filter(|(_, other)| *other != id).filter_map(|(_, other)| self.probes.remove(&other));
+        let older_reads: Vec<_> = older.flat_map(|probe| probe.reads).collect();
+        self.probes.entry(id).and_modify(|probe| probe.reads.extend(older_reads));
+        if is_ready {
             self.release_reads(id, height, context);
         }
     }
@@ -209,8 +252,18 @@ impl Reads {
         let Some(probe) = self.probes.get(&id).filter(|probe| probe.due_at <= context.now) else { return };
         if let Some(height) = probe.get_height(context.network.committee_size) {
             self.release_reads(id, height, context);
-        } else if let Some(probe) = self.probes.remove(&id) {
-            self.restart(probe.reads, context);
+        } else if let Some(mut probe) = self.probes.remove(&id) {
+            self.unanswered_probes.remove(&(probe.shard, id));
+            let moved = BTreeSet::from_iter(self.record_timeout(&probe.reads, context));
+            probe.reads.retain(|call| self.calls.contains_key(call) && !moved.contains(call));
+            self.restart(Vec::from_iter(moved), context);
+            let newer = self.unanswered_probes.range((probe.shard, id)..=(probe.shard, u64::MAX)).next();
+            if !probe.reads.is_empty() {
+                if newer.is_none() {
+                    probe.send(id, context);
+                }
+                self.await_probe(id, probe, context);
+            }
         }
     }
 
@@ -293,7 +346,7 @@ impl Reads {
             return;
         }
         match answers {
-            Some(answers) if answers.len() == batch.reads.len() => {
+            Some(answers) if batch.is_answered_by(&answers) => {
                 if let Some(answers) = batch.add_answers(from.index, answers, context) {
                     return self.finish_batch(id, answers, context);
                 }
@@ -323,10 +376,18 @@ impl Reads {
         let Some(batch) = self.batches.get(&id).filter(|batch| batch.progress.due_at <= context.now) else {
             return;
         };
-        let timeout_count = self.count_timeouts(&batch.reads);
-        match self.batches.get_mut(&id).filter(|batch| !batch.progress.has_timed_out) {
-            Some(batch) => batch.ask_all(timeout_count, context),
-            None => self.abandon_batch(id, context),
+        let calls = batch.reads.clone();
+        let is_needed = self.record_timeout(&calls, context).is_empty()
+            && calls.iter().any(|call| self.calls.contains_key(call));
+        let timeout_count = self.count_timeouts(&calls);
+        let Some(batch) = self.batches.get_mut(&id) else { return };
+        if !(is_needed && batch.handle_timeout(timeout_count, context)) {
+            self.abandon_batch(id, context);
+        } else if let Some((probe_id, probe)) =
+            batch.probe.and_then(|probe_id| self.probes.get_key_value(&probe_id))
+        {
+            // The height may be false, and a lost reply may be the one that lowers it.
+            probe.send(*probe_id, context);
         }
     }
 

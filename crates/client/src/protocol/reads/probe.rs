@@ -1,8 +1,9 @@
 //! A height probe, which finds a height that is at least that of every block certified before it started.
 
-use mojave_types::{CommitteeSize, Height, Micros, ShardId, ValidatorIndex, ValidatorSet};
+use mojave_types::{ClientMessage, CommitteeSize, Height, Micros, ShardId, ValidatorIndex, ValidatorSet};
 
 use crate::CallId;
+use crate::protocol::context::Context;
 
 pub struct Probe {
     pub shard: ShardId,
@@ -20,6 +21,12 @@ impl Probe {
     pub fn new(shard: ShardId, reads: Vec<CallId>, sent_at: Micros, due_at: Micros) -> Self {
         let responders = ValidatorSet::default();
         Self { shard, sent_at, due_at, reads, batches: Vec::new(), responders, heights: Vec::new() }
+    }
+
+    /// Sends the probe to the validators that have not replied. Under the same `id`, a late reply stays valid.
+    pub fn send(&self, id: u64, context: &mut Context) {
+        let silent = ValidatorSet(context.network.committee_size.members().0 & !self.responders.0);
+        context.send_to_members(self.shard, silent, &ClientMessage::ProbeHeight { id });
     }
 
     /// Returns whether this is the first reply of `validator`.

@@ -1,14 +1,19 @@
 //! All submissions in flight, and the dispatch of certified entries and refusals to them.
 
+mod deferred;
 mod leg;
 mod replies;
 mod submission;
 
 use std::sync::Arc;
 
+use deferred::{DeferredCall, DeferredCalls};
 use foldhash::HashMap;
 use mojave_crypto::{MultiProof, Signature};
-use mojave_types::{AccountId, Certificate, Entry, Micros, Refusal, RequestKey, ValidatorId};
+use mojave_types::{
+    AccountId, Certificate, Entry, MAX_CERTIFICATE_DESCENDANTS, Micros, Refusal, RequestKey, SignedRequest,
+    ValidatorId,
+};
 pub use submission::Submission;
 use submission::get_test_token;
 
@@ -22,6 +27,9 @@ const MAX_UNVERIFIED_BYTES: usize = 4 << 20;
 /// Rerouting visits every submission, so it runs at most once per this interval.
 const MIN_REROUTE_INTERVAL: Micros = 20_000;
 
+/// Each reply is matched against all calls that are sent under its key, so further ones are deferred.
+const MAX_SUBMISSIONS_PER_KEY: usize = 16;
+
 /// An unverified `Entries` message.
 pub struct Reply {
     pub from: ValidatorId,
@@ -32,10 +40,11 @@ pub struct Reply {
 
 #[derive(Default)]
 pub struct Submissions {
-    /// Deadlines ascend with the id.
+    /// Start times ascend with the id.
     calls: CallTable<Box<Submission>>,
     /// The newest call of each key. It is never iterated.
     by_key: HashMap<RequestKey, CallId>,
+    deferred: DeferredCalls,
     unverified_replies: Vec<Reply>,
     unverified_bytes: usize,
     have_routes_changed: bool,
@@ -44,7 +53,29 @@ pub struct Submissions {
 
 impl Submissions {
     pub fn len(&self) -> usize {
-        self.calls.len()
+        self.calls.len() + self.deferred.len()
+    }
+
+    pub fn submit(&mut self, call: CallId, request: SignedRequest, context: &mut Context) {
+        let newest = self.by_key.get(&request.request.key).copied();
+        let mut calls = std::iter::successors(newest, |call| self.calls.get(*call)?.next_with_key);
+        if calls.nth(MAX_SUBMISSIONS_PER_KEY - 1).is_some() {
+            self.deferred.insert(DeferredCall { call, request, started_at: context.now });
+        } else {
+            self.insert(Submission::submit(call, request, context.now, context));
+        }
+    }
+
+    /// Ends `call`, and sends a deferred call of its key instead.
+    pub fn cancel(&mut self, call: CallId, context: &mut Context) {
+        let Some(key) = self.calls.get(call).map(|submission| submission.key) else {
+            self.deferred.remove(call);
+            return;
+        };
+        self.remove(call);
+        if let Some(next) = self.deferred.pop_with_key(key) {
+            self.insert(Submission::submit(next.call, next.request, next.started_at, context));
+        }
     }
 
     pub fn insert(&mut self, mut submission: Submission) {
@@ -52,7 +83,7 @@ impl Submissions {
         self.calls.insert(submission.call, Box::new(submission));
     }
 
-    pub fn remove(&mut self, call: CallId) {
+    fn remove(&mut self, call: CallId) {
         let Some(removed) = self.calls.remove(call) else { return };
         let Some(newest) = self.by_key.remove(&removed.key) else { return };
         let mut cursor = Some(newest);
@@ -68,7 +99,7 @@ impl Submissions {
     }
 
     fn finish(&mut self, call: CallId, result: Result<Outcome, ClientError>, context: &mut Context) {
-        self.remove(call);
+        self.cancel(call, context);
         context.events.push_back(ClientEvent::Finished { call, result });
     }
 
@@ -79,7 +110,9 @@ impl Submissions {
 
     pub fn handle_entries(&mut self, reply: Reply, frame_bytes: usize, context: &mut Context) {
         let from = reply.from;
-        if reply.certificate.header.shard != from.shard {
+        if reply.certificate.header.shard != from.shard
+            || reply.certificate.descendants.len() > MAX_CERTIFICATE_DESCENDANTS
+        {
             return context.report_invalid_reply(from);
         }
         let tokens = reply.entries.iter().map(|entry| get_test_token(&entry.key));
@@ -127,6 +160,15 @@ impl Submissions {
         let mut saved_calls = Vec::with_capacity(verified.entries.len());
         // A request's later entry comes first, so a final one ends the call without a `Saved` event.
         for (offset, entry) in verified.entries.iter().enumerate().rev() {
+            while entry.status.is_final()
+                && let Some(DeferredCall { call, request, .. }) = self.deferred.pop_with_key(entry.key)
+            {
+                let outcome = verified.create_outcome(offset);
+                let is_same_body = request.request.compute_digest() == entry.digest;
+                let result =
+                    if is_same_body { Ok(outcome) } else { Err(ClientError::IdConflict(Box::new(outcome))) };
+                context.events.push_back(ClientEvent::Finished { call, result });
+            }
             let mut next = self.by_key.get(&entry.key).copied();
             while let Some(submission) = next.and_then(|call| self.calls.get_mut(call)) {
                 let (call, outcome) = (submission.call, verified.create_outcome(offset));
@@ -167,6 +209,10 @@ impl Submissions {
             let is_other_body = (submission.request.as_ref().zip(signature))
                 .is_some_and(|(request, signature)| request.signature != signature);
             if !is_other_body && let Err(error) = submission.handle_refusal(from, account, refusal, context) {
+                for call in submission.request.iter().flat_map(|request| self.deferred.remove_copies(request))
+                {
+                    context.events.push_back(ClientEvent::Finished { call, result: Err(error.clone()) });
+                }
                 self.finish(call, Err(error), context);
             }
         }
@@ -188,12 +234,18 @@ impl Submissions {
 
     /// Fails the calls that have reached their deadline, releases queued ones, and reroutes after failures and moves.
     pub fn poll(&mut self, context: &mut Context) {
-        while let Some(oldest) = self.calls.get_first().filter(|oldest| oldest.deadline <= context.now) {
+        let max_expired_start = context.now.checked_sub(context.get_timeout());
+        let is_expired = |started_at| Some(started_at) <= max_expired_start;
+        while let Some(oldest) = self.deferred.get_oldest().filter(|oldest| is_expired(oldest.started_at)) {
+            self.finish(oldest.call, Err(ClientError::Timeout { last_refusal: None }), context);
+        }
+        while let Some(oldest) = self.calls.get_first().filter(|oldest| is_expired(oldest.started_at)) {
             let error = context.build_timeout_error(oldest.get_awaited_shard(context), oldest.last_refusal);
             self.finish(oldest.call, Err(error), context);
         }
+        let timeout = context.get_timeout();
         for shard_index in 0..context.shards.len() {
-            context.shards[shard_index].send_queue.remove_expiring(context.config.timeout, context.now);
+            context.shards[shard_index].send_queue.remove_expiring(timeout, context.now);
             while let Some(call) = context.shards[shard_index].send_queue.release(context.now) {
                 self.calls.get_mut(call).into_iter().for_each(|submission| submission.release(context));
             }
@@ -210,7 +262,12 @@ impl Submissions {
 
     pub fn next_deadline(&self, context: &Context) -> Option<Micros> {
         let verify_at = (!self.unverified_replies.is_empty()).then_some(0);
-        let expire_at = self.calls.get_first().map(|oldest| oldest.deadline);
+        let start_times = [
+            self.calls.get_first().map(|oldest| oldest.started_at),
+            self.deferred.get_oldest().map(|oldest| oldest.started_at),
+        ];
+        let expire_at =
+            start_times.into_iter().flatten().min().map(|started_at| context.get_deadline(started_at));
         let release_at = context.shards.iter().filter_map(|shard| shard.send_queue.next_deadline()).min();
         [verify_at, expire_at, release_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
     }

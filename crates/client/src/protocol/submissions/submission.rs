@@ -3,17 +3,18 @@
 use mojave_crypto::Digest;
 use mojave_types::{
     AccountId, ClientMessage, Micros, Refusal, RequestKey, ShardId, SignedRequest, ValidatorId, ValidatorSet,
+    compute_backoff,
 };
 
 use super::leg::{Leg, LegState, ROLES, Role, increment};
 use crate::CallId;
 use crate::protocol::context::Context;
-use crate::protocol::latency::{LatencyEstimate, MAX_RETRY_TIMEOUT, compute_backoff};
+use crate::protocol::latency::{LatencyEstimate, MAX_RETRY_TIMEOUT};
 use crate::protocol::timers::Timer;
 
-/// A shard that answers nothing gets one resend per this interval. The first answer releases the others.
-const STALLED_RESEND_INTERVAL: Micros = 10_000;
-const STALLED_RESEND_BURST: u64 = 64;
+/// From a `Submit` to its first entry, and from there to the last entry of any operation.
+const SAVE_ROUND_TRIP_COUNT: u64 = 4;
+const COMPLETION_ROUND_TRIP_COUNT: u64 = 7;
 const MIN_RECONNECT_DELAY: Micros = 5000;
 const MAX_RECONNECT_DELAY: Micros = 2_000_000;
 
@@ -21,8 +22,7 @@ pub struct Submission {
     pub call: CallId,
     pub key: RequestKey,
     pub digest: Digest,
-    started_at: Micros,
-    pub deadline: Micros,
+    pub started_at: Micros,
     /// The next older call with the same key.
     pub next_with_key: Option<CallId>,
     pub last_refusal: Option<Refusal>,
@@ -52,7 +52,6 @@ impl Submission {
             key,
             digest,
             started_at: 0,
-            deadline: Micros::MAX,
             next_with_key: None,
             last_refusal: None,
             request: None,
@@ -66,12 +65,11 @@ impl Submission {
     }
 
     /// Submits `request`. A one-way operation also watches its recipient at once, if another shard owns it.
-    pub fn submit(call: CallId, request: SignedRequest, context: &mut Context) -> Self {
+    pub fn submit(call: CallId, request: SignedRequest, started_at: Micros, context: &mut Context) -> Self {
         let body = &request.request;
         let mut submission =
             Self::new(call, body.key, body.compute_digest(), body.operation.get_counterparty());
-        submission.started_at = context.now;
-        submission.deadline = context.add_to_now(context.config.timeout);
+        submission.started_at = started_at;
         submission.is_round_trip = body.operation.is_round_trip();
         submission.has_recipient &= !submission.is_round_trip;
         submission.request = Some(request);
@@ -90,11 +88,11 @@ impl Submission {
         key: RequestKey,
         digest: Digest,
         counterparty: Option<AccountId>,
-        deadline: Micros,
+        started_at: Micros,
         context: &mut Context,
     ) -> Self {
         let mut submission = Self::new(call, key, digest, counterparty);
-        (submission.deadline, submission.saved_at) = (deadline, context.now);
+        (submission.started_at, submission.saved_at) = (started_at, context.now);
         submission.watch_idle_legs(context);
         submission
     }
@@ -189,7 +187,7 @@ impl Submission {
             context.send(ValidatorId { shard, index }, &message);
         }
         let delay = compute_backoff(expected, leg.timeout_count, MAX_RETRY_TIMEOUT);
-        self.set_due_time(role, context.add_to_now(delay), context);
+        self.set_due_time(role, context.compute_resend_time(shard, delay, SAVE_ROUND_TRIP_COUNT), context);
     }
 
     pub(super) fn send_after(&mut self, role: Role, delay: Micros, context: &mut Context) {
@@ -205,8 +203,9 @@ impl Submission {
         let due_at = if self.is_saved() {
             let latency = *self.get_completion_latency(context);
             let leg = &self.legs[role as usize];
-            let timeout = latency.get_timeout(&context.config, leg.timeout_count);
-            context.add_to_now(timeout).min(leg.current.sent_at.saturating_add(MAX_RETRY_TIMEOUT))
+            let remaining = leg.current.sent_at.saturating_add(MAX_RETRY_TIMEOUT).saturating_sub(context.now);
+            let timeout = latency.get_timeout(&context.config, leg.timeout_count).min(remaining);
+            context.compute_resend_time(leg.current.validator.shard, timeout, COMPLETION_ROUND_TRIP_COUNT)
         } else {
             Micros::MAX
         };
@@ -255,12 +254,9 @@ impl Submission {
             return self.set_due_time(Role::Sender, context.add_to_now(margin), context);
         }
         let age = context.now.saturating_sub(leg.current.sent_at);
-        let burst_start = context.now.saturating_sub(STALLED_RESEND_BURST * STALLED_RESEND_INTERVAL);
-        let resend_at = state.stalled_resend_at.max(burst_start).saturating_add(STALLED_RESEND_INTERVAL);
         if age >= state.save_latency.get_timeout(&context.config, leg.timeout_count)
-            && resend_at <= context.now
+            && state.stalled_resends.try_spend(1, context.now)
         {
-            state.stalled_resend_at = resend_at;
             self.resend_after_timeout(Role::Sender, context);
         } else {
             self.set_due_time(Role::Sender, context.add_to_now(margin.max(age) / 4), context);
@@ -297,6 +293,7 @@ impl Submission {
         self.send(role, context);
         if is_repeated {
             context.refresh_routes_anywhere();
+            context.measure_round_trip(self.legs[role as usize].current.validator.shard);
             if self.is_saved() {
                 // After a move, the last hop may have been applied at once, and recorded on the other end.
                 self.watch_idle_legs(context);
