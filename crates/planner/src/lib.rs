@@ -1,13 +1,18 @@
 //! Proposes bucket moves from load reports. The planner is untrusted: the control state checks every plan.
 
+mod bucket_costs;
+mod buckets;
 mod config;
 mod planner;
 mod selection;
 mod service;
 mod spread;
+mod stalls;
+mod submission;
 mod trend;
 
 pub use config::PlannerConfig;
-pub use planner::{Planner, build_plan};
+pub use planner::Planner;
 pub use service::run_planner;
 pub use spread::spread_buckets;
+pub use submission::{PlanSubmitter, build_plan, estimate_ledger_time_ms};

@@ -1,25 +1,26 @@
-//! Decides what to move: the fewest and smallest buckets that relieve a shard, each to the least loaded shard.
-
-use std::collections::BTreeSet;
+//! Decides what to move: the buckets whose relief is worth the cost of their move, each to the least loaded shard.
 
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, Network, Parameters, ShardId};
 
-/// A bucket of this size ranks like an empty one with half its cost.
+use crate::bucket_costs::BucketCosts;
+use crate::buckets::{list_movable_buckets, project_owners};
+
+/// Copying this much costs as much as the fixed work of a move: its snapshot, attestations, handoff and rerouting.
 const REFERENCE_SIZE_BYTES: f64 = (32 << 20) as f64;
 /// A shard's buckets are moved only if that removes this share of its load.
 const MIN_RELIEF_PERCENT: u64 = 5;
-
-/// Returns the buckets that no plan may move now, whoever signs it.
-pub fn list_locked_buckets(view: &ControlView) -> BTreeSet<BucketId> {
-    view.moves.iter().map(|status| status.route.bucket).chain(view.pinned.iter().copied()).collect()
-}
+/// The fixed work of a move is worth this share of its source's load, or the load of `MIN_RELIEF_BUCKETS` average
+/// buckets, whichever is less.
+const MIN_RELIEF_SHARE: f64 = 0.001;
+const MIN_RELIEF_BUCKETS: f64 = 1.25;
+/// The same for a source with more than its share of the buckets, whose relief outlasts any hot spot.
+const MIN_SURPLUS_RELIEF_BUCKETS: f64 = 0.5;
 
 #[derive(Clone)]
 pub struct Selection<'a> {
     parameters: &'a Parameters,
     view: &'a ControlView,
-    /// Indexed by bucket. They keep one report's noise out of the ranking.
-    smoothed_costs: &'a [f64],
+    smoothed_costs: &'a BucketCosts,
     /// Each shard's load after `routes` and the moves in progress.
     loads: Vec<u64>,
     moving_bytes: u64,
@@ -31,7 +32,7 @@ impl<'a> Selection<'a> {
         network: &'a Network,
         view: &'a ControlView,
         loads: Vec<u64>,
-        smoothed_costs: &'a [f64],
+        smoothed_costs: &'a BucketCosts,
     ) -> Self {
         let sizes = view.moves.iter().map(|status| view.loads[status.route.bucket.index()].size_bytes);
         let moving_bytes = sizes.fold(0, u64::saturating_add);
@@ -49,8 +50,13 @@ impl<'a> Selection<'a> {
         self.routes.is_empty()
     }
 
-    pub fn into_routes(self) -> Vec<BucketMove> {
-        self.routes
+    /// Shards serve moves in this order, so the most relief per byte comes first.
+    pub fn into_routes(mut self) -> Vec<BucketMove> {
+        let mut routes = std::mem::take(&mut self.routes);
+        routes.sort_by(|left, right| {
+            self.compute_score(right.bucket).total_cmp(&self.compute_score(left.bucket))
+        });
+        routes
     }
 
     /// Adds the smallest useful relief of `source`. Each destination costs a connection per pair of validators, so it
@@ -78,20 +84,28 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Returns the movable buckets of `source`, those with the most load per byte first.
+    /// Returns the load that moving `bucket` relieves, divided by the cost of that in moves of an empty bucket.
+    fn compute_score(&self, bucket: BucketId) -> f64 {
+        let size_bytes = self.view.loads[bucket.index()].size_bytes;
+        self.smoothed_costs.get_cost(bucket) / (1.0 + size_bytes as f64 / REFERENCE_SIZE_BYTES)
+    }
+
+    /// Returns the buckets of `source` that are worth moving, in descending order of score.
     fn rank_buckets(&self, source: ShardId) -> Vec<BucketId> {
-        let mut excluded = list_locked_buckets(self.view);
-        excluded.extend(self.view.cooling_down.iter().map(|(bucket, _)| *bucket));
-        let mut buckets: Vec<_> = (0..BUCKET_COUNT as u16)
-            .map(BucketId)
-            .filter(|bucket| self.view.ownership.get_owner(*bucket) == source && !excluded.contains(bucket))
-            .collect();
-        let get_score = |bucket: &BucketId| {
-            let size_bytes = self.view.loads[bucket.index()].size_bytes;
-            self.smoothed_costs[bucket.index()] / (1.0 + size_bytes as f64 / REFERENCE_SIZE_BYTES)
+        let (owners, shard_count) = (project_owners(self.view), self.loads.len());
+        let loads = self.smoothed_costs.sum_by_owner(&owners, shard_count);
+        let average_cost = loads.iter().sum::<f64>() / BUCKET_COUNT as f64;
+        let owned_count = owners.iter().filter(|owner| **owner == source).count();
+        let surplus_count = owned_count.saturating_sub(BUCKET_COUNT.div_ceil(shard_count));
+        let is_worthwhile = |(rank, bucket): &(usize, BucketId)| {
+            let bucket_count =
+                if *rank < surplus_count { MIN_SURPLUS_RELIEF_BUCKETS } else { MIN_RELIEF_BUCKETS };
+            self.compute_score(*bucket)
+                >= (bucket_count * average_cost).min(MIN_RELIEF_SHARE * loads[source.index()])
         };
-        buckets.sort_by(|left, right| get_score(right).total_cmp(&get_score(left)));
-        buckets
+        let mut buckets = list_movable_buckets(self.view, source);
+        buckets.sort_by(|left, right| self.compute_score(*right).total_cmp(&self.compute_score(*left)));
+        buckets.into_iter().enumerate().take_while(is_worthwhile).map(|(_, bucket)| bucket).collect()
     }
 
     fn try_move(&mut self, bucket: BucketId, source: ShardId, destinations: &[ShardId]) {

@@ -11,6 +11,11 @@ const MAX_BASELINE_RATIO: f64 = 1.35;
 const MIN_EXCESS_MS: f64 = 1500.0;
 /// A burst that ends within two reports is over before any move could finish.
 const MIN_REPORT_COUNT: u32 = 3;
+/// A step on some of a shard's buckets needs no further report once it has caused this much work above the mean, which
+/// is that of about 2,700 requests. Waiting longer would cost more than moving buckets for a mere burst.
+const DECISIVE_EXCESS_COST: f64 = 8000.0;
+/// The first report may cover only a part of a step, so the reports of this period complete its plan.
+const FOLLOW_UP_MS: f64 = 2000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -28,6 +33,10 @@ pub struct LoadSample {
     pub smoothed_ratio: f64,
     /// The shard is never hot at or below this.
     pub hot_ratio: f64,
+    /// The mean load itself, in cost per second.
+    pub mean_load: f64,
+    /// Whether the load has shifted among the shard's buckets.
+    pub is_concentrated: bool,
 }
 
 /// An uninterrupted period of high load.
@@ -36,6 +45,8 @@ struct Period {
     report_count: u32,
     /// The work above the mean, in milliseconds of the mean load.
     excess_ms: f64,
+    /// The work above the mean in the reports with a concentrated load.
+    concentrated_excess_cost: f64,
 }
 
 impl Period {
@@ -51,21 +62,23 @@ pub struct LoadTrend {
     step: Option<Period>,
     /// It follows the smoothed ratio, so that one low report does not end it.
     hot: Option<Period>,
+    /// What remains of `FOLLOW_UP_MS` after a confirmed step.
+    follow_up_ms: f64,
 }
 
 impl LoadTrend {
-    pub fn has_step(&self) -> bool {
-        self.step.is_some()
-    }
-
     /// Call it once per load report of the shard, with the time that it covers. Returns `None` unless the shard needs a plan.
     pub fn add_report(&mut self, sample: LoadSample, interval_ms: u64) -> Option<Urgency> {
         let interval_ms = interval_ms as f64;
         let extend_period = |period: Option<Period>| {
-            let Period { report_count, excess_ms } = period.unwrap_or_default();
+            let period = period.unwrap_or_default();
+            let excess_ms = (sample.ratio - 1.0) * interval_ms;
+            let excess_cost =
+                if sample.is_concentrated { excess_ms / 1000.0 * sample.mean_load } else { 0.0 };
             Period {
-                report_count: report_count.saturating_add(1),
-                excess_ms: excess_ms + (sample.ratio - 1.0) * interval_ms,
+                report_count: period.report_count.saturating_add(1),
+                excess_ms: period.excess_ms + excess_ms,
+                concentrated_excess_cost: period.concentrated_excess_cost + excess_cost,
             }
         };
         let baseline_ratio = self.baseline_ratio.clamp(1.0, MAX_BASELINE_RATIO);
@@ -77,9 +90,17 @@ impl LoadTrend {
             let weight = interval_ms / (interval_ms + BASELINE_MS);
             self.baseline_ratio = baseline_ratio + weight * (sample.ratio - baseline_ratio);
         }
-        match self.step {
-            Some(period) => period.is_confirmed().then_some(Urgency::Immediate),
-            None => (is_hot && self.hot.is_some_and(Period::is_confirmed)).then_some(Urgency::Gradual),
+        let is_decisive =
+            |step: Period| step.is_confirmed() || step.concentrated_excess_cost >= DECISIVE_EXCESS_COST;
+        self.follow_up_ms = if self.step.is_some_and(is_decisive) {
+            FOLLOW_UP_MS
+        } else {
+            (self.follow_up_ms - interval_ms).max(0.0)
+        };
+        if is_hot && self.follow_up_ms > 0.0 {
+            Some(Urgency::Immediate)
+        } else {
+            (is_hot && !is_step && self.hot.is_some_and(Period::is_confirmed)).then_some(Urgency::Gradual)
         }
     }
 }

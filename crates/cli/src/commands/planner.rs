@@ -8,9 +8,6 @@ use mojave_client::{Client, ClientConfig, KeyFile, LinkEmulation};
 use mojave_planner::{PlannerConfig, run_planner};
 use mojave_types::ClientCredential;
 
-/// The time after which a read or a plan is given up and the planner starts from a new view.
-const CALL_TIMEOUT_MICROS: u64 = 10_000_000;
-
 /// Run the planner, which moves buckets away from hot shards
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -60,7 +57,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         });
     }
     let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
-    let client_config = ClientConfig { timeout: CALL_TIMEOUT_MICROS, credential, ..ClientConfig::default() };
+    let client_config = ClientConfig { credential, ..ClientConfig::default() };
     let client = Client::connect(network, client_config, arguments.emulate_link)?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };

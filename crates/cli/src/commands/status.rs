@@ -4,10 +4,10 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use mojave_execution::control::project_shard_loads;
-use mojave_types::{CONTROL_SHARD, CommitteeSize, ValidatorId, ValidatorStatus};
+use mojave_types::CONTROL_SHARD;
 use serde_json::json;
 
-use crate::session::NetworkArguments;
+use crate::session::{CommitteeReports, NetworkArguments};
 
 /// A validator this many blocks below its committee is reported as lagging.
 const MAX_LAG_BLOCKS: u64 = 50;
@@ -19,24 +19,10 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-type Reports = [(ValidatorId, Option<ValidatorStatus>)];
-
-fn count_ready(committee: &Reports) -> usize {
-    committee.iter().filter(|(_, status)| status.as_ref().is_some_and(|status| status.is_ready)).count()
-}
-
-/// Returns the (f+1)-th largest report, which an honest validator has reached.
-fn find_confirmed(committee: &Reports, get_value: fn(&ValidatorStatus) -> u64) -> u64 {
-    let mut values: Vec<u64> =
-        committee.iter().filter_map(|(_, status)| status.as_ref().map(get_value)).collect();
-    values.sort_unstable();
-    values.into_iter().rev().take(CommitteeSize(committee.len()).weak_quorum()).min().unwrap_or(0)
-}
-
-fn list_problems(committee: &Reports) -> Vec<String> {
-    let height = find_confirmed(committee, |status| status.certified_height.0);
+fn list_problems(committee: &CommitteeReports) -> Vec<String> {
+    let height = committee.find_confirmed(|status| status.certified_height.0);
     let mut problems = Vec::new();
-    for (id, status) in committee {
+    for (id, status) in &committee.0 {
         match status {
             None => problems.push(format!("validator {id} does not answer")),
             Some(status) if !status.is_ready => problems.push(format!("validator {id} is not ready")),
@@ -45,8 +31,8 @@ fn list_problems(committee: &Reports) -> Vec<String> {
             }
             Some(_) => {}
         }
-        let statuses = committee.iter().filter_map(|(_, status)| status.as_ref());
-        let accuser_count = statuses.filter(|status| status.misbehaving.contains(id.index)).count();
+        let accuser_count =
+            committee.list_statuses().filter(|status| status.misbehaving.contains(id.index)).count();
         if accuser_count > 0 {
             problems.push(format!(
                 "validator {id} is reported as misbehaving by {accuser_count} of its committee"
@@ -60,11 +46,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
     let (client, network) = (&session.client, session.client.network());
     let size = network.committee_size;
-    let pending: Vec<_> = network.validators().map(|id| (id, client.get_validator_status(id))).collect();
-    let reports: Vec<_> = pending.into_iter().map(|(id, status)| (id, status.wait().ok())).collect();
-    let committees: Vec<&Reports> = reports.chunks(size.0).collect();
-    let has_quorum = |committee: &Reports| count_ready(committee) >= size.quorum();
-    let view = has_quorum(committees[CONTROL_SHARD.index()])
+    let committees = CommitteeReports::fetch_all(client);
+    let view = committees[CONTROL_SHARD.index()]
+        .has_quorum()
         .then(|| client.get_control_view().wait().ok())
         .flatten();
     let loads = view.as_ref().map(|view| project_shard_loads(network, view, &[]));
@@ -73,9 +57,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     writeln!(text, "shard   ready     height  epoch  buckets   load/s")?;
     let mut rows = Vec::new();
     for (shard, committee) in network.shards().zip(&committees) {
-        let ready_count = count_ready(committee);
-        let height = find_confirmed(committee, |status| status.certified_height.0);
-        let epoch = find_confirmed(committee, |status| status.epoch.0);
+        let ready_count = committee.count_ready();
+        let height = committee.find_confirmed(|status| status.certified_height.0);
+        let epoch = committee.find_confirmed(|status| status.epoch.0);
         let owners = view.as_ref().map(|view| &view.ownership.owners);
         let bucket_count = owners.map(|owners| owners.iter().filter(|owner| **owner == shard).count() as u64);
         let load = loads.as_ref().map(|loads| loads[shard.index()]);
@@ -88,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "bucket_count": bucket_count, "cost_per_s": load,
         }));
     }
-    let problems: Vec<String> = committees.iter().flat_map(|committee| list_problems(committee)).collect();
+    let problems: Vec<String> = committees.iter().flat_map(list_problems).collect();
     let move_count = view.as_ref().map(|view| view.moves.len());
     if let Some(move_count) = move_count.filter(|count| *count > 0) {
         writeln!(text, "\n{move_count} moves are in progress; see `mojave plan show`")?;
@@ -99,7 +83,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     session.options.print(text, json)?;
     let failed: Vec<_> = network
         .shards()
-        .filter(|shard| !has_quorum(committees[shard.index()]))
+        .filter(|shard| !committees[shard.index()].has_quorum())
         .map(|shard| shard.0)
         .collect();
     ensure!(failed.is_empty(), "shards {failed:?} have fewer than {} ready validators", size.quorum());

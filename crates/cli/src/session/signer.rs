@@ -6,7 +6,9 @@ use anyhow::{Result, anyhow, bail};
 use mojave_client::{ClientError, Outcome};
 use mojave_types::{AccountId, Operation, Refusal, Request, RequestId, RequestKey, Status};
 
-use super::{Session, describe_entry, write_proof};
+use super::connection::Session;
+use super::outcome::describe_entry;
+use super::proof_file::write_proof;
 use crate::output_file::require_writable;
 
 #[derive(clap::Args)]

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod model;
+mod stalls;
+mod steps;
 
 use std::collections::BTreeSet;
 
@@ -101,6 +103,44 @@ fn bucket_too_hot_to_move_stays_and_its_neighbors_move() {
 }
 
 #[test]
+fn one_hot_account_does_not_empty_its_shard() {
+    for shard_count in [2, 4, 8, 16] {
+        // The two phases of `workloads/hot-account.toml`.
+        for (wallet_cost, account_cost) in [(75_000.0, 25_000.0), (25_000.0, 75_000.0)] {
+            let mut model = Model::with_zipf_wallets(shard_count, wallet_cost);
+            model.add_promoter_cost(1, account_cost);
+            model.run(40_000);
+            let move_count = model.started.len();
+            println!("{shard_count} shards, account cost {account_cost}: {move_count} moves");
+            assert!(move_count <= 20, "{shard_count} shards: {move_count} moves");
+        }
+    }
+}
+
+#[test]
+fn load_on_every_bucket_of_one_shard_is_spread() {
+    let mut model = Model::new(4, 60_000.0);
+    model.run(5000);
+    model.add_promoter_cost(1024, 40_000.0);
+    model.run(30_000);
+    assert!(model.compute_peak_ratio() < 1.15, "peak ratio {}", model.compute_peak_ratio());
+}
+
+#[test]
+fn moves_start_in_descending_order_of_relief_per_byte() {
+    let mut model = Model::new(4, 80_000.0);
+    let buckets = model.list_promoter_buckets(8);
+    buckets
+        .iter()
+        .enumerate()
+        .for_each(|(index, bucket)| model.sizes[bucket.index()] = (8 - index as u64) << 25);
+    model.add_promoter_cost(8, 160_000.0);
+    model.run(5000);
+    let sizes: Vec<_> = model.started.iter().map(|route| model.sizes[route.bucket.index()]).collect();
+    assert!(sizes.len() >= 6 && sizes[..6].is_sorted(), "{sizes:?}");
+}
+
+#[test]
 fn two_very_hot_buckets_are_separated() {
     let mut model = Model::new(16, 160_000.0);
     model.add_promoter_cost(2, 50_000.0);
@@ -148,11 +188,14 @@ fn spread_evens_out_counts_and_leaves_pinned_buckets() {
     let buckets = model.list_promoter_buckets(10);
     let mut view = model.build_view();
     view.pinned = buckets[8..].to_vec();
-    let routes = spread_buckets(&model.network, &view, &buckets);
+    let shards: Vec<_> = model.network.shards().collect();
+    let routes = spread_buckets(&model.network, &view, &buckets, &shards[..3]);
+    assert!(routes.len() == 6 && routes.iter().all(|route| route.destination != ShardId(3)));
+    let routes = spread_buckets(&model.network, &view, &buckets, &shards);
     assert_eq!(routes.len(), 7);
     for route in routes {
         assert!(!view.pinned.contains(&route.bucket));
         view.ownership.owners[route.bucket.index()] = route.destination;
     }
-    assert_eq!(spread_buckets(&model.network, &view, &buckets), []);
+    assert_eq!(spread_buckets(&model.network, &view, &buckets, &shards), []);
 }

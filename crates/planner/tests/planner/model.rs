@@ -1,7 +1,7 @@
 //! The real control state and planner, fed with Poisson load reports.
 
 use mojave_execution::control::{ControlEffect, ControlState, LoadReport};
-use mojave_planner::{Planner, PlannerConfig};
+use mojave_planner::{Planner, PlannerConfig, build_plan};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
     BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, MovePhase, Network, ShardEvent, ShardId,
@@ -54,6 +54,17 @@ impl Model {
         }
     }
 
+    /// `total_cost` is spread over a million wallets with a Zipf exponent of 0.6.
+    pub fn with_zipf_wallets(shard_count: u16, total_cost: f64) -> Self {
+        let mut model = Self::new(shard_count, 0.0);
+        for rank in 1..=1_000_000 {
+            model.costs[model.rng.random_range(0..BUCKET_COUNT)] += f64::from(rank).powf(-0.6);
+        }
+        let factor = total_cost / model.costs.iter().sum::<f64>();
+        model.costs.iter_mut().for_each(|cost| *cost *= factor);
+        model
+    }
+
     /// Returns the first `count` buckets that genesis gives to shard 1.
     pub fn list_promoter_buckets(&self, count: usize) -> Vec<BucketId> {
         (0..count).map(|index| BucketId((1 + index * self.network.shard_count()) as u16)).collect()
@@ -63,6 +74,24 @@ impl Model {
         for bucket in self.list_promoter_buckets(bucket_count) {
             self.costs[bucket.index()] += total_cost / bucket_count as f64;
         }
+    }
+
+    pub fn scale_shard_cost(&mut self, shard: ShardId, factor: f64) {
+        let owners = self.build_view().ownership.owners;
+        self.costs
+            .iter_mut()
+            .zip(owners)
+            .filter(|(_, owner)| *owner == shard)
+            .for_each(|(cost, _)| *cost *= factor);
+    }
+
+    /// Runs until the next plan, and returns the time that this took.
+    pub fn measure_detection_ms(&mut self) -> u64 {
+        let (started_at_ms, plan_count) = (self.now_ms, self.plan_count);
+        while self.plan_count == plan_count && self.now_ms < started_at_ms + 60_000 {
+            self.run(STEP_MS);
+        }
+        self.now_ms - started_at_ms
     }
 
     pub fn build_view(&self) -> ControlView {
@@ -112,8 +141,8 @@ impl Model {
             self.state.end_block(self.now_ms, &mut effects);
             let view = self.build_view();
             self.max_concurrent_count = self.max_concurrent_count.max(view.moves.len());
-            if let Some(plan) = self.planner.propose_plan(&self.network, &view) {
-                let signed = plan.sign(&self.network, &derive_key("planner"));
+            if let Some(action) = self.planner.propose_action(&self.network, &view, self.now_ms, 50) {
+                let signed = build_plan(&view, action).sign(&self.network, &derive_key("planner"));
                 self.state.apply_plan(&self.network, &signed, self.now_ms, &mut effects);
             }
             for effect in effects {

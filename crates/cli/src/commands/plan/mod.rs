@@ -2,19 +2,15 @@
 
 mod show;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use mojave_planner::{build_plan, spread_buckets};
-use mojave_types::{
-    BUCKET_COUNT, BucketId, BucketMove, ControlView, MoveId, PlanAction, PlanRejection, PlanVerdict, ShardId,
-};
+use anyhow::{Result, ensure};
+use mojave_planner::spread_buckets;
+use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, MoveId, PlanAction, ShardId};
 use serde_json::json;
 
-use crate::session::{NetworkArguments, Session};
+use crate::session::{CommitteeReports, DEFAULT_TIMEOUT, NetworkArguments, Session, submit_action};
 
-/// A plan is stale if another was accepted first, or if its view came from an idle network.
-const MAX_STALE_ATTEMPTS: usize = 5;
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Show, preview, submit and abort bucket moves, pin buckets and pause the planner
@@ -101,29 +97,22 @@ fn build_routes(session: &Session, view: &ControlView, moves: &MoveArguments) ->
     Ok(routes.filter(|route| route.source != destination).collect())
 }
 
-/// Returns the verdict of the accepted plan.
-fn submit_action(session: &Session, signer: &str, action: PlanAction) -> Result<PlanVerdict> {
-    let secret_key = session.names.load_key(signer)?.secret_key;
-    let mut attempt_count = 0;
-    loop {
-        let plan = build_plan(&session.client.get_control_view().wait()?, action.clone());
-        let verdict = (session.client.submit_plan(plan.sign(session.client.network(), &secret_key)).wait())
-            .context("the plan has no verdict")?;
-        attempt_count += 1;
-        match verdict.rejection {
-            None => return Ok(verdict),
-            Some(PlanRejection::Stale) if attempt_count < MAX_STALE_ATTEMPTS => {}
-            Some(rejection) => bail!("the plan was rejected as {}: {rejection}", json!(rejection)),
-        }
-    }
+/// Returns the shards with a quorum of ready validators, and the others.
+fn partition_shards(session: &Session) -> (Vec<ShardId>, Vec<ShardId>) {
+    let committees = CommitteeReports::fetch_all(&session.client);
+    session.client.network().shards().partition(|shard| committees[shard.index()].has_quorum())
 }
 
+/// Waits until `--timeout`, or without it for as long as the shards of the unfinished moves have a quorum.
 fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
     eprintln!("moving {} buckets; Ctrl-C stops waiting, not the moves", routes.len());
     let progress = indicatif::ProgressBar::new(routes.len() as u64);
+    let (started_at, mut checked_at) = (Instant::now(), Instant::now());
     loop {
         let view = session.client.get_control_view().wait()?;
-        let moving_count = view.moves.iter().filter(|status| routes.contains(&status.route)).count();
+        let moving: Vec<_> =
+            view.moves.iter().map(|status| status.route).filter(|route| routes.contains(route)).collect();
+        let moving_count = moving.len();
         progress.set_position(routes.len().saturating_sub(moving_count) as u64);
         if moving_count == 0 {
             progress.finish_and_clear();
@@ -132,6 +121,20 @@ fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
             let aborted: Vec<u16> = aborted.map(|route| route.bucket.0).collect();
             ensure!(aborted.is_empty(), "the moves of buckets {aborted:?} were aborted");
             return Ok(());
+        }
+        let advice = format!("{moving_count} moves are still in progress; see `mojave plan show`");
+        let timeout = session.options.get_explicit_timeout();
+        ensure!(
+            timeout.is_none_or(|timeout| started_at.elapsed() < timeout),
+            "--timeout has passed, and {advice}"
+        );
+        if timeout.is_none() && checked_at.elapsed() >= DEFAULT_TIMEOUT {
+            for shard in partition_shards(session).1 {
+                let is_involved =
+                    moving.iter().any(|route| [route.source, route.destination].contains(&shard));
+                ensure!(!is_involved, "shard {shard} has no quorum, and {advice}");
+            }
+            checked_at = Instant::now();
         }
         std::thread::sleep(MOVE_POLL_INTERVAL);
     }
@@ -164,8 +167,12 @@ pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
             return move_buckets(&session, &from, &build_routes(&session, &view, &moves)?, !no_wait);
         }
         Command::Spread { buckets, preview } => {
-            let routes =
-                spread_buckets(session.client.network(), &view, &resolve_buckets(&session, &buckets)?);
+            let (buckets, (ready_shards, stopped_shards)) =
+                (resolve_buckets(&session, &buckets)?, partition_shards(&session));
+            for shard in stopped_shards {
+                eprintln!("warning: shard {shard} has no quorum, so no bucket moves to or from it");
+            }
+            let routes = spread_buckets(session.client.network(), &view, &buckets, &ready_shards);
             return if preview {
                 show::preview(&session, &view, &routes)
             } else {

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::{Result, bail};
 use indicatif::HumanBytes;
 use mojave_execution::control::{check_plan, project_shard_loads};
-use mojave_planner::build_plan;
+use mojave_planner::{build_plan, estimate_ledger_time_ms};
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, PlanAction, PlanVerdict};
 use serde_json::json;
 
@@ -87,7 +87,7 @@ pub fn show_control_state(session: &Session, view: &ControlView) -> Result<()> {
         )?;
     }
     for status in &view.moves {
-        let age_s = view.ledger_time_ms.saturating_sub(status.started_at_ms) / 1000;
+        let age_s = estimate_ledger_time_ms(view).saturating_sub(status.started_at_ms) / 1000;
         let route = describe_routes(&[status.route]);
         writeln!(text, "move {} ({:?} after {age_s} s): {}", status.id, status.phase, route.trim_end())?;
     }

@@ -1,0 +1,105 @@
+//! The options that select a network and the output format, and the connection that they make.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use mojave_client::{Client, ClientConfig};
+use mojave_types::Network;
+
+use super::names::Names;
+use super::reports;
+use crate::credential::CredentialArguments;
+
+/// The timeout of a call without `--timeout`, at a round trip of up to 1 s.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The round trip is unknown until the first answer, which takes three of them.
+const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Network")]
+pub struct NetworkArguments {
+    /// The directory with genesis.json and the key files in keys/
+    #[arg(long, global = true, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
+    network: PathBuf,
+    #[command(flatten)]
+    pub credential: CredentialArguments,
+    /// Stop waiting for an answer after this time [default: 30, or 30 round trips if that is longer]
+    #[arg(long, global = true, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    timeout: Option<u64>,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+/// Returns the network directory and the genesis file. `--network` may name either.
+pub fn locate_network(network: &Path) -> (&Path, PathBuf) {
+    match network.parent().filter(|_| network.is_file()) {
+        Some(directory) => (directory, network.to_owned()),
+        None => (network, network.join("genesis.json")),
+    }
+}
+
+pub fn load_network(network: &Path) -> Result<Arc<Network>> {
+    let (_, path) = locate_network(network);
+    ensure!(
+        path.exists(),
+        "{} does not exist; start `mojave localnet`, or pass --network or MOJAVE_NETWORK",
+        path.display()
+    );
+    mojave_node::load_network(path)
+}
+
+impl NetworkArguments {
+    pub fn load_network(&self) -> Result<Arc<Network>> {
+        load_network(&self.network)
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        locate_network(&self.network).0
+    }
+
+    pub fn get_names(&self) -> Names {
+        Names::new(self.get_directory().join("keys"))
+    }
+
+    /// Prints `json` with `--json`, and `text` without.
+    pub fn print(&self, text: impl std::fmt::Display, json: impl serde::Serialize) -> Result<()> {
+        let output = if self.json { serde_json::to_string_pretty(&json)? } else { text.to_string() };
+        match writeln!(std::io::stdout(), "{}", output.trim_end()) {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_explicit_timeout(&self) -> Option<Duration> {
+        self.timeout.map(Duration::from_secs)
+    }
+
+    /// Fails at once, instead of after the timeout, if no validator accepts a connection.
+    pub fn connect(self) -> Result<Session> {
+        let network = self.load_network()?;
+        let credential = self.credential.load_credential(&network, self.get_directory())?;
+        let config = ClientConfig {
+            timeout: self.timeout.unwrap_or(DEFAULT_TIMEOUT.as_secs()).saturating_mul(1_000_000),
+            scales_timeout: self.timeout.is_none(),
+            credential,
+            ..ClientConfig::default()
+        };
+        let client = Client::connect(network, config, None)?;
+        reports::wait_for_first_answer(
+            &client,
+            self.get_explicit_timeout().unwrap_or(DEFAULT_CONNECT_TIMEOUT),
+        )
+        .with_context(|| format!("cannot connect to {}", self.network.display()))?;
+        Ok(Session { client, names: self.get_names(), options: self })
+    }
+}
+
+pub struct Session {
+    pub client: Client,
+    pub names: Names,
+    pub options: NetworkArguments,
+}

@@ -1,0 +1,92 @@
+//! The validators' unverifiable reports on themselves.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use mojave_client::{Client, ClientError};
+use mojave_types::{CommitteeSize, ShardId, ValidatorId, ValidatorStatus};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const NOTICE_DELAY: Duration = Duration::from_secs(10);
+
+/// One report per member, or `None` if it did not answer.
+pub struct CommitteeReports(pub Vec<(ValidatorId, Option<ValidatorStatus>)>);
+
+impl CommitteeReports {
+    /// Asks all validators at once. The result is indexed by shard.
+    pub fn fetch_all(client: &Client) -> Vec<Self> {
+        let network = client.network();
+        let pending: Vec<_> = network.validators().map(|id| (id, client.get_validator_status(id))).collect();
+        let mut reports = pending.into_iter().map(|(id, status)| (id, status.wait().ok()));
+        network.shards().map(|_| Self(reports.by_ref().take(network.committee_size.0).collect())).collect()
+    }
+
+    pub fn list_statuses(&self) -> impl Iterator<Item = &ValidatorStatus> {
+        self.0.iter().filter_map(|(_, status)| status.as_ref())
+    }
+
+    pub fn count_ready(&self) -> usize {
+        self.list_statuses().filter(|status| status.is_ready).count()
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.count_ready() >= CommitteeSize(self.0.len()).quorum()
+    }
+
+    /// Returns the (f+1)-th largest value, which an honest validator has reached.
+    pub fn find_confirmed<T: Ord + Default>(&self, get_value: fn(&ValidatorStatus) -> T) -> T {
+        let mut values: Vec<T> = self.list_statuses().map(get_value).collect();
+        values.sort_unstable();
+        values.into_iter().rev().take(CommitteeSize(self.0.len()).weak_quorum()).min().unwrap_or_default()
+    }
+}
+
+/// Returns as soon as one validator of `shard` answers. It fails with `Unreachable` only if all connections failed.
+fn contact_committee(client: &Client, shard: ShardId) -> Result<(), ClientError> {
+    let members = client.network().committee_size.members().iter();
+    let mut calls: Vec<_> =
+        members.map(|index| client.get_validator_status(ValidatorId { shard, index })).collect();
+    let mut result = Err(ClientError::Unreachable { shard });
+    while result.is_err() && !calls.is_empty() {
+        std::thread::sleep(POLL_INTERVAL);
+        calls.retain_mut(|call| {
+            match call.try_take() {
+                None => return true,
+                Some(Err(ClientError::Unreachable { .. })) => {}
+                Some(reply) => result = result.clone().or(reply.map(drop)),
+            }
+            false
+        });
+    }
+    result
+}
+
+/// Waits for the first answer of any validator, by which time the client has measured a long round trip. It fails at
+/// once if all of them refuse the connection.
+pub fn wait_for_first_answer(client: &Client, timeout: Duration) -> Result<()> {
+    let (started_at, mut has_given_notice) = (Instant::now(), false);
+    loop {
+        let mut is_connecting = false;
+        for shard in client.network().shards() {
+            match contact_committee(client, shard) {
+                Ok(()) => return Ok(()),
+                Err(ClientError::Unreachable { .. }) => {}
+                Err(ClientError::Timeout { .. }) => is_connecting = true,
+                Err(error) => bail!(error),
+            }
+        }
+        let cause = client.get_connection_error().map(|cause| format!(" ({cause})")).unwrap_or_default();
+        ensure!(is_connecting, "no validator is reachable; is the network running?{cause}");
+        ensure!(
+            started_at.elapsed() < timeout,
+            "no answer from any validator within {} s; nothing was sent{cause}",
+            timeout.as_secs()
+        );
+        if started_at.elapsed() >= NOTICE_DELAY && !std::mem::replace(&mut has_given_notice, true) {
+            eprintln!(
+                "no validator has answered yet; waiting up to {} s. Nothing was sent, so Ctrl-C is safe",
+                timeout.as_secs()
+            );
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! How fast a step is planned, and what must not be mistaken for one.
+
+use mojave_types::ShardId;
+
+use crate::model::Model;
+
+#[test]
+fn step_to_forty_percent_is_planned_on_its_first_full_report() {
+    // The costs of `workloads/rebalance-step.toml`, and of the on-sale.
+    for (shard_count, wallet_cost, promoter_cost) in [(8, 140_000.0, 29_000.0), (16, 218_000.0, 36_000.0)] {
+        for phase_ms in [0, 250] {
+            let mut model = Model::with_zipf_wallets(shard_count, wallet_cost);
+            model.run(10_000 + phase_ms);
+            model.add_promoter_cost(128, promoter_cost);
+            let detection_ms = model.measure_detection_ms();
+            model.run(2500);
+            let (ratio, move_count) = (model.compute_peak_ratio(), model.started.len());
+            println!(
+                "{shard_count} shards: planned after {detection_ms} ms, {move_count} moves, peak {ratio:.2}"
+            );
+            assert!(detection_ms <= 500 && ratio < 1.12);
+            model.run(40_000);
+            assert_eq!(model.started.len(), move_count);
+        }
+    }
+}
+
+#[test]
+fn plan_from_a_report_that_covers_half_of_a_step_is_completed() {
+    let mut model = Model::with_zipf_wallets(16, 218_000.0);
+    model.run(10_000);
+    model.add_promoter_cost(128, 20_000.0);
+    assert!(model.measure_detection_ms() <= 500);
+    model.add_promoter_cost(128, 20_000.0);
+    model.run(2500);
+    assert!(model.compute_peak_ratio() < 1.12, "peak ratio {}", model.compute_peak_ratio());
+}
+
+#[test]
+fn shard_that_catches_up_after_a_stall_causes_no_plan() {
+    let mut model = Model::with_zipf_wallets(16, 960_000.0);
+    model.run(10_000);
+    model.scale_shard_cost(ShardId(1), 2.4);
+    model.run(1000);
+    model.scale_shard_cost(ShardId(1), 1.0 / 2.4);
+    model.run(10_000);
+    assert_eq!(model.plan_count, 0);
+}
+
+#[test]
+fn rise_of_all_traffic_causes_no_plan_although_shards_report_it_at_different_times() {
+    for (shard_count, factor) in [(4, 4.0), (4, 40.0), (16, 4.0), (16, 40.0), (16, 1e6)] {
+        let mut model = Model::with_zipf_wallets(shard_count, 240_000.0 / factor);
+        model.run(10_000);
+        model.costs.iter_mut().for_each(|cost| *cost *= factor);
+        model.run(10_000);
+        assert_eq!(model.plan_count, 0, "{shard_count} shards, factor {factor}");
+    }
+}
