@@ -70,11 +70,16 @@ impl fmt::Display for ProtocolVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProtocolConfig {
     pub version: ProtocolVersion,
+    /// Whether a batch with an invalid item is skipped whole. Otherwise its valid items are executed, and finding them
+    /// costs several times as much as verifying the batch.
+    pub voids_invalid_batches: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
-const PROTOCOL_CONFIGS: &[ProtocolConfig] =
-    &[ProtocolConfig { version: ProtocolVersion::V1 }, ProtocolConfig { version: ProtocolVersion::V2 }];
+const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
+    ProtocolConfig { version: ProtocolVersion::V1, voids_invalid_batches: false },
+    ProtocolConfig { version: ProtocolVersion::V2, voids_invalid_batches: true },
+];
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
