@@ -18,10 +18,11 @@ pub struct Coalition {
 }
 
 impl Coalition {
-    /// Returns the f lowest indexes of every committee, which test networks make faulty first. The name of the
-    /// network is the seed, so the runs of one workload have the same tactics.
+    /// Returns the f lowest indexes of every committee, which test networks make faulty first. The seed is the name
+    /// of the network without its random suffix, so the runs of one workload have the same tactics.
     pub fn from_network(network: &Network) -> Self {
-        let digest = hash_bulk(network.genesis.name.as_bytes());
+        let name = network.genesis.name.as_str();
+        let digest = hash_bulk(name.rsplit_once('-').map_or(name, |(prefix, _)| prefix).as_bytes());
         Self {
             seed: u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
             members: vec![ValidatorSet::full(network.committee_size.max_faulty()); network.shard_count()],

@@ -238,9 +238,7 @@ impl FaultInjector {
                             .unreachable
                             .extend(network.validators().filter(|id| !record.validators.contains(id)));
                     }
-                    FaultKind::Withhold => condition.behavior = Some(Behavior::Withhold),
-                    FaultKind::Equivocate => condition.behavior = Some(Behavior::Equivocate),
-                    FaultKind::CorruptSnapshot => condition.behavior = Some(Behavior::CorruptSnapshot),
+                    FaultKind::Byzantine(behavior) => condition.behavior = Some(behavior),
                 }
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use mojave_node::Behavior;
 use mojave_types::{BUCKET_COUNT, BucketId, Micros, Network, Ownership, ShardId, ValidatorId};
 
 use crate::bench::Recording;
@@ -81,7 +82,10 @@ impl<'a> Disruptions<'a> {
             let applies = |record: &&FaultRecord| record.validators.contains(&ValidatorId { shard, index });
             let is_silent = |record: &FaultRecord| {
                 record.fault.kind.ends_process()
-                    || matches!(record.fault.kind, FaultKind::Pause | FaultKind::Withhold)
+                    || matches!(
+                        record.fault.kind,
+                        FaultKind::Pause | FaultKind::Byzantine(Behavior::Withhold)
+                    )
             };
             if !active.iter().any(|record| applies(record) && is_silent(record)) {
                 let partitions = active.iter().filter(|record| record.fault.kind == FaultKind::Partition);

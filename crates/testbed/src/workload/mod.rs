@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use mojave_network::LinkEmulation;
+use mojave_node::Behavior;
 use mojave_types::{Amount, Parameters};
 use serde::{Deserialize, Serialize};
 
@@ -151,16 +152,15 @@ pub enum ShardSelector {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", try_from = "String")]
 pub enum FaultKind {
     Kill,
     Pause,
     Partition,
     WipeDisk,
     RestoreOldDisk,
-    Withhold,
-    Equivocate,
-    CorruptSnapshot,
+    #[serde(untagged)]
+    Byzantine(Behavior),
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -210,9 +210,23 @@ impl TryFrom<toml::Value> for ShardSelector {
     }
 }
 
+impl TryFrom<String> for FaultKind {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        let benign_kinds = [Self::Kill, Self::Pause, Self::Partition, Self::WipeDisk, Self::RestoreOldDisk];
+        if let Some(kind) = benign_kinds.into_iter().find(|kind| kind.to_string() == name) {
+            return Ok(kind);
+        }
+        serde_json::from_value(name.into()).map(Self::Byzantine).map_err(|error| {
+            benign_kinds.iter().fold(error.to_string(), |message, kind| format!("{message}, `{kind}`"))
+        })
+    }
+}
+
 impl FaultKind {
     pub fn is_byzantine(self) -> bool {
-        matches!(self, Self::Withhold | Self::Equivocate | Self::CorruptSnapshot)
+        matches!(self, Self::Byzantine(_))
     }
 
     pub fn replaces_disk(self) -> bool {
