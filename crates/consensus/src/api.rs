@@ -7,7 +7,8 @@ use mojave_crypto::coin::CoinSecret;
 use mojave_types::storage::LogPosition;
 use mojave_types::{Micros, Network, Round, ValidatorId, ValidatorIndex, ValidatorSet};
 
-use crate::{Batch, Message};
+use crate::batch::Batch;
+use crate::message::Message;
 
 /// Local tuning. Validators may differ, and neither safety nor liveness depends on a value.
 #[derive(Clone, Debug)]

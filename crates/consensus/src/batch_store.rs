@@ -6,8 +6,9 @@ use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{CommitteeSize, ValidatorIndex};
 
+use crate::batch::Batch;
 use crate::record::{append_batch, read_batch};
-use crate::{Batch, MAX_BATCHES_PER_VERTEX};
+use crate::vertex::MAX_BATCHES_PER_VERTEX;
 
 const MAX_CACHE_BYTES: usize = 32 << 20;
 /// Per author. The oldest is dropped, and fetched if a vertex names it after all.

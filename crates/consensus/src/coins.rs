@@ -8,9 +8,8 @@ use mojave_crypto::coin::{CoinBase, CoinSecret, CoinShare, CoinVerifier, ShareCl
 use mojave_types::{Committee, CommitteeSize, Round, ShardId, ValidatorIndex, hash_value};
 use rand::CryptoRng;
 
-use crate::VertexId;
 use crate::dag::Dag;
-use crate::vertex::Node;
+use crate::vertex::{Node, VertexId};
 
 struct RoundCoin {
     base: CoinBase,

@@ -3,11 +3,10 @@
 use mojave_crypto::{Digest, hash_parts};
 use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
-use crate::VertexId;
 use crate::dag::Dag;
 use crate::planted::PlantedBug;
 use crate::position::Position;
-use crate::vertex::Node;
+use crate::vertex::{Node, VertexId};
 
 /// Returns the coin of a round, or `None` while too few of its shares are known.
 pub(crate) type CoinSource<'a> = dyn FnMut(Round) -> Option<Digest> + 'a;
@@ -18,6 +17,8 @@ pub(crate) struct Block {
     pub last_leader: VertexId,
     pub timestamp_ms: u64,
     pub vertices: Vec<VertexId>,
+    /// The payload, in commit order.
+    pub batches: Vec<(VertexId, Digest)>,
 }
 
 pub(crate) struct Committer {
@@ -180,7 +181,15 @@ impl Committer {
         self.position.advance_round(self.size, last_leader.round.max(self.position.round + 1), self.gc_depth);
         self.eligible = self.position.compute_eligible(self.size);
         self.author_order.clear();
-        Block { last_leader, timestamp_ms, vertices: std::mem::take(&mut self.open_block) }
+        let vertices = std::mem::take(&mut self.open_block);
+        let list_batches =
+            |&id| get_complete_node(dag, id).vertex().batches.iter().map(move |digest| (id, *digest));
+        Block {
+            last_leader,
+            timestamp_ms,
+            batches: vertices.iter().flat_map(list_batches).collect(),
+            vertices,
+        }
     }
 }
 

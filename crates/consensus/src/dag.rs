@@ -10,15 +10,14 @@ use std::sync::Arc;
 use mojave_crypto::Digest;
 use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
-use crate::vertex::Node;
-use crate::{VertexId, VertexRef, Votes};
+use crate::vertex::{Node, VertexId, VertexRef, Votes};
 
 /// Messages for rounds this far above the highest complete vertex are not stored.
 pub(crate) const MAX_LOOKAHEAD_ROUNDS: u64 = 128;
 
 pub(crate) struct Vote {
     pub digest: Digest,
-    pub bundle: Arc<Votes>,
+    pub ballot: Arc<Votes>,
     pub is_verified: bool,
 }
 
@@ -45,12 +44,12 @@ pub(crate) struct Entry {
 impl Entry {
     /// Returns who voted for `digest`, whether or not the signature was verified.
     pub fn get_voters(&self, digest: Digest) -> ValidatorSet {
-        self.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.bundle.voter).collect()
+        self.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.ballot.voter).collect()
     }
 
     /// Returns whether a validator other than `author` has voted, and so can no longer abstain.
     pub fn has_peer_vote(&self, author: ValidatorIndex) -> bool {
-        self.votes.iter().any(|vote| vote.bundle.voter != author)
+        self.votes.iter().any(|vote| vote.ballot.voter != author)
     }
 
     /// Returns the authors of the signed proposals that strongly link the certified vertex.
@@ -141,6 +140,11 @@ impl Dag {
         self.rounds.get(&round).map(|entries| entries.proposed).unwrap_or_default()
     }
 
+    /// Returns whether an honest validator has proposed in `round`.
+    pub fn has_round_started(&self, round: Round) -> bool {
+        self.get_proposed_authors(round).len() >= self.size.weak_quorum()
+    }
+
     pub fn iter_entries(&self, round: Round) -> impl Iterator<Item = (ValidatorIndex, &Entry)> {
         self.size.members().iter().zip(self.rounds.get(&round).into_iter().flat_map(|round| &round.entries))
     }
@@ -215,18 +219,18 @@ impl Dag {
         true
     }
 
-    /// Stores one vote of `bundle`, and returns how many votes `reference` has if this one changed anything.
+    /// Stores one vote of `ballot`, and returns how many votes `reference` has if this one changed anything.
     /// A verified vote replaces an unverified one, so that replaying the verified ones gives the same result.
     pub fn insert_vote(
         &mut self,
         reference: VertexRef,
-        bundle: &Arc<Votes>,
+        ballot: &Arc<Votes>,
         is_verified: bool,
     ) -> Option<usize> {
         let quorum = self.size.quorum();
         let entry = self.get_entry_mut(reference.id)?;
-        let vote = Vote { digest: reference.digest, bundle: bundle.clone(), is_verified };
-        match entry.votes.iter_mut().find(|vote| vote.bundle.voter == bundle.voter) {
+        let vote = Vote { digest: reference.digest, ballot: ballot.clone(), is_verified };
+        match entry.votes.iter_mut().find(|vote| vote.ballot.voter == ballot.voter) {
             Some(existing) if existing.is_verified || !is_verified => return None,
             Some(existing) => *existing = vote,
             None => entry.votes.push(vote),
@@ -235,19 +239,19 @@ impl Dag {
         let vote_count = matching.clone().count();
         let verified = matching.filter(|vote| vote.is_verified);
         if entry.certificate.is_empty() && verified.clone().count() >= quorum {
-            let certificate = verified.map(|vote| vote.bundle.clone()).collect();
+            let certificate = verified.map(|vote| vote.ballot.clone()).collect();
             self.insert_certificate(reference, certificate);
         }
         Some(vote_count)
     }
 
-    /// Removes the unverified votes of `bundle`, whose signature turned out to be invalid.
-    pub fn remove_votes(&mut self, bundle: &Arc<Votes>) {
-        for reference in &bundle.references {
+    /// Removes the unverified votes of `ballot`, whose signature turned out to be invalid.
+    pub fn remove_votes(&mut self, ballot: &Arc<Votes>) {
+        for reference in &ballot.references {
             if let Some(round) = self.rounds.get_mut(&reference.id.round) {
                 round.entries[reference.id.author.index()]
                     .votes
-                    .retain(|vote| !Arc::ptr_eq(&vote.bundle, bundle));
+                    .retain(|vote| !Arc::ptr_eq(&vote.ballot, ballot));
             }
         }
     }

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
-use crate::Votes;
+use crate::context::{Context, IMMEDIATELY};
+use crate::message::Message;
+use crate::retry::Backoff;
+use crate::verifier::Verifier;
+use crate::vertex::Votes;
 
 /// A signature for round r has a sequence of at least `r << SEQUENCE_SHIFT`. A validator that skips the rounds
 /// in which it may have signed thereby also skips the sequences that it may have used.
@@ -26,6 +30,7 @@ pub(crate) struct SigningState {
 
 struct Query {
     nonce: [u8; 16],
+    timer: Backoff,
     repliers: ValidatorSet,
     /// Peers whose own query has arrived since this one started.
     queriers: ValidatorSet,
@@ -38,9 +43,9 @@ pub(crate) struct Fence {
     own_index: ValidatorIndex,
     pub state: SigningState,
     query: Option<Query>,
-    /// Per validator, the bundle with the highest sequence. Only its signer verifies it.
+    /// Per validator, the ballot with the highest sequence. Only its signer verifies it.
     newest: Vec<Option<Arc<Votes>>>,
-    /// Per validator, the logged bundle with the highest round.
+    /// Per validator, the logged ballot with the highest round.
     highest: Vec<Option<Arc<Votes>>>,
 }
 
@@ -66,7 +71,7 @@ impl Fence {
         self.state.sequence
     }
 
-    /// Notes a bundle that came from its signer or has a valid signature.
+    /// Notes a ballot that came from its signer or has a valid signature.
     pub fn observe_votes(&mut self, votes: &Arc<Votes>) {
         let newest = &mut self.newest[votes.voter.index()];
         if newest.as_ref().is_none_or(|newest| newest.sequence < votes.sequence) {
@@ -79,7 +84,7 @@ impl Fence {
         highest.is_none_or(|highest| highest.get_highest_round() < votes.get_highest_round())
     }
 
-    /// Notes a bundle that is in the log.
+    /// Notes a ballot that is in the log.
     pub fn observe_logged_votes(&mut self, votes: &Arc<Votes>) {
         self.observe_votes(votes);
         if self.is_highest(votes) {
@@ -98,31 +103,64 @@ impl Fence {
     pub fn start_query(&mut self, nonce: [u8; 16]) {
         self.query = Some(Query {
             nonce,
+            timer: Backoff::fire_at(0),
             repliers: ValidatorSet::default(),
             queriers: ValidatorSet::default(),
             signed_rounds: vec![Round(0); self.size.0],
         });
     }
 
-    /// Returns the nonce of the open query and the validators that have replied.
-    pub fn get_query(&self) -> Option<([u8; 16], ValidatorSet)> {
-        self.query.as_ref().map(|query| (query.nonce, query.repliers))
+    /// Repeats the open query to the peers that have not replied.
+    pub fn poll_query(&mut self, context: &mut Context) {
+        let Some(Query { nonce, timer, repliers, .. }) = &mut self.query else { return };
+        if timer.poll_expiry(&context.timeouts, context.now) {
+            context.send_to_all(
+                ValidatorSet(!repliers.0),
+                Message::FenceQuery { nonce: *nonce },
+                IMMEDIATELY,
+            );
+        }
+        context.schedule_poll(timer.deadline);
     }
 
-    /// Returns whether this is the first query from `peer` during the open query.
-    pub fn note_querier(&mut self, peer: ValidatorIndex) -> bool {
-        self.query.as_mut().is_some_and(|query| query.queriers.insert(peer))
+    /// Repeats the open query once to `querier`, which has just started and so has probably missed it.
+    pub fn repeat_query(&mut self, querier: ValidatorIndex, context: &mut Context) {
+        if let Some(query) = &mut self.query
+            && !query.repliers.contains(querier)
+            && query.queriers.insert(querier)
+        {
+            context.send_to(querier, Message::FenceQuery { nonce: query.nonce }, IMMEDIATELY);
+        }
     }
 
-    /// Counts a reply to the open query. `votes` are those of its bundles whose signature is valid.
-    pub fn handle_reply(&mut self, from: ValidatorIndex, votes: &[Arc<Votes>]) {
+    /// Counts the first reply of `from` to the open query. Returns whether `state` has changed and must be logged.
+    pub fn handle_reply(
+        &mut self,
+        from: ValidatorIndex,
+        nonce: [u8; 16],
+        ballots: &[Arc<Votes>],
+        verifier: &Verifier,
+        context: &mut Context,
+    ) -> bool {
+        if !self.query.as_mut().is_some_and(|query| query.nonce == nonce && query.repliers.insert(from)) {
+            return false;
+        }
+        let (previous_state, validity) =
+            (self.state, verifier.verify_ballots(ballots.iter(), &mut context.rng));
+        self.count_ballots(ballots.iter().zip(validity).filter(|pair| pair.1).map(|pair| pair.0));
+        if self.state != previous_state {
+            tracing::warn!(state = ?self.state, "the log is incomplete, so this validator skips the rounds that it may have signed");
+        }
+        self.state != previous_state
+    }
+
+    fn count_ballots<'a>(&mut self, ballots: impl Iterator<Item = &'a Arc<Votes>>) {
         let Some(query) = &mut self.query else { return };
-        query.repliers.insert(from);
-        for bundle in votes {
-            let signed_round = &mut query.signed_rounds[bundle.voter.index()];
-            *signed_round = bundle.get_highest_round().max(*signed_round);
+        for ballot in ballots {
+            let signed_round = &mut query.signed_rounds[ballot.voter.index()];
+            *signed_round = ballot.get_highest_round().max(*signed_round);
             self.state.is_recovering |=
-                bundle.voter == self.own_index && bundle.sequence > self.state.sequence;
+                ballot.voter == self.own_index && ballot.sequence > self.state.sequence;
         }
         if query.repliers.len() < self.size.quorum() - usize::from(!self.state.is_recovering) {
             return;

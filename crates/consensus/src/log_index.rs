@@ -6,8 +6,8 @@ use std::sync::Arc;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{Round, ValidatorIndex};
 
-use crate::Proposal;
 use crate::record::Record;
+use crate::vertex::Proposal;
 
 struct RoundRecords {
     /// The first record that the round needs, its batches included.

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_types::{CommitteeSize, Lane, Round};
 
-use crate::vertex::MAX_ROUND;
-use crate::{Batch, Proposal, VertexId, Votes};
+use crate::batch::Batch;
+use crate::vertex::{MAX_ROUND, Proposal, VertexId, Votes};
 
 pub(crate) const MAX_VERTICES_PER_FETCH: usize = 64;
 pub(crate) const MAX_BATCHES_PER_FETCH: usize = 16;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
-use crate::VertexId;
+use crate::vertex::VertexId;
 
 /// The floor trails the first undecided round by this many rounds. All validators must share it.
 pub const GC_DEPTH: u64 = 48;

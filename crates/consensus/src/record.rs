@@ -7,9 +7,10 @@ use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{Round, encode};
 
+use crate::batch::Batch;
 use crate::fence::SigningState;
 use crate::position::Position;
-use crate::{Batch, Proposal, VertexId, VertexRef, Votes};
+use crate::vertex::{Proposal, VertexId, VertexRef, Votes};
 
 /// Every signature in the log has been verified.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

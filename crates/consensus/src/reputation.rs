@@ -17,25 +17,37 @@ struct Peer {
     offense_round: Option<Round>,
 }
 
-pub(crate) struct Reputation(Vec<Peer>);
+pub(crate) struct Reputation {
+    peers: Vec<Peer>,
+    /// The newest round with a quorum.
+    round: Round,
+}
 
 impl Reputation {
     pub fn new(size: CommitteeSize) -> Self {
-        Self(vec![Peer::default(); size.0])
+        Self { peers: vec![Peer::default(); size.0], round: Round(0) }
+    }
+
+    pub fn set_round(&mut self, round: Round) {
+        self.round = round;
     }
 
     fn filter_peers(&self, predicate: impl Fn(&Peer) -> bool) -> ValidatorSet {
-        ValidatorSet::full(self.0.len()).iter().filter(|peer| predicate(&self.0[peer.index()])).collect()
+        ValidatorSet::full(self.peers.len())
+            .iter()
+            .filter(|peer| predicate(&self.peers[peer.index()]))
+            .collect()
     }
 
     pub fn record_lateness(&mut self, author: ValidatorIndex, sample: Micros) {
-        let average = &mut self.0[author.index()].lateness;
+        let average = &mut self.peers[author.index()].lateness;
         *average = *average - *average / AVERAGED_VERTEX_COUNT + sample / AVERAGED_VERTEX_COUNT;
     }
 
-    /// Returns whether this is the first offense of `peer`.
-    pub fn record_offense(&mut self, peer: ValidatorIndex, round: Round) -> bool {
-        self.0[peer.index()].offense_round.replace(round).is_none()
+    pub fn report_offense(&mut self, peer: ValidatorIndex, offense: &str) {
+        if self.peers[peer.index()].offense_round.replace(self.round).is_none() {
+            tracing::warn!(%peer, "a committee member sent {offense}");
+        }
     }
 
     /// Returns the authors that use at most a fifth of `grace` on average.
@@ -47,9 +59,9 @@ impl Reputation {
         self.filter_peers(|peer| peer.offense_round.is_some())
     }
 
-    pub fn list_suspects(&self, round: Round) -> ValidatorSet {
+    pub fn list_suspects(&self) -> ValidatorSet {
         self.filter_peers(|peer| {
-            peer.offense_round.is_some_and(|offense_round| offense_round + SUSPICION_ROUNDS > round)
+            peer.offense_round.is_some_and(|offense_round| offense_round + SUSPICION_ROUNDS > self.round)
         })
     }
 }

@@ -1,11 +1,10 @@
-//! Timeouts with exponential backoff, the round-trip estimate, and the rotation of requests among peers.
+//! Timeouts with exponential backoff, and the round-trip estimate.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
-use rand::{Rng, RngExt};
+use mojave_types::{Micros, compute_backoff};
 
-use crate::Timing;
+use crate::api::Timing;
 
 /// Keeps a timeout of zero from repeating without any time passing.
 const MIN_TIMEOUT: Micros = 1000;
@@ -46,8 +45,8 @@ impl Timeouts {
     }
 
     pub fn get_retry_timeout(&self, attempt_count: u32) -> Micros {
-        let first = self.timing.retry_timeout.max(self.round_trip.saturating_mul(3)).max(MIN_TIMEOUT);
-        first.saturating_mul(1 << attempt_count.min(20)).min(self.timing.max_retry_timeout).max(MIN_TIMEOUT)
+        let first = self.timing.retry_timeout.max(self.round_trip.saturating_mul(3));
+        compute_backoff(first, attempt_count, self.timing.max_retry_timeout.max(MIN_TIMEOUT))
     }
 }
 
@@ -63,6 +62,10 @@ impl Backoff {
         Self { deadline: Some(deadline), attempt_count: 0 }
     }
 
+    pub fn reset_attempts(&mut self) {
+        self.attempt_count = 0;
+    }
+
     /// Returns whether the timer has fired, and then restarts it. Starts a stopped timer.
     pub fn poll_expiry(&mut self, timeouts: &Timeouts, now: Micros) -> bool {
         let has_fired = self.deadline.is_some_and(|deadline| deadline <= now);
@@ -72,97 +75,4 @@ impl Backoff {
         }
         has_fired
     }
-}
-
-/// Chooses whom to ask.
-pub(crate) struct PeerChooser {
-    pub peers: ValidatorSet,
-    /// Peers whose last request timed out.
-    unresponsive: ValidatorSet,
-}
-
-impl PeerChooser {
-    pub fn new(peers: ValidatorSet) -> Self {
-        Self { peers, unresponsive: ValidatorSet::default() }
-    }
-
-    pub fn record_reply(&mut self, peer: ValidatorIndex) {
-        self.unresponsive.remove(peer);
-    }
-
-    /// Returns a random peer that `request` has not asked in this rotation, if possible a responsive one of
-    /// `preferred`. Every peer is asked once per rotation.
-    fn choose_peer(
-        &mut self,
-        request: &mut Request,
-        preferred: ValidatorSet,
-        rng: &mut impl Rng,
-    ) -> ValidatorIndex {
-        if let Some(previous) = request.last_asked {
-            self.unresponsive.insert(previous);
-        }
-        if 2 * self.unresponsive.len() > self.peers.len() {
-            self.unresponsive = ValidatorSet::default();
-        }
-        if self.peers.is_subset(request.asked) {
-            request.asked = ValidatorSet::default();
-        }
-        let (unasked, responsive) = (self.peers.0 & !request.asked.0, !self.unresponsive.0);
-        let tiers = [unasked & preferred.0 & responsive, unasked & preferred.0, unasked & responsive];
-        let candidates = ValidatorSet(tiers.into_iter().find(|bits| *bits != 0).unwrap_or(unasked));
-        let peer = candidates.iter().nth(rng.random_range(0..candidates.len())).unwrap_or_default();
-        request.asked.insert(peer);
-        request.last_asked = Some(peer);
-        peer
-    }
-}
-
-/// An item that is requested from one peer after another.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Request {
-    pub timer: Backoff,
-    asked: ValidatorSet,
-    last_asked: Option<ValidatorIndex>,
-    last_asked_at: Micros,
-}
-
-impl Request {
-    pub fn start_at(deadline: Micros) -> Self {
-        Self { timer: Backoff::fire_at(deadline), ..Self::default() }
-    }
-
-    pub fn has_asked_all(&self, chooser: &PeerChooser) -> bool {
-        chooser.peers.is_subset(self.asked)
-    }
-
-    /// Keeps the timer from firing within `timeout` of the last attempt.
-    pub fn extend_timeout(&mut self, timeout: Micros) {
-        let deadline = self.last_asked.map(|_| self.last_asked_at.saturating_add(timeout));
-        self.timer.deadline = self.timer.deadline.max(deadline);
-    }
-
-    /// Returns the peer to ask if the timer has fired. The timeout doubles only from the third peer on,
-    /// because the first ones usually just lack the data.
-    pub fn poll_peer(
-        &mut self,
-        preferred: ValidatorSet,
-        chooser: &mut PeerChooser,
-        timeouts: &Timeouts,
-        rng: &mut impl Rng,
-        now: Micros,
-    ) -> Option<ValidatorIndex> {
-        let is_first = self.last_asked.is_none();
-        let peer =
-            self.timer.poll_expiry(timeouts, now).then(|| chooser.choose_peer(self, preferred, rng))?;
-        self.last_asked_at = now;
-        if is_first {
-            self.timer.attempt_count = 0;
-        }
-        Some(peer)
-    }
-}
-
-/// Returns the earliest deadline among `requests`.
-pub(crate) fn find_deadline<K, V>(requests: &BTreeMap<K, (Request, V)>) -> Option<Micros> {
-    requests.values().filter_map(|(request, _)| request.timer.deadline).min()
 }

@@ -11,7 +11,7 @@ pub const MAX_BATCHES_PER_VERTEX: usize = 8;
 pub(crate) const MAX_WEAK_LINKS: usize = 32;
 /// A weak link reaches back at most this many rounds, which is less than the garbage collection depth.
 pub(crate) const MAX_WEAK_LINK_AGE: u64 = 32;
-pub(crate) const MAX_VOTES_PER_BUNDLE: usize = 64;
+pub(crate) const MAX_VOTES_PER_BALLOT: usize = 64;
 /// Messages above this round are malformed, so arithmetic on rounds cannot overflow.
 pub(crate) const MAX_ROUND: Round = Round(1 << 43);
 
@@ -53,7 +53,7 @@ pub struct Proposal {
     pub signature: Signature,
 }
 
-/// A vote bundle: one signature over a validator's votes for several vertices.
+/// A ballot: one signature over a validator's votes for several vertices.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Votes {
     pub voter: ValidatorIndex,
@@ -126,7 +126,7 @@ impl Votes {
 
     pub(crate) fn is_well_formed(&self, size: CommitteeSize) -> bool {
         self.voter.index() < size.0
-            && (1..=MAX_VOTES_PER_BUNDLE).contains(&self.references.len())
+            && (1..=MAX_VOTES_PER_BALLOT).contains(&self.references.len())
             && self.references.iter().all(|reference| reference.id.is_well_formed(size))
     }
 }

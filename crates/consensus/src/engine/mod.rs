@@ -1,229 +1,268 @@
-//! The state machine of one validator. Each submodule adds one duty to [`Consensus`].
+//! The state machine of one validator. [`Consensus`] holds the components and passes events between them.
 
-mod deciding;
-mod fetching;
-mod pacing;
-mod progress;
-mod proposing;
 mod receiving;
 mod recovery;
-mod serving;
-mod voting;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_crypto::{BatchVerifier, Domain, PublicKey};
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex, ValidatorSet};
-use rand_chacha::ChaCha20Rng;
+use mojave_types::{Micros, Round};
 
-use crate::batch_store::BatchStore;
+use crate::api::{Commit, Output, PayloadSource, Status};
+use crate::batch::Batch;
+use crate::certifier::Certifier;
+use crate::claims::Claims;
 use crate::coins::Coins;
-use crate::commit_queue::CommitQueue;
-use crate::committer::Committer;
-use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
-use crate::fence::Fence;
-use crate::log_index::LogIndex;
-use crate::planted::PlantedBug;
-use crate::record::Record;
-use crate::reputation::Reputation;
-use crate::retry::{Backoff, Timeouts};
-use crate::{Message, Output, PayloadSource, Signer, Status, VertexId, Votes};
-
-/// Marks a message that depends on nothing in the log.
-const IMMEDIATELY: LogPosition = LogPosition(0);
+use crate::context::{Context, IMMEDIATELY};
+use crate::decider::Decider;
+use crate::fetcher::{Fetcher, LocalView};
+use crate::inbox::Inbox;
+use crate::message::Message;
+use crate::proposer::{Proposer, VertexInput};
+use crate::server::Server;
+use crate::store::Store;
+use crate::verifier::Verifier;
+use crate::vertex::{Node, VertexId, VertexRef, Votes};
+use crate::voter::Voter;
 
 pub struct Consensus {
-    size: CommitteeSize,
-    own_index: ValidatorIndex,
-    peers: ValidatorSet,
-    public_keys: Vec<PublicKey>,
-    vote_domain: Domain,
-    signer: Signer,
-    rng: ChaCha20Rng,
-    timeouts: Timeouts,
-    reputation: Reputation,
-
-    dag: Dag,
+    context: Context,
+    verifier: Verifier,
+    store: Store,
     coins: Coins,
-    committer: Committer,
-    batches: BatchStore,
-    commits: CommitQueue,
-    log_index: LogIndex,
-    fence: Fence,
-    fence_timer: Backoff,
-
-    inbox: receiving::Inbox,
-    /// Proposals that this validator has not voted for yet.
-    candidates: BTreeMap<VertexId, voting::Candidate>,
-    proposer: proposing::Proposer,
-    pacer: pacing::Pacer,
-    fetcher: fetching::Fetcher,
-    tracker: progress::Tracker,
-    /// Per peer.
-    reply_budgets: Vec<serving::ReplyBudget>,
-
-    /// The end of the newest record with an own signature. Nothing may reveal that signature earlier.
-    signed_end: LogPosition,
+    claims: Claims,
+    inbox: Inbox,
+    certifier: Certifier,
+    voter: Voter,
+    decider: Decider,
+    proposer: Proposer,
+    fetcher: Fetcher,
+    server: Server,
+    /// The wall clock minus `now`.
+    clock_offset_us: i64,
     /// The newest decision that was in the log at the start.
     replayed_round: Round,
-    is_execution_behind: bool,
+}
 
-    outputs: Vec<Output>,
-    /// When `poll` next has work. Zero after an input that needs it.
-    deadline: Option<Micros>,
-    /// The time of the newest call.
-    now: Micros,
+fn create_view<'a>(
+    store: &'a Store,
+    decider: &'a Decider,
+    claims: &'a Claims,
+    proposer: &Proposer,
+) -> LocalView<'a> {
+    LocalView {
+        store,
+        decider,
+        claims,
+        proposed_round: proposer.proposed_round(),
+        is_active: proposer.is_active(),
+    }
 }
 
 impl Consensus {
-    /// Takes a message whose sender the transport has authenticated. Call `poll` afterwards.
-    pub fn handle_message(&mut self, from: ValidatorIndex, message: Message, log: &mut dyn Log, now: Micros) {
-        self.now = now;
-        if !self.peers.contains(from) {
-            return;
-        }
-        if !message.is_well_formed(self.size) {
-            return self.report_misbehavior(from, "a malformed message");
-        }
-        match message {
-            Message::Batch(batch) => self.receive_batch(Some(from), batch, log),
-            Message::Proposal(proposal) => self.receive_proposal(from, proposal),
-            Message::Votes(votes) => self.receive_votes(from, votes),
-            Message::FetchVertices(ids) => self.serve_vertices(from, &ids, log),
-            Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),
-            Message::FetchRounds { first_round } => self.serve_rounds(from, first_round, log),
-            Message::Rounds { evidence, progress } => self.receive_rounds(from, evidence, progress, log),
-            Message::FetchBatches { digests, is_bulk } => self.serve_batches(from, &digests, is_bulk, log),
-            Message::FetchedBatch { batch, .. } => self.receive_fetched_batch(from, batch, log),
-            Message::Progress { progress, needs_reply } => self.receive_progress(from, progress, needs_reply),
-            Message::FenceQuery { nonce } => self.serve_fence_query(from, nonce),
-            Message::FenceReply { nonce, votes, progress } => {
-                self.receive_fence_reply(from, nonce, votes, log);
-                self.receive_progress(from, progress, false);
-            }
-        }
-    }
-
     /// Verifies, votes, decides, proposes and runs the timers. It is cheap when there is nothing to do.
     pub fn poll(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log, now: Micros) {
-        self.now = now;
-        let is_due = self.deadline.is_some_and(|deadline| deadline <= now);
-        if !is_due && (self.proposer.is_active || !source.has_payload()) {
+        self.context.now = now;
+        let is_due = self.context.deadline.is_some_and(|deadline| deadline <= now);
+        if !is_due && (self.proposer.is_active() || !source.has_payload()) {
             return;
         }
-        self.deadline = None;
-        let commit_round = self.commits.get_commit_round();
-        self.poll_fence();
+        self.context.deadline = None;
+        let commit_round = self.decider.commits.get_commit_round();
+        self.store.fence.poll_query(&mut self.context);
         self.poll_inbox(log);
         self.certify_vertices(log);
-        while self.cast_votes(log) {
+        while self.cast_ballot(log) {
             self.certify_vertices(log);
         }
         self.decide_blocks(log);
         if self.poll_proposer(source, log) {
             // The own proposal may be the last missing link or coin share.
             self.decide_blocks(log);
-            self.request_poll();
+            self.context.request_poll();
         }
-        self.poll_progress();
-        self.poll_fetcher(log);
-        if self.commits.get_commit_round() != commit_round {
+        let Self { context, store, claims, inbox, decider, proposer, fetcher, .. } = self;
+        fetcher.rounds.poll_timers(
+            create_view(store, decider, claims, proposer),
+            &mut fetcher.requester,
+            context,
+        );
+        fetcher.send_requests(store, inbox, &mut decider.commits, claims, context, log);
+        if decider.commits.get_commit_round() != commit_round {
             log.request_sync();
         }
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
-        std::mem::take(&mut self.outputs)
+        std::mem::take(&mut self.context.outputs)
     }
 
     /// Returns when `poll` must be called even if no message arrives. An idle committee has no deadline.
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.deadline.map(|deadline| deadline.max(self.now))
+        self.context.deadline.map(|deadline| deadline.max(self.context.now))
+    }
+
+    pub fn can_stream_batch(&self) -> bool {
+        self.proposer.backlog.can_stage_batch()
+    }
+
+    /// Sends a batch ahead of the next vertex. Call it only if `can_stream_batch` returns true.
+    pub fn stream_batch(&mut self, batch: Batch, log: &mut dyn Log) {
+        self.proposer.backlog.stage_batch(batch.clone());
+        self.store.batches.log_batch(&batch, log);
+        self.context.send_to_all(self.context.peers, Message::Batch(batch), IMMEDIATELY);
+        self.context.request_poll();
+    }
+
+    /// Returns the next block with payload, once all of its batches are held.
+    pub fn next_commit(&mut self, log: &mut dyn Log) -> Option<Commit> {
+        let commit = self.decider.pop_commit(&mut self.store.batches, log)?;
+        if self.decider.commits.count_pending() > 0 {
+            self.fetcher.batches.request_commit_scan();
+            self.context.request_poll();
+        }
+        Some(commit)
+    }
+
+    /// Lets the log delete records before `before`, the `replay_from` of the oldest retained snapshot.
+    /// Whatever `before` is, the records that a restart from the newest returned commit needs are kept.
+    pub fn release_log(&mut self, before: LogPosition, log: &mut dyn Log) {
+        let (before, oldest_round) = self.decider.commits.release_before(before);
+        self.store.log_index.set_oldest_round(oldest_round);
+        self.store.batches.release_before(before);
+        self.fetcher.batches.request_commit_scan();
+        self.context.request_poll();
+        log.release_before(before);
     }
 
     /// While execution is behind, votes for vertices with payload wait for `Timing::vote_postponement`.
     pub fn set_execution_lag(&mut self, is_behind: bool) {
-        if std::mem::replace(&mut self.is_execution_behind, is_behind) && !is_behind {
-            self.request_poll();
+        if std::mem::replace(&mut self.voter.is_execution_behind, is_behind) && !is_behind {
+            self.context.request_poll();
         }
+    }
+
+    /// Sets the wall clock, from which timestamps come, to `now + offset_us`.
+    pub fn set_clock_offset(&mut self, offset_us: i64) {
+        self.clock_offset_us = offset_us;
     }
 
     pub fn get_status(&self) -> Status {
+        let (Store { dag, batches, fence, .. }, commits) = (&self.store, &self.decider.commits);
         Status {
-            round: self.proposer.proposed_round.max(self.dag.quorum_round()),
-            is_active: self.proposer.is_active,
-            eligible: self.committer.eligible(),
-            misbehaving: self.reputation.list_offenders(),
-            dag_bytes: (self.dag.estimate_bytes() + self.batches.get_memory_bytes()) as u64,
-            pending_commit_count: self.commits.count_pending(),
-            lacks_commits: self.tracker.has_commit_above(self.commits.get_commit_round()),
-            is_ready: self.fence.can_sign(self.dag.quorum_round() + 1)
-                && !self.is_catching_up()
-                && !self.has_open_lost_votes(),
-            has_replayed: self.commits.get_consumed_round() >= self.replayed_round,
+            round: self.proposer.proposed_round().max(dag.quorum_round()),
+            is_active: self.proposer.is_active(),
+            eligible: self.decider.eligible(),
+            misbehaving: self.context.reputation.list_offenders(),
+            dag_bytes: (dag.estimate_bytes() + batches.get_memory_bytes()) as u64,
+            pending_commit_count: commits.count_pending(),
+            lacks_commits: self.claims.has_commit_above(commits.get_commit_round()),
+            is_ready: fence.can_sign(dag.quorum_round() + 1)
+                && !self.get_view().is_catching_up()
+                && !self.store.has_open_lost_votes(),
+            has_replayed: commits.get_consumed_round() >= self.replayed_round,
         }
     }
 
-    fn request_poll(&mut self) {
-        self.deadline = Some(0);
+    fn get_view(&self) -> LocalView<'_> {
+        create_view(&self.store, &self.decider, &self.claims, &self.proposer)
     }
 
-    fn schedule_poll(&mut self, deadline: Option<Micros>) {
-        self.deadline = self.deadline.into_iter().chain(deadline).min();
+    /// Follows up on a vertex that has entered the DAG and the log.
+    fn adopt_vertex(&mut self, node: &Arc<Node>, log: &mut dyn Log) {
+        self.fetcher.batches.retain_batches(node, &mut self.store, log);
+        self.insert_votes(&node.author_vote, true);
+        if node.id().author != self.context.own_index {
+            self.voter.insert_candidate(node.clone(), self.context.now);
+            self.fetcher.vertices.request_links(node, &self.store.dag, &mut self.context);
+        }
+        self.request_vouched_contents(node.reference);
     }
 
-    /// Returns whether `duration` has passed since `start`, and otherwise schedules a poll for then.
-    fn poll_elapsed(&mut self, start: Micros, duration: Micros) -> bool {
-        let deadline = start.saturating_add(duration);
-        self.schedule_poll(Some(deadline).filter(|deadline| *deadline > self.now));
-        deadline <= self.now
-    }
-
-    fn send_to_all(&mut self, to: ValidatorSet, message: Message, after: LogPosition) {
-        let to = ValidatorSet(to.0 & self.peers.0);
-        if !to.is_empty() {
-            self.outputs.push(Output::Send { to, message, after });
+    fn insert_votes(&mut self, ballot: &Arc<Votes>, is_verified: bool) {
+        self.certifier.insert_votes(ballot, is_verified, &mut self.store, &mut self.context);
+        while let Some(reference) = self.certifier.pop_newly_voted() {
+            self.request_vouched_contents(reference);
         }
     }
 
-    fn send_to(&mut self, to: ValidatorIndex, message: Message, after: LogPosition) {
-        self.send_to_all(ValidatorSet::from_iter([to]), message, after);
-    }
-
-    fn list_suspects(&self) -> ValidatorSet {
-        self.reputation.list_suspects(self.dag.quorum_round())
-    }
-
-    fn report_misbehavior(&mut self, peer: ValidatorIndex, offense: &str) {
-        if self.reputation.record_offense(peer, self.dag.quorum_round()) {
-            tracing::warn!(%peer, "a committee member sent {offense}");
+    /// Requests what is missing of a vertex that an honest validator holds. For a held vertex of an eligible author
+    /// one peer's vote suffices, because its slot may then lack the abstentions to be skipped at once.
+    fn request_vouched_contents(&mut self, VertexRef { id, digest }: VertexRef) {
+        let is_vouched_for = self.store.dag.get_entry(id).is_some_and(|entry| {
+            entry.certified_digest.is_some()
+                || entry.get_voters(digest).len() >= self.context.size.weak_quorum()
+                || self.decider.eligible().contains(id.author)
+                    && entry.node.is_some()
+                    && entry.has_peer_vote(id.author)
+        });
+        if is_vouched_for {
+            self.fetcher.request_contents(id, &self.store, &self.claims, &mut self.context);
         }
     }
 
-    fn append_record(&mut self, record: Record, log: &mut dyn Log) {
-        let position = record.append_to(log);
-        self.log_index.insert_record(&record, position, self.dag.complete_round() + MAX_LOOKAHEAD_ROUNDS + 1);
-        if matches!(record, Record::OwnProposal(_) | Record::OwnVotes(_)) {
-            if PlantedBug::VoteBeforeSync.is_selected() {
-                return log.request_sync();
-            }
-            self.signed_end = log.get_end();
+    fn certify_vertices(&mut self, log: &mut dyn Log) {
+        for reference in
+            self.certifier.certify_vertices(&self.verifier, &mut self.store, &mut self.context, log)
+        {
+            self.proposer.observe_certificate(reference.id, &mut self.context);
+            self.request_vouched_contents(reference);
+        }
+        self.context.reputation.set_round(self.store.dag.quorum_round());
+    }
+
+    /// Votes for the candidates that are ready. Returns whether there was one.
+    fn cast_ballot(&mut self, log: &mut dyn Log) -> bool {
+        let nodes = self.voter.select_candidates(&self.store, &mut self.coins, &mut self.context);
+        let Some(ballot) = self.voter.cast_ballot(&nodes, &mut self.store, &mut self.context, log) else {
+            return false;
+        };
+        nodes.iter().for_each(|node| self.proposer.observe_vote(node, self.context.now));
+        self.insert_votes(&ballot, true);
+        true
+    }
+
+    fn complete_vertices(&mut self) {
+        for node in self.store.dag.complete_vertices() {
+            self.proposer.observe_complete_vertex(&node, self.decider.position());
         }
     }
 
-    /// Verifies the signatures of `bundles` together, and returns whether each is valid.
-    fn verify_bundles<'a>(&mut self, bundles: impl Iterator<Item = &'a Arc<Votes>>) -> Vec<bool> {
-        let mut verifier = BatchVerifier::default();
-        for bundle in bundles {
-            let key = &self.public_keys[bundle.voter.index()];
-            verifier.push(key, &self.vote_domain, bundle.compute_digest(), &bundle.signature);
+    fn decide_blocks(&mut self, log: &mut dyn Log) {
+        self.complete_vertices();
+        while let Some(block) = self.decider.decide_block(&mut self.store, &mut self.coins, log) {
+            self.fetcher.batches.request_commit_scan();
+            self.proposer.backlog.apply_block(&block, self.context.own_index);
+            self.apply_position();
+            self.complete_vertices();
         }
-        let mut is_valid = vec![true; verifier.len()];
-        for index in verifier.find_invalid(&mut self.rng) {
-            is_valid[index] = false;
+    }
+
+    /// Evicts what the committer's position no longer needs.
+    fn apply_position(&mut self) {
+        let position = self.decider.position();
+        self.proposer.apply_position(position, self.context.own_index);
+        self.coins.evict_before(position.round);
+        self.store.dag.raise_floor(position.floor);
+        self.fetcher.vertices.evict_before(position.floor);
+        self.fetcher.batches.evict_before(position.floor);
+    }
+
+    /// Proposes if there is a reason and nothing to wait for. Returns whether it did.
+    fn poll_proposer(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log) -> bool {
+        let Self { context, store, claims, decider, proposer, .. } = self;
+        let Some(round) = proposer.poll_round(source, store, decider, claims, context) else { return false };
+        let id = VertexId { round, author: context.own_index };
+        let input = VertexInput {
+            id,
+            eligible: decider.eligible(),
+            timestamp_ms: context.now.saturating_add_signed(self.clock_offset_us) / 1000,
+            coin_share: self.coins.create_share(id),
+        };
+        let node = proposer.propose_vertex(input, source, store, context, log);
+        if store.dag.insert_vertex(&node) {
+            self.adopt_vertex(&node, log);
         }
-        is_valid
+        true
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use mojave_crypto::Digest;
 use mojave_types::{CommitteeSize, Micros, ValidatorIndex};
 
-use crate::Timing;
+use crate::api::Timing;
 
 /// A timeout is at most this many times `Timing::max_retry_timeout`.
 const MAX_DELAY_FACTOR: u64 = 16;

@@ -8,9 +8,9 @@ use std::cmp::Ordering;
 
 use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex, ValidatorSet};
 
-use super::Consensus;
-use crate::VertexId;
-use crate::dag::Entry;
+use crate::context::Context;
+use crate::dag::{Dag, Entry};
+use crate::decider::Decider;
 use crate::vertex::Node;
 
 /// An eligible author whose vertex nobody else has voted for gets this fraction of the grace period.
@@ -21,7 +21,7 @@ const INELIGIBLE_GRACE_DIVISOR: u64 = 16;
 pub(super) struct Pacer {
     /// The newest round with a quorum of certificates, and when the proposer first saw it.
     quorum_round: Round,
-    pub quorum_time: Micros,
+    quorum_time: Micros,
     /// The time of the newest proposal, unless it was made before the start.
     proposal_time: Option<Micros>,
     /// Per author, the newest round whose vertex an own proposal has omitted.
@@ -39,6 +39,10 @@ impl Pacer {
             omitted_rounds: vec![Round(0); size.0],
             vote_times: vec![0; size.0],
         }
+    }
+
+    pub fn proposal_time(&self) -> Option<Micros> {
+        self.proposal_time
     }
 
     pub fn observe_quorum(&mut self, round: Round, now: Micros) {
@@ -59,57 +63,53 @@ impl Pacer {
             self.omitted_rounds[author.index()] = node.id().round - 1;
         }
     }
-}
 
-impl Consensus {
-    pub(super) fn observe_certificate(&mut self, id: VertexId) {
-        let lateness = match id.round.cmp(&self.pacer.quorum_round) {
+    /// Returns the time since `round` had its quorum.
+    pub fn compute_lateness(&self, round: Round, now: Micros) -> Micros {
+        match round.cmp(&self.quorum_round) {
             Ordering::Greater => 0,
-            Ordering::Equal => self.now.saturating_sub(self.pacer.quorum_time),
+            Ordering::Equal => now.saturating_sub(self.quorum_time),
             Ordering::Less => Micros::MAX,
-        };
-        self.reputation.record_lateness(id.author, lateness.min(self.timeouts.get_grace()));
-        if id.author == self.own_index
-            && self.proposer.confirm_certificate(id.round)
-            && let Some(time) = self.pacer.proposal_time
-        {
-            self.timeouts.record_round_trip(self.now.saturating_sub(time));
         }
-    }
-
-    /// Returns whether an honest validator has proposed in `round`.
-    pub(super) fn has_round_started(&self, round: Round) -> bool {
-        self.dag.get_proposed_authors(round).len() >= self.size.weak_quorum()
     }
 
     /// Returns whether the minimum interval and the grace period before `round` are over.
-    pub(super) fn poll_round_timers(&mut self, round: Round) -> bool {
-        if self.has_round_started(round) {
+    pub fn poll_timers(&self, round: Round, dag: &Dag, decider: &Decider, context: &mut Context) -> bool {
+        if dag.has_round_started(round) {
             return true;
         }
-        let interval = self.timeouts.timing.min_round_interval;
-        if self.pacer.proposal_time.is_some_and(|time| !self.poll_elapsed(time, interval)) {
+        let interval = context.timeouts.timing.min_round_interval;
+        if self.proposal_time.is_some_and(|time| !context.poll_elapsed(time, interval)) {
             return false;
         }
-        let trusted = self.reputation.list_punctual(self.timeouts.get_grace()).0 & !self.list_suspects().0;
-        let uncertified = self.dag.iter_entries(round - 1).filter(|(author, entry)| {
+        let reputation = &context.reputation;
+        let trusted =
+            reputation.list_punctual(context.timeouts.get_grace()).0 & !reputation.list_suspects().0;
+        let uncertified = dag.iter_entries(round - 1).filter(|(author, entry)| {
             ValidatorSet(trusted).contains(*author) && entry.certified_digest.is_none()
         });
-        let wait = uncertified.map(|(author, entry)| self.compute_wait(author, entry)).max();
-        self.poll_elapsed(self.pacer.quorum_time, wait.unwrap_or(0))
+        let wait =
+            uncertified.map(|(author, entry)| self.compute_wait(author, entry, decider, context)).max();
+        context.poll_elapsed(self.quorum_time, wait.unwrap_or(0))
     }
 
     /// Returns how long after the quorum to wait for the uncertified `entry` of `author`.
-    fn compute_wait(&self, author: ValidatorIndex, entry: &Entry) -> Micros {
-        let grace = self.timeouts.get_grace();
+    fn compute_wait(
+        &self,
+        author: ValidatorIndex,
+        entry: &Entry,
+        decider: &Decider,
+        context: &Context,
+    ) -> Micros {
+        let grace = context.timeouts.get_grace();
         // An author that has missed an undecided round stays eligible only until that slot is skipped.
-        let has_missed = self.pacer.omitted_rounds[author.index()] >= self.committer.position().round;
-        if has_missed || !self.committer.eligible().contains(author) {
-            let is_in_progress = entry.votes.len() >= self.size.weak_quorum();
+        let has_missed = self.omitted_rounds[author.index()] >= decider.position().round;
+        if has_missed || !decider.eligible().contains(author) {
+            let is_in_progress = entry.votes.len() >= context.size.weak_quorum();
             return if is_in_progress { grace / INELIGIBLE_GRACE_DIVISOR } else { 0 };
         }
         let wait = if entry.has_peer_vote(author) { grace } else { grace / ABSENT_GRACE_DIVISOR };
-        let vote_delay = self.pacer.vote_times[author.index()].saturating_sub(self.pacer.quorum_time);
+        let vote_delay = self.vote_times[author.index()].saturating_sub(self.quorum_time);
         if entry.own_vote.is_some() { wait.max(vote_delay.saturating_add(grace / 2)) } else { wait }
     }
 }

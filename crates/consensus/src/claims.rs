@@ -1,0 +1,64 @@
+//! What peers claim about their own progress.
+
+use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
+
+use crate::message::Progress;
+
+/// A validator whose DAG trails the committee by more than this fetches whole rounds.
+const MAX_LAG_ROUNDS: u64 = 4;
+
+pub(crate) struct Claims {
+    size: CommitteeSize,
+    /// The newest claims of each validator. The own entry stays zero.
+    claims: Vec<Progress>,
+    /// The (f+1)-th highest claimed round, which an honest peer has reached.
+    committee_round: Round,
+}
+
+impl Claims {
+    pub fn new(size: CommitteeSize) -> Self {
+        Self { size, claims: vec![Progress::default(); size.0], committee_round: Round(0) }
+    }
+
+    pub fn get_committee_round(&self) -> Round {
+        self.committee_round
+    }
+
+    pub fn get_claimed_round(&self, peer: ValidatorIndex) -> Round {
+        self.claims[peer.index()].round
+    }
+
+    pub fn observe_round(&mut self, peer: ValidatorIndex, round: Round) {
+        let claimed = &mut self.claims[peer.index()].round;
+        *claimed = round.max(*claimed);
+        if round > self.committee_round {
+            let mut rounds: Vec<_> = self.claims.iter().map(|claim| claim.round).collect();
+            rounds.sort_unstable();
+            self.committee_round = rounds[self.size.0 - self.size.weak_quorum()];
+        }
+    }
+
+    pub fn observe_progress(&mut self, peer: ValidatorIndex, progress: Progress) {
+        let claim = &mut self.claims[peer.index()];
+        *claim = Progress { round: claim.round, ..progress };
+        self.observe_round(peer, progress.round);
+    }
+
+    pub fn filter_peers(&self, predicate: impl Fn(&Progress) -> bool) -> ValidatorSet {
+        self.size.members().iter().filter(|peer| predicate(&self.claims[peer.index()])).collect()
+    }
+
+    /// Returns whether an honest peer has a commit above `round`.
+    pub fn has_commit_above(&self, round: Round) -> bool {
+        self.claims.iter().filter(|claim| claim.commit_round > round).count() >= self.size.weak_quorum()
+    }
+
+    pub fn is_far_behind(&self, round: Round) -> bool {
+        round + MAX_LAG_ROUNDS < self.committee_round
+    }
+
+    /// Returns the peers that keep up with the committee and have not deleted `round`.
+    pub fn list_holders(&self, round: Round) -> ValidatorSet {
+        self.filter_peers(|claim| claim.oldest_round <= round && !self.is_far_behind(claim.round))
+    }
+}

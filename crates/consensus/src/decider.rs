@@ -1,0 +1,105 @@
+//! Runs the commit rule, logs its decisions and hands them out as commits.
+
+use mojave_types::storage::{Log, LogPosition};
+use mojave_types::{CommitteeSize, Round, ValidatorSet, encode};
+
+use crate::api::Commit;
+use crate::batch_store::BatchStore;
+use crate::coins::Coins;
+use crate::commit_queue::CommitQueue;
+use crate::committer::{Block, Committer};
+use crate::position::{GC_DEPTH, Position};
+use crate::record::{Decision, DecisionKind, Record};
+use crate::store::Store;
+use crate::vertex::VertexId;
+
+/// After this many rounds without payload, a block becomes a commit anyway. The log is released only at
+/// snapshots, so a Byzantine validator could otherwise fill the disk by keeping an idle committee running.
+const MAX_EMPTY_ROUNDS: u64 = 1024;
+
+pub(crate) struct Decider {
+    size: CommitteeSize,
+    committer: Committer,
+    pub commits: CommitQueue,
+}
+
+impl Decider {
+    pub fn new(size: CommitteeSize, position: Position) -> Self {
+        Self { size, committer: Committer::new(size, GC_DEPTH, position), commits: CommitQueue::new() }
+    }
+
+    pub fn position(&self) -> &Position {
+        self.committer.position()
+    }
+
+    pub fn eligible(&self) -> ValidatorSet {
+        self.committer.eligible()
+    }
+
+    pub fn restart_at(&mut self, position: Position) {
+        self.committer = Committer::new(self.size, GC_DEPTH, position);
+    }
+
+    /// Decides and logs the next block. The caller must then raise the floor of the DAG.
+    pub fn decide_block(&mut self, store: &mut Store, coins: &mut Coins, log: &mut dyn Log) -> Option<Block> {
+        let block =
+            self.committer.decide_block(&store.dag, &mut |round| coins.compute_coin(round, &store.dag))?;
+        tracing::debug!(round = %block.last_leader.round, vertex_count = block.vertices.len(), eligible = %format_args!("{:b}", self.eligible().0), "decided");
+        self.log_decision(Some(&block), store, log);
+        Some(block)
+    }
+
+    /// Logs the position after `block`, or after a jump if there is no block.
+    pub fn log_decision(&mut self, block: Option<&Block>, store: &mut Store, log: &mut dyn Log) {
+        let position = self.position().clone();
+        let batches = block.map(|block| block.batches.clone()).unwrap_or_default();
+        store.log_index.set_floor(position.floor);
+        let replay_from =
+            store.batches.raise_horizon(store.log_index.find_first_position().unwrap_or(log.get_end()));
+        let previous_round = self.commits.get_commit_round();
+        let kind = match block {
+            None => DecisionKind::Jump,
+            Some(_) if batches.is_empty() && position.round < previous_round + MAX_EMPTY_ROUNDS => {
+                DecisionKind::Empty
+            }
+            Some(_) => DecisionKind::Commit,
+        };
+        let decision = Decision {
+            position,
+            kind,
+            previous_round,
+            leader_round: block.map_or(Round(0), |block| block.last_leader.round),
+            timestamp_ms: block.map_or(0, |block| block.timestamp_ms),
+            batches,
+            replay_from: replay_from.0,
+            signing: store.fence.state,
+        };
+        let record_position = Record::Decision(Box::new(decision.clone())).append_to(log);
+        self.commits.push_decision(&decision, record_position, log.get_end());
+    }
+
+    /// Returns the next block with payload, once all of its batches are held.
+    pub fn pop_commit(&mut self, batch_store: &mut BatchStore, log: &mut dyn Log) -> Option<Commit> {
+        let decision = self.commits.load_decisions(log).front()?;
+        if !decision.batches.iter().all(|(_, digest)| batch_store.is_logged(digest)) {
+            return None;
+        }
+        let read_batch =
+            |(id, digest): &(VertexId, _)| Some((id.author, batch_store.read_batch(digest, log)?));
+        let batches = decision.batches.iter().map(read_batch).collect::<Option<_>>()?;
+        let (decision, record_end) = self.commits.pop_decision()?;
+        decision.batches.iter().for_each(|(_, digest)| batch_store.evict_batch(digest));
+        if log.get_durable_end() < record_end {
+            log.request_sync();
+        }
+        Some(Commit {
+            round: decision.leader_round,
+            timestamp_ms: decision.timestamp_ms,
+            eligible: decision.position.compute_eligible(self.size),
+            batches,
+            position: encode(&decision.position),
+            durable_after: record_end,
+            replay_from: LogPosition(decision.replay_from),
+        })
+    }
+}

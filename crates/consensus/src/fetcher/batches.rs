@@ -1,0 +1,172 @@
+//! Batches that a vertex or a decision names and the log lacks.
+
+use std::collections::BTreeMap;
+
+use mojave_crypto::Digest;
+use mojave_types::storage::Log;
+use mojave_types::{Micros, Round, ValidatorIndex};
+
+use super::holders::{is_recent, list_holders};
+use super::reply_times::Subject;
+use super::requester::{Request, Requester};
+use crate::api::Output;
+use crate::batch::Batch;
+use crate::batch_store::BatchStore;
+use crate::claims::Claims;
+use crate::commit_queue::CommitQueue;
+use crate::context::{Context, IMMEDIATELY};
+use crate::message::{MAX_BATCHES_PER_FETCH, Message};
+use crate::store::Store;
+use crate::vertex::{Node, VertexId};
+
+/// The most open requests for batches of decided blocks.
+const MAX_BATCH_REQUESTS: usize = 192;
+
+#[derive(Clone, Copy)]
+struct BatchNeed {
+    vertex: VertexId,
+    /// Whether a decided block contains it.
+    is_committed: bool,
+}
+
+pub(crate) struct BatchFetcher {
+    requests: BTreeMap<Digest, (Request, BatchNeed)>,
+    /// Missing batches that a vertex in the DAG names, with the newest such vertex.
+    awaited: BTreeMap<Digest, VertexId>,
+    /// Whether the loaded decisions may have missing batches without a request.
+    needs_commit_scan: bool,
+}
+
+impl BatchFetcher {
+    pub fn new() -> Self {
+        Self { requests: BTreeMap::new(), awaited: BTreeMap::new(), needs_commit_scan: true }
+    }
+
+    pub fn evict_before(&mut self, floor: Round) {
+        self.awaited.retain(|_, id| id.round >= floor);
+        self.requests.retain(|_, (_, need)| need.is_committed || need.vertex.round >= floor);
+    }
+
+    pub fn request_commit_scan(&mut self) {
+        self.needs_commit_scan = true;
+    }
+
+    /// Drops the requests for decided blocks, after the cursor has moved past some of them.
+    pub fn restart_commit_requests(&mut self) {
+        self.requests.retain(|_, (_, need)| !need.is_committed);
+        self.needs_commit_scan = true;
+    }
+
+    pub fn request_batches(&mut self, node: &Node, batch_store: &BatchStore, context: &mut Context) {
+        for digest in node.vertex().batches.iter().filter(|digest| !batch_store.is_logged(digest)) {
+            let need = BatchNeed { vertex: node.id(), is_committed: false };
+            self.requests.entry(*digest).or_insert((Request::start_after_delay(context), need));
+        }
+    }
+
+    /// Logs the held batches of `node`, and awaits the others.
+    pub fn retain_batches(&mut self, node: &Node, store: &mut Store, log: &mut dyn Log) {
+        let id = node.id();
+        for digest in &node.vertex().batches {
+            if let Some(position) = store.batches.retain_batch(id.author, digest, log) {
+                store.log_index.insert_batch(id.round, position);
+            } else {
+                let awaiter = self.awaited.entry(*digest).or_insert(id);
+                *awaiter = id.max(*awaiter);
+            }
+        }
+    }
+
+    /// Takes a batch that `author` has sent unasked, or one that was fetched.
+    pub fn receive_batch(
+        &mut self,
+        author: Option<ValidatorIndex>,
+        batch: Batch,
+        store: &mut Store,
+        context: &mut Context,
+        log: &mut dyn Log,
+    ) {
+        let requested = self.requests.remove(&batch.digest()).map(|(_, need)| need.vertex);
+        if let Some(id) = self.awaited.remove(&batch.digest()).max(requested) {
+            let position = store.batches.log_batch(&batch, log);
+            store.log_index.insert_batch(id.round, position);
+            self.needs_commit_scan = true;
+            context.request_poll();
+            context.outputs.push(Output::BatchReceived { author: id.author, batch });
+        } else if let Some(author) =
+            author.filter(|author| store.batches.insert_unreferenced(*author, &batch))
+        {
+            context.outputs.push(Output::BatchReceived { author, batch });
+        }
+    }
+
+    pub(super) fn request_committed_batches(
+        &mut self,
+        commits: &mut CommitQueue,
+        batch_store: &BatchStore,
+        log: &dyn Log,
+        now: Micros,
+    ) {
+        if !self.needs_commit_scan {
+            return;
+        }
+        // Requests for undecided vertices do not count: a Byzantine author could keep the limit exhausted.
+        let mut request_count = self.requests.values().filter(|(_, need)| need.is_committed).count();
+        if request_count > MAX_BATCH_REQUESTS / 2 {
+            return;
+        }
+        self.needs_commit_scan = false;
+        let needed = commits.load_decisions(log).iter().flat_map(|decision| &decision.batches);
+        for &(vertex, digest) in needed.filter(|(_, digest)| !batch_store.is_logged(digest)) {
+            if request_count >= MAX_BATCH_REQUESTS {
+                return self.needs_commit_scan = true;
+            }
+            let new_request = (Request::start_at(now), BatchNeed { vertex, is_committed: false });
+            let need = &mut self.requests.entry(digest).or_insert(new_request).1;
+            request_count += usize::from(!need.is_committed);
+            *need = BatchNeed { vertex, is_committed: true };
+        }
+    }
+
+    pub(super) fn send_requests(
+        &mut self,
+        store: &Store,
+        claims: &Claims,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let mut digests_by_peer: BTreeMap<(ValidatorIndex, bool), Vec<Digest>> = BTreeMap::new();
+        let (now, mut reply_timeout) = (context.now, None);
+        self.requests.retain(|digest, (request, need)| {
+            if request.is_due(now) {
+                request.extend_timeout(
+                    *reply_timeout.get_or_insert_with(|| requester.reply_times.compute_timeout(now)),
+                );
+            }
+            if request.is_due(now) {
+                let is_proven = need.is_committed || store.dag.get_certified_digest(need.vertex).is_some();
+                if store.batches.is_logged(digest) || !is_proven && request.has_asked_all(context.peers) {
+                    return false;
+                }
+                if let Some(peer) =
+                    requester.poll_peer(request, list_holders(need.vertex, &store.dag, claims), context)
+                {
+                    let is_bulk = !is_recent(need.vertex.round, claims);
+                    digests_by_peer.entry((peer, is_bulk)).or_default().push(*digest);
+                }
+            }
+            context.schedule_poll(request.timer.deadline);
+            true
+        });
+        for ((peer, is_bulk), digests) in digests_by_peer {
+            requester.reply_times.record_request(peer, digests.iter().copied().map(Subject::Batch), now);
+            for chunk in digests.chunks(MAX_BATCHES_PER_FETCH) {
+                context.send_to(
+                    peer,
+                    Message::FetchBatches { digests: chunk.to_vec(), is_bulk },
+                    IMMEDIATELY,
+                );
+            }
+        }
+    }
+}

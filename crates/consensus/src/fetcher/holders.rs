@@ -1,0 +1,26 @@
+//! Which peers probably hold a vertex and its batches.
+
+use mojave_types::{Round, ValidatorSet};
+
+use crate::claims::Claims;
+use crate::dag::Dag;
+use crate::vertex::VertexId;
+
+/// Batches of older rounds are requested only when their block is decided, and on the bulk lane.
+const RECENT_ROUNDS: u64 = 8;
+
+pub(super) fn is_recent(round: Round, claims: &Claims) -> bool {
+    round + RECENT_ROUNDS >= claims.get_committee_round()
+}
+
+/// Returns the voters of `id`, without its author if there are others: the author has already failed once.
+pub(super) fn list_holders(id: VertexId, dag: &Dag, claims: &Claims) -> ValidatorSet {
+    let votes = dag.get_entry(id).into_iter().flat_map(|entry| &entry.votes);
+    let mut voters: ValidatorSet = votes.map(|vote| vote.ballot.voter).collect();
+    voters.remove(id.author);
+    match is_recent(id.round, claims) {
+        _ if !voters.is_empty() => voters,
+        true => ValidatorSet::from_iter([id.author]),
+        false => claims.list_holders(id.round),
+    }
+}

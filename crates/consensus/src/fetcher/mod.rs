@@ -1,0 +1,68 @@
+//! Fetching what did not arrive: single vertices and certificates, batches, and whole rounds.
+
+mod batches;
+mod holders;
+mod reply_times;
+mod requester;
+mod rounds;
+mod vertices;
+
+use mojave_types::storage::Log;
+
+use self::batches::BatchFetcher;
+use self::holders::is_recent;
+pub(crate) use self::reply_times::Subject;
+use self::requester::Requester;
+pub(crate) use self::rounds::LocalView;
+use self::rounds::RoundFetcher;
+use self::vertices::VertexFetcher;
+use crate::claims::Claims;
+use crate::commit_queue::CommitQueue;
+use crate::context::Context;
+use crate::inbox::Inbox;
+use crate::store::Store;
+use crate::vertex::VertexId;
+
+pub(crate) struct Fetcher {
+    pub requester: Requester,
+    pub vertices: VertexFetcher,
+    pub batches: BatchFetcher,
+    pub rounds: RoundFetcher,
+}
+
+impl Fetcher {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            requester: Requester::new(context),
+            vertices: VertexFetcher::default(),
+            batches: BatchFetcher::new(),
+            rounds: RoundFetcher::new(),
+        }
+    }
+
+    /// Requests whatever is missing of a vertex that an honest validator is known to hold.
+    pub fn request_contents(&mut self, id: VertexId, store: &Store, claims: &Claims, context: &mut Context) {
+        match store.dag.get_node(id) {
+            Some(node) if is_recent(id.round, claims) => {
+                self.batches.request_batches(node, &store.batches, context)
+            }
+            Some(_) => {}
+            None => self.vertices.request_vertex(id, None, context),
+        }
+    }
+
+    /// Sends the requests for vertices and batches that are due.
+    pub fn send_requests(
+        &mut self,
+        store: &Store,
+        inbox: &Inbox,
+        commits: &mut CommitQueue,
+        claims: &Claims,
+        context: &mut Context,
+        log: &dyn Log,
+    ) {
+        self.batches.request_committed_batches(commits, &store.batches, log, context.now);
+        self.vertices.send_requests(&store.dag, inbox, claims, &mut self.requester, context);
+        self.batches.send_requests(store, claims, &mut self.requester, context);
+    }
+}

@@ -1,0 +1,120 @@
+//! The rotation of requests among peers, and the replies that are expected from them.
+
+use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
+use rand::RngExt;
+
+use super::reply_times::ReplyTimes;
+use crate::context::Context;
+use crate::retry::Backoff;
+
+/// Per peer. Evidence that was not requested is dropped without verification.
+const MAX_EXPECTED_REPLIES: u8 = 16;
+
+/// An item that is requested from one peer after another.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Request {
+    pub timer: Backoff,
+    asked: ValidatorSet,
+    last_asked: Option<ValidatorIndex>,
+    last_asked_at: Micros,
+}
+
+impl Request {
+    pub fn start_at(deadline: Micros) -> Self {
+        Self { timer: Backoff::fire_at(deadline), ..Self::default() }
+    }
+
+    /// Returns a request for an item that may still be in transit.
+    pub fn start_after_delay(context: &mut Context) -> Self {
+        let deadline = context.now.saturating_add(context.timeouts.timing.fetch_delay);
+        context.schedule_poll(Some(deadline));
+        Self::start_at(deadline)
+    }
+
+    pub fn is_due(&self, now: Micros) -> bool {
+        self.timer.deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    pub fn has_asked_all(&self, peers: ValidatorSet) -> bool {
+        peers.is_subset(self.asked)
+    }
+
+    /// Keeps the timer from firing within `timeout` of the last attempt.
+    pub fn extend_timeout(&mut self, timeout: Micros) {
+        let deadline = self.last_asked.map(|_| self.last_asked_at.saturating_add(timeout));
+        self.timer.deadline = self.timer.deadline.max(deadline);
+    }
+}
+
+pub(crate) struct Requester {
+    /// Peers whose last request timed out.
+    unresponsive: ValidatorSet,
+    expected_reply_counts: Vec<u8>,
+    pub reply_times: ReplyTimes,
+}
+
+impl Requester {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            unresponsive: ValidatorSet::default(),
+            expected_reply_counts: vec![0; context.size.0],
+            reply_times: ReplyTimes::new(context.size, &context.timeouts.timing),
+        }
+    }
+
+    pub fn record_reply(&mut self, peer: ValidatorIndex) {
+        self.unresponsive.remove(peer);
+    }
+
+    pub(super) fn expect_evidence(&mut self, peer: ValidatorIndex) {
+        let count = &mut self.expected_reply_counts[peer.index()];
+        *count = MAX_EXPECTED_REPLIES.min(*count + 1);
+    }
+
+    /// Returns whether evidence from `peer` was requested.
+    pub fn accept_evidence(&mut self, peer: ValidatorIndex) -> bool {
+        self.record_reply(peer);
+        let count = &mut self.expected_reply_counts[peer.index()];
+        std::mem::replace(count, count.saturating_sub(1)) > 0
+    }
+
+    /// Returns the peer to ask if the timer of `request` has fired. The timeout doubles only from the third peer
+    /// on, because the first ones usually just lack the data.
+    pub(super) fn poll_peer(
+        &mut self,
+        request: &mut Request,
+        preferred: ValidatorSet,
+        context: &mut Context,
+    ) -> Option<ValidatorIndex> {
+        if !request.timer.poll_expiry(&context.timeouts, context.now) {
+            return None;
+        }
+        match request.last_asked {
+            Some(previous) => _ = self.unresponsive.insert(previous),
+            None => request.timer.reset_attempts(),
+        }
+        if 2 * self.unresponsive.len() > context.peers.len() {
+            self.unresponsive = ValidatorSet::default();
+        }
+        if request.has_asked_all(context.peers) {
+            request.asked = ValidatorSet::default();
+        }
+        let peer = self.choose_peer(ValidatorSet(context.peers.0 & !request.asked.0), preferred, context);
+        request.asked.insert(peer);
+        (request.last_asked, request.last_asked_at) = (Some(peer), context.now);
+        Some(peer)
+    }
+
+    /// Returns a random peer of `unasked`, if possible a responsive one of `preferred`.
+    fn choose_peer(
+        &self,
+        unasked: ValidatorSet,
+        preferred: ValidatorSet,
+        context: &mut Context,
+    ) -> ValidatorIndex {
+        let (unasked, responsive) = (unasked.0, !self.unresponsive.0);
+        let tiers = [unasked & preferred.0 & responsive, unasked & preferred.0, unasked & responsive];
+        let candidates = ValidatorSet(tiers.into_iter().find(|bits| *bits != 0).unwrap_or(unasked));
+        candidates.iter().nth(context.rng.random_range(0..candidates.len())).unwrap_or_default()
+    }
+}

@@ -1,0 +1,160 @@
+//! Noticing that this validator or a peer is stalled or behind, and catching up by whole rounds.
+
+use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
+
+use super::reply_times::Subject;
+use super::requester::{Request, Requester};
+use crate::api::Output;
+use crate::claims::Claims;
+use crate::context::{Context, IMMEDIATELY};
+use crate::decider::Decider;
+use crate::message::{Message, Progress};
+use crate::retry::Backoff;
+use crate::store::Store;
+
+/// A stalled validator fetches at most this many rounds again.
+const MAX_REFETCHED_ROUNDS: u64 = 16;
+
+/// How far this validator has come, relative to its peers.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalView<'a> {
+    pub store: &'a Store,
+    pub decider: &'a Decider,
+    pub claims: &'a Claims,
+    pub proposed_round: Round,
+    /// Whether this validator needs further rounds.
+    pub is_active: bool,
+}
+
+impl LocalView<'_> {
+    pub fn is_catching_up(self) -> bool {
+        let complete_round = self.store.dag.complete_round();
+        self.claims.is_far_behind(complete_round) || complete_round + 1 < self.decider.position().round
+    }
+
+    pub fn build_progress(self) -> Progress {
+        let required_round = self.proposed_round.max(self.store.fence.state.min_round);
+        Progress {
+            round: self.proposed_round.max(self.store.dag.complete_round()),
+            required_round: if self.is_active { required_round } else { Round(0) },
+            commit_round: self.decider.commits.get_commit_round(),
+            oldest_round: self.store.log_index.oldest_round(),
+        }
+    }
+}
+
+pub(crate) struct RoundFetcher {
+    /// Peers that claimed to be ahead, and were not asked since.
+    peers_ahead: ValidatorSet,
+    request: Request,
+    /// Runs while the newest quorum, stored with it, does not change.
+    stall_timer: (Round, Backoff),
+    snapshot_timer: Backoff,
+    /// When all peers were last asked what they retain.
+    probe_time: Micros,
+}
+
+impl RoundFetcher {
+    pub fn new() -> Self {
+        Self {
+            peers_ahead: ValidatorSet::default(),
+            request: Request::start_at(0),
+            stall_timer: Default::default(),
+            snapshot_timer: Backoff::fire_at(0),
+            probe_time: 0,
+        }
+    }
+
+    pub fn mark_ahead(&mut self, peer: ValidatorIndex) {
+        self.peers_ahead.insert(peer);
+    }
+
+    /// Lets the next `FetchRounds` go out at once.
+    pub fn restart_request(&mut self) {
+        self.request = Request::start_at(0);
+    }
+
+    pub fn poll_timers(&mut self, view: LocalView, requester: &mut Requester, context: &mut Context) {
+        let is_stalled = self.poll_stall_timer(view, context);
+        if view.is_catching_up() || is_stalled || !self.peers_ahead.is_empty() {
+            self.request_rounds(view, requester, context);
+        }
+        if view.is_catching_up() || !self.peers_ahead.is_empty() {
+            context.schedule_poll(self.request.timer.deadline);
+        }
+        self.poll_snapshot_need(view, context);
+    }
+
+    /// While no round completes, tells the peers that have something to do: all of them if this validator needs
+    /// more rounds, and otherwise those not known to have its newest block. Returns whether it needs more rounds.
+    fn poll_stall_timer(&mut self, view: LocalView, context: &mut Context) -> bool {
+        let (quorum_round, commit_round) =
+            (view.store.dag.quorum_round(), view.decider.commits.get_commit_round());
+        let lagging = view.claims.filter_peers(|claim| claim.commit_round.max(Round(1)) < commit_round);
+        let targets = if view.is_active { context.peers } else { ValidatorSet(lagging.0 & context.peers.0) };
+        if targets.is_empty() || self.stall_timer.0 != quorum_round {
+            self.stall_timer = (quorum_round, Backoff::default());
+        }
+        if targets.is_empty() {
+            return false;
+        }
+        let has_fired = self.stall_timer.1.poll_expiry(&context.timeouts, context.now);
+        context.schedule_poll(self.stall_timer.1.deadline);
+        if has_fired {
+            context.exchange_progress(targets, view.build_progress());
+        }
+        has_fired && view.is_active
+    }
+
+    fn request_rounds(&mut self, view: LocalView, requester: &mut Requester, context: &mut Context) {
+        let complete_round = view.store.dag.complete_round();
+        let undecided_round =
+            view.decider.position().round.max(complete_round.saturating_sub(MAX_REFETCHED_ROUNDS));
+        let first_round = if view.is_catching_up() {
+            view.store.dag.find_first_missing_round()
+        } else {
+            undecided_round.min(complete_round + 1)
+        };
+        let preferred = if view.is_catching_up() || self.peers_ahead.is_empty() {
+            view.claims.list_holders(first_round)
+        } else {
+            self.peers_ahead
+        };
+        self.request.extend_timeout(requester.reply_times.compute_timeout(context.now));
+        if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context) {
+            self.peers_ahead = ValidatorSet::default();
+            requester.expect_evidence(peer);
+            requester.reply_times.record_request(peer, [Subject::Rounds].into_iter(), context.now);
+            context.send_to(peer, Message::FetchRounds { first_round }, IMMEDIATELY);
+        }
+    }
+
+    /// Asks for a snapshot while f+1 peers have deleted a round or a batch that this validator lacks.
+    fn poll_snapshot_need(&mut self, view: LocalView, context: &mut Context) {
+        let batches = view.decider.commits.peek_decision().into_iter().flat_map(|decision| &decision.batches);
+        let missing_batches = batches.filter(|(_, digest)| !view.store.batches.is_logged(digest));
+        let missing_round = view.is_catching_up().then(|| view.store.dag.find_first_missing_round());
+        let needed_round = missing_batches.map(|(id, _)| id.round).chain(missing_round).min();
+        let deleters =
+            view.claims.filter_peers(|claim| needed_round.is_some_and(|round| round < claim.oldest_round));
+        if deleters.len() < context.size.weak_quorum() {
+            self.snapshot_timer = Backoff::fire_at(0);
+            if !deleters.is_empty() {
+                self.probe_retention(view, context);
+            }
+            return;
+        }
+        if self.snapshot_timer.poll_expiry(&context.timeouts, context.now) {
+            context.outputs.push(Output::SnapshotNeeded);
+        }
+        context.schedule_poll(self.snapshot_timer.deadline);
+    }
+
+    /// One peer has deleted what this validator needs, so it asks all of them instead of one per timeout.
+    fn probe_retention(&mut self, view: LocalView, context: &mut Context) {
+        if self.probe_time.saturating_add(context.timeouts.get_retry_timeout(2)) <= context.now {
+            self.probe_time = context.now;
+            context.exchange_progress(context.peers, view.build_progress());
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Own batches and vertices, from their creation until they are committed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use mojave_crypto::Digest;
+use mojave_types::storage::Log;
+use mojave_types::{Round, ValidatorIndex, ValidatorSet};
+
+use crate::api::PayloadSource;
+use crate::batch::{Batch, MAX_BATCH_BYTES};
+use crate::batch_store::BatchStore;
+use crate::committer::Block;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::message::Message;
+use crate::position::Position;
+use crate::retry::Backoff;
+use crate::store::Store;
+use crate::vertex::{MAX_BATCHES_PER_VERTEX, Vertex, VertexId};
+
+/// Streamed and re-proposed batches leave room for this many from `PayloadSource::take_batches`.
+const RESERVED_BATCH_COUNT: usize = 2;
+const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
+/// Further batches are not re-proposed. Clients and relayers send their contents again.
+const MAX_REQUEUED_BATCHES: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// Batches that were sent ahead of the next vertex.
+    staged: Vec<Batch>,
+    /// Batches whose vertex fell below the floor uncommitted or was abandoned, and whether to send them again.
+    requeued: VecDeque<(Digest, bool)>,
+    /// The batches of the vertices that are outside a closed block.
+    uncommitted: BTreeMap<Round, Vec<Digest>>,
+    /// The retransmission timers of uncertified vertices.
+    uncertified: BTreeMap<Round, Backoff>,
+}
+
+impl Backlog {
+    pub fn has_unproposed_batches(&self) -> bool {
+        !self.staged.is_empty() || !self.requeued.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.uncommitted.is_empty() && !self.has_unproposed_batches()
+    }
+
+    pub fn can_stage_batch(&self) -> bool {
+        self.staged.len() < MAX_STAGED_BATCHES && self.requeued.is_empty()
+    }
+
+    pub fn stage_batch(&mut self, batch: Batch) {
+        assert!(self.can_stage_batch(), "at most {MAX_STAGED_BATCHES} batches may be streamed per vertex");
+        assert_batch_size(&batch);
+        self.staged.push(batch);
+    }
+
+    /// Returns the batches of the next vertex, and those of them that must be sent with it.
+    pub fn collect_batches(
+        &mut self,
+        source: &mut dyn PayloadSource,
+        batch_store: &BatchStore,
+        log: &dyn Log,
+    ) -> (Vec<Batch>, Vec<Batch>) {
+        let mut batches = std::mem::take(&mut self.staged);
+        let mut unsent = Vec::new();
+        while batches.len() + unsent.len() < MAX_STAGED_BATCHES
+            && let Some((digest, is_unsent)) = self.requeued.pop_front()
+        {
+            if is_unsent { &mut unsent } else { &mut batches }.extend(batch_store.read_batch(&digest, log));
+        }
+        unsent.extend(source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len() - unsent.len()));
+        batches.extend(unsent.iter().cloned());
+        assert!(batches.len() <= MAX_BATCHES_PER_VERTEX, "take_batches returned more than max_count batches");
+        batches.iter().for_each(assert_batch_size);
+        (batches, unsent)
+    }
+
+    pub fn track_vertex(&mut self, vertex: &Vertex) {
+        // An empty vertex matters only while it is the newest.
+        self.uncertified.retain(|round, _| self.uncommitted.contains_key(round));
+        self.uncertified.insert(vertex.id.round, Backoff::default());
+        if !vertex.batches.is_empty() {
+            self.uncommitted.insert(vertex.id.round, vertex.batches.clone());
+        }
+    }
+
+    /// Stops retransmitting the vertex of `round`. Returns whether it was uncertified.
+    pub fn confirm_certificate(&mut self, round: Round) -> bool {
+        self.uncertified.remove(&round).is_some()
+    }
+
+    /// Forgets the vertices of `block`. They may be below the new floor, where the position forgets them.
+    pub fn apply_block(&mut self, block: &Block, own_index: ValidatorIndex) {
+        for id in block.vertices.iter().filter(|id| id.author == own_index) {
+            self.uncommitted.remove(&id.round);
+        }
+    }
+
+    /// Forgets what `position` has committed, and requeues the batches that it never will commit.
+    pub fn apply_position(&mut self, position: &Position, own_index: ValidatorIndex) {
+        self.uncertified.retain(|round, _| *round >= position.floor);
+        self.uncommitted.retain(|&round, digests| {
+            if round < position.floor && self.requeued.len() < MAX_REQUEUED_BATCHES {
+                self.requeued.extend(digests.iter().map(|digest| (*digest, true)));
+            }
+            round >= position.floor && !position.is_committed(VertexId { round, author: own_index })
+        });
+    }
+
+    /// Gives up the uncertified vertices from which peers have abstained. Honest validators abstain only from
+    /// eligible authors, so after `eligible_round` faulty ones alone cannot make a slow author repeat its batches.
+    pub fn requeue_abandoned_batches(&mut self, eligible_round: Round, dag: &Dag, context: &Context) {
+        self.uncertified.retain(|&round, _| {
+            let min_abstainer_count = if round <= eligible_round { 1 } else { context.size.weak_quorum() };
+            let entry = dag.get_entry(VertexId { round, author: context.own_index });
+            let is_abandoned = self.requeued.len() < MAX_REQUEUED_BATCHES
+                && entry.is_some_and(|entry| {
+                    entry.certified_digest.is_none() && entry.abstainers.len() >= min_abstainer_count
+                });
+            if is_abandoned {
+                // A full link may be why the vertex was late, so its batches are only named again.
+                let digests = self.uncommitted.remove(&round).unwrap_or_default();
+                self.requeued.extend(digests.into_iter().map(|digest| (digest, false)));
+            }
+            !is_abandoned
+        });
+    }
+
+    /// Repeats each uncertified proposal to the peers whose vote is missing.
+    pub fn retransmit_proposals(&mut self, store: &Store, context: &mut Context) {
+        self.uncertified.retain(|&round, timer| {
+            let entry = store.dag.get_entry(VertexId { round, author: context.own_index });
+            let Some((entry, node)) = entry
+                .filter(|entry| entry.certified_digest.is_none())
+                .and_then(|entry| Some((entry, entry.node.as_ref()?)))
+            else {
+                return false;
+            };
+            if timer.poll_expiry(&context.timeouts, context.now) {
+                let missing = ValidatorSet(!entry.get_voters(node.reference.digest).0);
+                context.send_to_all(missing, Message::Proposal(node.proposal.clone()), store.signed_end);
+            }
+            context.schedule_poll(timer.deadline);
+            true
+        });
+    }
+}
+
+fn assert_batch_size(batch: &Batch) {
+    let length = batch.bytes().len();
+    assert!(
+        length <= MAX_BATCH_BYTES,
+        "an own batch must have at most {MAX_BATCH_BYTES} bytes, got {length}"
+    );
+}

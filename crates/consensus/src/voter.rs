@@ -1,0 +1,141 @@
+//! Voting: once per (round, author), after the share, the links and the batches have been checked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mojave_types::Micros;
+use mojave_types::storage::Log;
+
+use crate::coins::Coins;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::message::Message;
+use crate::record::Record;
+use crate::store::Store;
+use crate::vertex::{MAX_VOTES_PER_BALLOT, Node, Signer, VertexId, Votes};
+
+/// A certified vertex this close to the newest round still gets a vote, for peers that have lost another one.
+const REDUNDANT_VOTE_ROUNDS: u64 = 1;
+
+struct Candidate {
+    node: Arc<Node>,
+    arrival: Micros,
+    is_share_verified: bool,
+}
+
+pub(crate) struct Voter {
+    signer: Signer,
+    /// Proposals that this validator has not voted for yet.
+    candidates: BTreeMap<VertexId, Candidate>,
+    pub is_execution_behind: bool,
+}
+
+impl Voter {
+    pub fn new(signer: Signer) -> Self {
+        Self { signer, candidates: BTreeMap::new(), is_execution_behind: false }
+    }
+
+    pub fn insert_candidate(&mut self, node: Arc<Node>, now: Micros) {
+        self.candidates.insert(node.id(), Candidate { node, arrival: now, is_share_verified: false });
+    }
+
+    pub fn has_candidate(&self, id: VertexId) -> bool {
+        self.candidates.contains_key(&id)
+    }
+
+    pub fn clear_candidates(&mut self) {
+        self.candidates.clear();
+    }
+
+    /// Returns the candidates for the next ballot, in ascending order.
+    pub fn select_candidates(
+        &mut self,
+        store: &Store,
+        coins: &mut Coins,
+        context: &mut Context,
+    ) -> Vec<Arc<Node>> {
+        self.prune_candidates(store, context);
+        self.verify_shares(&store.dag, coins, context);
+        let mut selected = Vec::new();
+        for Candidate { node, arrival, .. } in self.candidates.values() {
+            if !is_votable(node, store) {
+                continue;
+            }
+            let is_postponed = self.is_execution_behind
+                && !node.vertex().batches.is_empty()
+                && !context.poll_elapsed(*arrival, context.timeouts.timing.vote_postponement);
+            if !is_postponed && selected.len() < MAX_VOTES_PER_BALLOT {
+                selected.push(node.clone());
+            }
+        }
+        selected
+    }
+
+    /// Signs, logs and sends one ballot for `nodes`, unless there is none.
+    pub fn cast_ballot(
+        &mut self,
+        nodes: &[Arc<Node>],
+        store: &mut Store,
+        context: &mut Context,
+        log: &mut dyn Log,
+    ) -> Option<Arc<Votes>> {
+        let highest_round = nodes.last()?.id().round;
+        tracing::debug!(round = %highest_round, vote_count = nodes.len(), "voted");
+        let references = nodes.iter().map(|node| node.reference).collect();
+        let ballot =
+            Arc::new(self.signer.sign_votes(references, store.fence.allocate_sequence(highest_round)));
+        store.append_record(Record::OwnVotes(ballot.clone()), log);
+        self.adopt_ballot(&ballot, &mut store.dag);
+        context.send_to_all(context.peers, Message::Votes(ballot.clone()), store.signed_end);
+        Some(ballot)
+    }
+
+    /// Notes an own ballot that is in the log.
+    pub fn adopt_ballot(&mut self, ballot: &Arc<Votes>, dag: &mut Dag) {
+        for reference in &ballot.references {
+            self.candidates.remove(&reference.id);
+            if let Some(entry) = dag.get_entry_mut(reference.id) {
+                entry.own_vote = Some(ballot.clone());
+            }
+        }
+    }
+
+    /// Removes the candidates that need no vote or must not get one.
+    fn prune_candidates(&mut self, store: &Store, context: &Context) {
+        self.candidates.retain(|id, candidate| {
+            let is_needed = store.dag.get_entry(*id).is_some_and(|entry| {
+                entry.own_vote.is_none()
+                    && !entry.abstainers.contains(context.own_index)
+                    && entry.certified_digest.is_none_or(|digest| {
+                        digest == candidate.node.reference.digest
+                            && id.round + REDUNDANT_VOTE_ROUNDS >= store.dag.quorum_round()
+                    })
+            });
+            is_needed && id.round >= store.fence.state.min_round
+        });
+    }
+
+    /// Shares are verified before the vote is possible, because they count for the coin from then on.
+    fn verify_shares(&mut self, dag: &Dag, coins: &mut Coins, context: &mut Context) {
+        let mut unverified = Vec::new();
+        for candidate in self.candidates.values_mut() {
+            let is_certified = dag.get_certified_digest(candidate.node.id()).is_some();
+            if !std::mem::replace(&mut candidate.is_share_verified, true) && !is_certified {
+                unverified.push(candidate.node.clone());
+            }
+        }
+        for id in coins.verify_shares(&unverified, &mut context.rng) {
+            self.candidates.remove(&id);
+            context.reputation.report_offense(id.author, "an invalid coin share");
+        }
+    }
+}
+
+/// A link below the floor cannot be checked, and rules out the vote: others infer from a certified vertex
+/// that all of its links are certified.
+fn is_votable(node: &Node, store: &Store) -> bool {
+    let vertex = node.vertex();
+    store.fence.can_sign(vertex.id.round)
+        && vertex.batches.iter().all(|digest| store.batches.is_logged(digest))
+        && vertex.iter_links().all(|link| store.dag.get_certified_digest(link.id) == Some(link.digest))
+}
