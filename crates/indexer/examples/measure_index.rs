@@ -5,11 +5,11 @@
 //! Transfers cross 16 shards between 30 million wallets. One in eight goes to the same account.
 
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use mojave_client::ClientError;
-use mojave_crypto::hash_parts;
+use mojave_crypto::{Digest, hash_parts};
 use mojave_indexer::*;
 use mojave_types::*;
 
@@ -22,6 +22,8 @@ const HOT_ACCOUNT: AccountId = AccountId([7; 16]);
 /// Block h of a shard debits its transfers and credits those of block h-1 of the previous shard.
 struct GeneratedLogs {
     last_height: Height,
+    /// The hash of each shard's newest generated header.
+    parents: Vec<Mutex<Digest>>,
 }
 
 fn derive_wallet(seed: u64) -> AccountId {
@@ -63,7 +65,15 @@ impl BlockSource for GeneratedLogs {
             if height > Height(1) {
                 entries.extend(generate_entries((u64::from(shard.0) + 1) % SHARD_COUNT, height - 1, true));
             }
-            let header = BlockHeader { shard, height, ledger_time_ms: height.0, ..BlockHeader::default() };
+            let mut parent = self.parents[shard.index()].lock().expect("no fetcher panics");
+            let header = BlockHeader {
+                parent: *parent,
+                shard,
+                height,
+                ledger_time_ms: height.0,
+                ..BlockHeader::default()
+            };
+            *parent = header.compute_hash();
             let certificate =
                 Certificate { header, descendants: vec![], signers: ValidatorSet(0), signatures: vec![] };
             CertifiedBlock { certificate, events: Vec::new(), entries }
@@ -73,6 +83,10 @@ impl BlockSource for GeneratedLogs {
             .take(BLOCKS_PER_PAGE as usize)
             .map(generate_block)
             .collect())
+    }
+
+    fn fetch_newest_header(&self, _: ShardId) -> Option<BlockHeader> {
+        None
     }
 }
 
@@ -101,7 +115,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let network = Network::new(testing::build_genesis(SHARD_COUNT as u16, 4))?;
     let writer = IndexWriter::open(&location, &network)?;
     let reader = IndexReader::open(location, &network)?;
-    let logs = Arc::new(GeneratedLogs { last_height: Height(block_count + 1) });
+    let logs = Arc::new(GeneratedLogs {
+        parents: network.shards().map(|_| Mutex::new(network.id)).collect(),
+        last_height: Height(block_count + 1),
+    });
     let mut indexer = Indexer::start(logs, writer, FollowerOptions::default());
 
     let mut previous = (Instant::now(), 0);

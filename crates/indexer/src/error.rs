@@ -6,28 +6,30 @@ use mojave_client::ClientError;
 use mojave_crypto::Digest;
 use mojave_types::{Height, ShardId};
 
-/// The format of the index database.
-pub(crate) const DATABASE_VERSION: u16 = 1;
-
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     #[error("database error: {0}")]
     Database(String),
     #[error("the database is damaged: {0}")]
     Damaged(String),
-    #[error("the database has format version {0}, but this program reads version {DATABASE_VERSION}")]
+    #[error("the database has format version {0}, which a newer release wrote")]
     WrongFormat(u16),
     #[error("the database indexes network {actual}, but genesis is that of network {expected}")]
     WrongNetwork { expected: Digest, actual: Digest },
     #[error("another indexer writes to this database")]
     ConcurrentWriter,
-    #[error("the cursor does not belong to this database")]
+    #[error("the cursor is from another database, or from entries that a restore of this one has replaced")]
     ForeignCursor,
     #[error(
         "gap in the log: the validators of shard {shard} no longer have block {height}; restore a newer copy of \
          the database, or pass --skip-gaps to continue with incomplete history"
     )]
     Gap { shard: ShardId, height: Height },
+    #[error(
+        "broken chain: indexed block {height} of shard {shard} is not in the ledger, whose validators were probably \
+         restored from a backup; use an empty database, or a copy that is older than that backup"
+    )]
+    BrokenChain { shard: ShardId, height: Height },
     #[error("cannot fetch blocks: {0}")]
     Source(ClientError),
 }
@@ -38,9 +40,9 @@ impl From<rusqlite::Error> for IndexError {
     }
 }
 
-impl From<postgres::Error> for IndexError {
-    fn from(error: postgres::Error) -> Self {
-        // The message of a `postgres::Error` is only its category.
+impl From<tokio_postgres::Error> for IndexError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        // The message of a `tokio_postgres::Error` is only its category.
         Self::Database(error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}")))
     }
 }

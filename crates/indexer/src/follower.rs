@@ -1,15 +1,15 @@
-//! The indexer's threads: one fetcher per shard, and one that orders and commits.
+//! The indexer's threads: two per shard that fetch and check its chain, and one that orders and commits.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use mojave_client::{Client, ClientError};
-use mojave_types::{CertifiedBlock, Height, ShardId};
+use mojave_types::{CertifiedBlock, ShardId};
 
-use crate::sequencer::{PreparedBlock, Sequencer};
+use crate::fetcher::{BlockSource, Page, ShardFetcher};
+use crate::sequencer::Sequencer;
 use crate::{IndexError, IndexWriter};
 
 /// The most fetched pages of one shard that wait for the sequencer.
@@ -18,20 +18,9 @@ const MAX_QUEUED_PAGES: usize = 8;
 const MAX_ENTRIES_PER_COMMIT: usize = 100_000;
 /// Smaller commits are this far apart. It bounds the rate of fsyncs and of new posting runs.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
-
-type FetchResult = Result<Vec<PreparedBlock>, IndexError>;
-
-/// Provides verified blocks.
-pub trait BlockSource: Send + Sync + 'static {
-    /// Waits for block `first_height` and returns it with any number of its successors.
-    fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError>;
-}
-
-impl BlockSource for Client {
-    fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
-        self.get_blocks(shard, first_height).wait()
-    }
-}
+const LEDGER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a stop waits for the current commit. One that is abandoned is applied wholly or not at all.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FollowerOptions {
@@ -41,7 +30,7 @@ pub struct FollowerOptions {
     pub skip_gaps: bool,
 }
 
-/// A running indexer. Dropping it stops it after the current commit.
+/// A running indexer. Dropping it stops it.
 pub struct Indexer {
     should_stop: Arc<AtomicBool>,
     thread: Option<JoinHandle<Result<(), IndexError>>>,
@@ -68,8 +57,28 @@ impl Indexer {
 impl Drop for Indexer {
     fn drop(&mut self) {
         self.should_stop.store(true, Ordering::Relaxed);
-        drop(self.thread.take().map(JoinHandle::join));
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) && Instant::now() < deadline {
+            std::thread::sleep(COMMIT_INTERVAL / 10);
+        }
     }
+}
+
+/// Both threads end after the returned receiver is dropped. Each sends at most one error.
+fn start_fetcher(fetcher: ShardFetcher, error_sender: Sender<IndexError>) -> Receiver<Page> {
+    let (page_sender, page_receiver) = sync_channel(MAX_QUEUED_PAGES);
+    let fetcher = Arc::new(fetcher);
+    let (weak_fetcher, check_error_sender) = (Arc::downgrade(&fetcher), error_sender.clone());
+    std::thread::spawn(move || fetcher.fetch_pages(&page_sender).or_else(|error| error_sender.send(error)));
+    std::thread::spawn(move || {
+        while let Some(result) = weak_fetcher.upgrade().map(|fetcher| fetcher.check_ledger()) {
+            if let Err(error) = result {
+                return drop(check_error_sender.send(error));
+            }
+            std::thread::sleep(LEDGER_CHECK_INTERVAL);
+        }
+    });
+    page_receiver
 }
 
 /// Indexes until `should_stop` is set or an error occurs. A fetcher ends when its current fetch returns.
@@ -81,20 +90,27 @@ fn follow_logs(
 ) -> Result<(), IndexError> {
     let mut sequencer = writer.restore_sequencer()?;
     let mut receivers = Vec::new();
-    for (shard, progress) in (0..).map(ShardId).zip(sequencer.get_cut().shards) {
-        let (sender, receiver) = sync_channel(MAX_QUEUED_PAGES);
-        let source = source.clone();
-        std::thread::spawn(move || fetch_shard(&*source, shard, progress.height + 1, options, &sender));
-        receivers.push((shard, receiver));
+    let (error_sender, error_receiver) = channel();
+    // A gap would hide a chain that is known to be broken.
+    let skips_gaps = options.skip_gaps && !writer.has_lost_block();
+    for (shard, tip) in (0..).map(ShardId).zip(writer.list_chain_tips()) {
+        let fetcher = ShardFetcher::new(source.clone(), shard, skips_gaps, tip);
+        receivers.push((shard, start_fetcher(fetcher, error_sender.clone())));
     }
     while !should_stop.load(Ordering::Relaxed) {
+        if let Ok(error) = error_receiver.try_recv() {
+            if let IndexError::BrokenChain { shard, height } = error {
+                writer.record_lost_block(shard, height)?;
+            }
+            return Err(error);
+        }
         let started_at = Instant::now();
         let mut blocks = Vec::new();
         let result = collect_blocks(&mut sequencer, &receivers, &mut blocks);
         if !blocks.is_empty() {
             writer.commit_blocks(&blocks, sequencer.get_cut())?;
         }
-        if result? < MAX_ENTRIES_PER_COMMIT {
+        if result? < MAX_ENTRIES_PER_COMMIT && !writer.backfill_returns()? {
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
         }
     }
@@ -104,7 +120,7 @@ fn follow_logs(
 /// Moves the blocks that are ready to `blocks`, and returns their size in entries.
 fn collect_blocks(
     sequencer: &mut Sequencer,
-    receivers: &[(ShardId, Receiver<FetchResult>)],
+    receivers: &[(ShardId, Receiver<Page>)],
     blocks: &mut Vec<CertifiedBlock>,
 ) -> Result<usize, IndexError> {
     let mut entry_count = 0;
@@ -121,40 +137,4 @@ fn collect_blocks(
         blocks.push(block);
     }
     Ok(entry_count)
-}
-
-fn fetch_shard(
-    source: &dyn BlockSource,
-    shard: ShardId,
-    mut height: Height,
-    options: FollowerOptions,
-    sender: &SyncSender<FetchResult>,
-) {
-    loop {
-        let result = match source.fetch_blocks(shard, height) {
-            Ok(blocks) => {
-                height += blocks.len() as u64;
-                Ok(blocks.into_iter().map(PreparedBlock::new).collect())
-            }
-            // An idle shard has no new block. The empty page detects a stopped sequencer.
-            Err(ClientError::Timeout { .. }) => Ok(Vec::new()),
-            Err(ClientError::Unreachable { .. }) => {
-                tracing::warn!(%shard, %height, "no validator has answered; retrying");
-                Ok(Vec::new())
-            }
-            Err(ClientError::BlocksUnavailable { next_height: Some(next_height), .. })
-                if options.skip_gaps && next_height > height =>
-            {
-                tracing::warn!(%shard, %height, %next_height, "skipping blocks that no validator has");
-                height = next_height;
-                continue;
-            }
-            Err(ClientError::BlocksUnavailable { .. }) => Err(IndexError::Gap { shard, height }),
-            Err(error) => Err(IndexError::Source(error)),
-        };
-        let has_failed = result.is_err();
-        if sender.send(result).is_err() || has_failed {
-            return;
-        }
-    }
 }

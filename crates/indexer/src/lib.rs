@@ -3,19 +3,26 @@
 //! Fetchers download blocks, the sequencer merges them into one causal order, and the writer commits entries,
 //! postings and its progress in one transaction. [`IndexReader`] works on any database that a writer fills.
 
+mod chain;
 mod database;
+mod entries;
 mod error;
+mod fetcher;
 mod follower;
 mod postings;
 mod progress;
 mod reader;
+mod returns;
 mod sequencer;
 mod writer;
 
+pub use chain::Cursor;
 pub use database::DatabaseLocation;
+pub use entries::IndexedEntry;
 pub use error::IndexError;
-pub use follower::{BlockSource, FollowerOptions, Indexer};
+pub use fetcher::BlockSource;
+pub use follower::{FollowerOptions, Indexer};
 pub use postings::list_entry_tickets;
 pub use progress::{Gap, ShardProgress};
-pub use reader::{Cursor, EntryPage, IndexReader, IndexStatus, IndexedEntry};
+pub use reader::{EntryPage, IndexReader, IndexStatus};
 pub use writer::IndexWriter;

@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
-use mojave_types::{Epoch, Height, MoveId, Network, ShardId, decode, encode};
+use mojave_types::{Epoch, Height, MoveId, Network, ShardId, decode, encode, hash_value};
 
 use crate::IndexError;
+use crate::chain::{Cursor, FeedChain};
 use crate::database::{Connection, Parameter};
 use crate::postings::PostingIndex;
+
+/// Version 1, of release 0.1.0, ends after `Progress::postings` and lacks the tables `feed_digests` and `returns`.
+const INDEX_VERSION: u16 = 2;
 
 /// The newest indexed block of one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,38 +50,90 @@ pub(crate) struct Progress {
     format_version: u16,
     network_id: Digest,
     /// Random. Two databases of one network order shards differently, so their cursors must not be mixed.
-    pub index_id: u32,
+    index_id: u32,
     pub cut: LogCut,
     pub postings: PostingIndex,
+    pub chain: FeedChain,
+    /// The entries below this sequence number are not yet in table `returns`.
+    pub backfill_end_sequence: u64,
 }
 
 impl Progress {
-    /// Creates the tables and the row unless they exist.
-    pub fn initialize_database(connection: &mut Connection, network: &Network) -> Result<(), IndexError> {
-        connection.create_tables()?;
-        let initial = Self {
-            format_version: crate::error::DATABASE_VERSION,
-            network_id: network.id,
-            index_id: rand::random(),
-            cut: LogCut {
-                shards: vec![ShardProgress::default(); network.shard_count()],
-                ..LogCut::default()
-            },
-            postings: PostingIndex::default(),
-        };
-        let sql = "INSERT INTO progress VALUES (0, 0, $1) ON CONFLICT DO NOTHING";
-        connection.execute_statement(sql, &[Parameter::Bytes(&encode(&initial))]).map(drop)
+    /// Continues after the entries of `cut`, which have no chain and no returns.
+    fn new(
+        format_version: u16,
+        network_id: Digest,
+        index_id: u32,
+        cut: LogCut,
+        postings: PostingIndex,
+    ) -> Self {
+        let hashes = cut.shards.iter().map(|shard| (shard.height == Height(0)).then_some(network_id));
+        let chain = FeedChain::new(hashes.collect(), cut.entry_count, hash_value("mojave/feed-start:", &cut));
+        Self {
+            format_version,
+            network_id,
+            index_id,
+            backfill_end_sequence: cut.entry_count,
+            cut,
+            postings,
+            chain,
+        }
+    }
+
+    pub fn is_migrated(&self) -> bool {
+        self.format_version == INDEX_VERSION
+    }
+
+    /// Creates or migrates the database in one transaction, and returns what [`Self::load`] does.
+    pub fn prepare_database(
+        connection: &mut Connection,
+        network: &Network,
+    ) -> Result<(u64, Self), IndexError> {
+        let cut =
+            LogCut { shards: vec![ShardProgress::default(); network.shard_count()], ..LogCut::default() };
+        let initial = Self::new(INDEX_VERSION, network.id, rand::random(), cut, PostingIndex::default());
+        connection.write_atomically(|connection| {
+            connection.create_tables()?;
+            let sql = "INSERT INTO progress VALUES (0, 0, $1) ON CONFLICT DO NOTHING";
+            connection.execute_statement(sql, &[Parameter::Bytes(&encode(&initial))])?;
+            let (mut revision, mut progress) = Self::load(connection, network.id)?;
+            if !progress.is_migrated() {
+                Self::lock_revision(connection, revision)?;
+                revision += 1;
+                progress.format_version = INDEX_VERSION;
+                progress.save(connection)?;
+            }
+            Ok((revision, progress))
+        })
+    }
+
+    fn decode_state(bytes: &[u8]) -> Result<Self, IndexError> {
+        match decode(bytes.get(..2).unwrap_or_default())? {
+            1 => {
+                let (version, network_id, index_id, cut, postings) = decode(bytes)?;
+                Ok(Self::new(version, network_id, index_id, cut, postings))
+            }
+            INDEX_VERSION => Ok(decode(bytes)?),
+            version => Err(IndexError::WrongFormat(version)),
+        }
+    }
+
+    pub fn build_cursor(&self, connection: &mut Connection, sequence: u64) -> Result<Cursor, IndexError> {
+        self.chain.build_cursor(connection, self.index_id, sequence)
+    }
+
+    /// Returns the sequence number of `cursor`, if the entries before it are those that its holder has seen.
+    pub fn resolve_cursor(&self, connection: &mut Connection, cursor: Cursor) -> Result<u64, IndexError> {
+        let is_own = cursor.sequence <= self.cut.entry_count
+            && self.build_cursor(connection, cursor.sequence)? == cursor;
+        is_own.then_some(cursor.sequence).ok_or(IndexError::ForeignCursor)
     }
 
     /// Returns the row's revision and contents.
     pub fn load(connection: &mut Connection, network_id: Digest) -> Result<(u64, Self), IndexError> {
         let rows =
             connection.query_rows("SELECT revision, state FROM progress WHERE id = 0", &[], |row| {
-                let bytes = row.get_bytes(1)?;
-                match decode(bytes.get(..2).unwrap_or_default())? {
-                    crate::error::DATABASE_VERSION => Ok((row.get_unsigned(0)?, decode::<Self>(bytes)?)),
-                    version => Err(IndexError::WrongFormat(version)),
-                }
+                Ok((row.get_unsigned(0)?, Self::decode_state(row.get_bytes(1)?)?))
             })?;
         let (revision, progress) =
             rows.into_iter().next().ok_or_else(|| IndexError::Damaged("table progress is empty".into()))?;

@@ -1,18 +1,21 @@
 //! Commits blocks: their entries, their postings and the new progress, all or nothing.
 
-use std::ops::Range;
+use std::time::Duration;
 
-use mojave_types::{CertifiedBlock, Network, encode_into};
+use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 
-use crate::database::{Connection, Parameter};
+use crate::database::Connection;
+use crate::entries::{insert_entries, read_entries_from};
+use crate::fetcher::ChainTip;
 use crate::postings::list_posting_keys;
 use crate::progress::{LogCut, Progress};
-use crate::reader::read_entries_from;
+use crate::returns::insert_returns;
 use crate::sequencer::Sequencer;
 use crate::{DatabaseLocation, IndexError};
 
-/// The number of entries that a restart reads at a time.
-const RESTORE_PAGE_SIZE: usize = 10_000;
+/// The number of entries that a restart or a backfill reads at a time.
+const SCAN_PAGE_SIZE: usize = 10_000;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The one process that appends to a database.
 pub struct IndexWriter {
@@ -23,11 +26,10 @@ pub struct IndexWriter {
 }
 
 impl IndexWriter {
-    /// Opens the database, and creates its tables if they do not exist.
+    /// Opens the database, and creates or migrates its tables.
     pub fn open(location: &DatabaseLocation, network: &Network) -> Result<Self, IndexError> {
-        let mut connection = Connection::open(location)?;
-        Progress::initialize_database(&mut connection, network)?;
-        let (revision, progress) = Progress::load(&mut connection, network.id)?;
+        let mut connection = Connection::open(location, WRITE_TIMEOUT)?;
+        let (revision, progress) = Progress::prepare_database(&mut connection, network)?;
         Ok(Self { connection, revision, progress, max_id_lead_ms: network.genesis.parameters.max_id_lead_ms })
     }
 
@@ -35,48 +37,78 @@ impl IndexWriter {
     pub(crate) fn restore_sequencer(&mut self) -> Result<Sequencer, IndexError> {
         let cut = &self.progress.cut;
         let mut sequencer = Sequencer::new(cut.clone(), self.max_id_lead_ms);
-        for first_sequence in (cut.oldest_open_sequence..cut.entry_count).step_by(RESTORE_PAGE_SIZE) {
-            for indexed in read_entries_from(&mut self.connection, first_sequence, RESTORE_PAGE_SIZE)? {
+        for first_sequence in (cut.oldest_open_sequence..cut.entry_count).step_by(SCAN_PAGE_SIZE) {
+            for indexed in read_entries_from(&mut self.connection, first_sequence, SCAN_PAGE_SIZE)? {
                 sequencer.restore_entry(indexed.sequence, &indexed.entry);
             }
         }
         Ok(sequencer)
     }
 
-    /// Appends `blocks`, after which the sequencer is at `cut`. After an error the writer must be opened again.
-    pub(crate) fn commit_blocks(&mut self, blocks: &[CertifiedBlock], cut: LogCut) -> Result<(), IndexError> {
-        let entries = blocks
-            .iter()
-            .flat_map(|block| block.entries.iter().map(|entry| (&block.certificate.header, entry)))
-            .zip(self.progress.cut.entry_count..);
-        let mut encoded = Vec::new();
-        let mut ranges: Vec<Range<usize>> = Vec::new();
-        let mut postings = Vec::new();
-        for ((_, entry), sequence) in entries.clone() {
-            let start = encoded.len();
-            encode_into(entry, &mut encoded);
-            ranges.push(start..encoded.len());
-            postings.extend(list_posting_keys(entry).map(|key| key.build_posting(sequence)));
-        }
-        let rows = entries.zip(ranges).map(|(((header, entry), sequence), range)| {
-            [
-                Parameter::from_unsigned(sequence),
-                Parameter::Integer(header.shard.0.into()),
-                Parameter::from_unsigned(header.height.0),
-                Parameter::from_unsigned(header.ledger_time_ms),
-                Parameter::Bytes(&entry.account.0),
-                Parameter::Integer(entry.balance_change),
-                Parameter::Bytes(&encoded[range]),
-            ]
-        });
-        self.progress.cut = cut;
+    /// Returns the newest indexed block of each shard.
+    pub(crate) fn list_chain_tips(&self) -> impl Iterator<Item = ChainTip> {
+        (self.progress.cut.shards.iter().zip(&self.progress.chain.header_hashes)).map(|(shard, hash)| {
+            ChainTip { height: shard.height, ledger_time_ms: shard.ledger_time_ms, hash: *hash }
+        })
+    }
+
+    pub(crate) fn has_lost_block(&self) -> bool {
+        self.progress.chain.lost_block.is_some()
+    }
+
+    /// After an error the writer must be opened again.
+    fn commit_change(
+        &mut self,
+        change: impl FnOnce(&mut Connection, &mut Progress) -> Result<(), IndexError>,
+    ) -> Result<(), IndexError> {
         self.connection.write_atomically(|connection| {
             Progress::lock_revision(connection, self.revision)?;
-            connection.insert_rows("entries", rows)?;
-            self.progress.postings.insert_postings(connection, postings)?;
+            change(connection, &mut self.progress)?;
             self.progress.save(connection)
         })?;
         self.revision += 1;
         Ok(())
+    }
+
+    /// Appends `blocks`, after which the sequencer is at `cut`.
+    pub(crate) fn commit_blocks(&mut self, blocks: &[CertifiedBlock], cut: LogCut) -> Result<(), IndexError> {
+        let first_sequence = self.progress.cut.entry_count;
+        let entries = blocks
+            .iter()
+            .flat_map(|block| block.entries.iter().map(|entry| (&block.certificate.header, entry)));
+        let entries = (first_sequence..).zip(entries);
+        let mut postings = Vec::new();
+        for (sequence, (_, entry)) in entries.clone() {
+            postings.extend(list_posting_keys(entry).map(|key| key.build_posting(sequence)));
+        }
+        self.commit_change(|connection, progress| {
+            progress.cut = cut;
+            insert_entries(connection, entries.clone())?;
+            insert_returns(connection, entries.map(|(sequence, (_, entry))| (sequence, entry)))?;
+            progress.chain.append_blocks(connection, first_sequence, blocks)?;
+            progress.postings.insert_postings(connection, postings)
+        })
+    }
+
+    /// Makes every reader refuse the database, until the ledger continues the chain of `shard` after all.
+    pub(crate) fn record_lost_block(&mut self, shard: ShardId, height: Height) -> Result<(), IndexError> {
+        self.commit_change(|_, progress| {
+            progress.chain.lost_block = Some((shard, height));
+            Ok(())
+        })
+    }
+
+    /// Records the returns in one page of the entries of release 0.1.0, newest first. Returns whether more remain.
+    pub(crate) fn backfill_returns(&mut self) -> Result<bool, IndexError> {
+        let entry_count = self.progress.backfill_end_sequence.min(SCAN_PAGE_SIZE as u64);
+        if entry_count > 0 {
+            self.commit_change(|connection, progress| {
+                progress.backfill_end_sequence -= entry_count;
+                let page =
+                    read_entries_from(connection, progress.backfill_end_sequence, entry_count as usize)?;
+                insert_returns(connection, page.iter().map(|indexed| (indexed.sequence, &indexed.entry)))
+            })?;
+        }
+        Ok(self.progress.backfill_end_sequence > 0)
     }
 }

@@ -14,10 +14,6 @@ fn build_credit(request_number: u64, status: Status) -> Entry {
     build_entry(request_number, 1, Step::Receipt(ReceiptBody::Credit { amount: 5 }), status)
 }
 
-fn build_freeze(request_number: u64) -> Entry {
-    build_request(request_number, 0, Operation::FreezeAccount, Status::Settled)
-}
-
 #[test]
 fn hops_of_a_request_stay_in_order_across_restarts() {
     let harness = Harness::new(2);
@@ -30,12 +26,12 @@ fn hops_of_a_request_stay_in_order_across_restarts() {
     harness.append_block(1, vec![], vec![build_credit(1, Status::Saved)]);
     harness.set_hidden(1, true);
     let indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[Height(1), Height(0)]);
+    harness.wait_for_heights(&[1, 0]);
     drop(indexer);
 
     harness.set_hidden(1, false);
     let _indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[Height(2), Height(1)]);
+    harness.wait_for_heights(&[2, 1]);
     let expected = [
         build_debit(1),
         build_debit(2),
@@ -61,12 +57,12 @@ fn new_owner_follows_old_owner_across_restarts() {
         harness.append_block(1, vec![cut], vec![]);
         harness.set_hidden(1, true);
         let indexer = harness.start_indexer(FollowerOptions::default());
-        harness.wait_for_heights(&[Height(1), Height(0)]);
+        harness.wait_for_heights(&[1, 0]);
         drop(indexer);
 
         harness.set_hidden(1, false);
         let _indexer = harness.start_indexer(FollowerOptions::default());
-        harness.wait_for_heights(&[Height(2), Height(2)]);
+        harness.wait_for_heights(&[2, 2]);
         assert_eq!(harness.list_feed(), [build_freeze(1), build_freeze(2)]);
     }
 }
@@ -85,7 +81,7 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
     assert_eq!(harness.list_feed(), []);
 
     let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
-    harness.wait_for_heights(&[Height(2), Height(2)]);
+    harness.wait_for_heights(&[2, 2]);
     let gaps = harness.open_reader().get_status().unwrap().gaps;
     assert_eq!(gaps, [Gap { shard: ShardId(1), first_height: Height(1), last_height: Height(1) }]);
     let expected = [

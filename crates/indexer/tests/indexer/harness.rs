@@ -1,5 +1,8 @@
 //! Logs that a test writes and releases shard by shard, and a database to index them into.
 
+use std::cell::Cell;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -32,18 +35,24 @@ impl BlockSource for Logs {
                 next_height: Some(Height(log.pruned_count as u64 + 1)),
             });
         }
-        match &log.blocks[height.0 as usize - 1..] {
+        match log.blocks.get(height.0 as usize - 1..).unwrap_or_default() {
             blocks if log.is_hidden || blocks.is_empty() => Err(ClientError::Timeout { last_refusal: None }),
             blocks => Ok(blocks.to_vec()),
         }
+    }
+
+    fn fetch_newest_header(&self, shard: ShardId) -> Option<BlockHeader> {
+        Some(self.0.lock().unwrap()[shard.index()].blocks.last()?.certificate.header.clone())
     }
 }
 
 pub struct Harness {
     pub network: Network,
     pub location: DatabaseLocation,
+    /// The time of the next appended block.
+    pub ledger_time_ms: Cell<u64>,
     logs: Arc<Logs>,
-    _directory: tempfile::TempDir,
+    directory: tempfile::TempDir,
 }
 
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
@@ -76,14 +85,19 @@ pub fn build_request(request_number: u64, account: u64, operation: Operation, st
     build_entry(request_number, account, Step::Request { expires_at_ms: None, operation }, status)
 }
 
+pub fn build_freeze(request_number: u64) -> Entry {
+    build_request(request_number, 0, Operation::FreezeAccount, Status::Settled)
+}
+
 impl Harness {
     pub fn new(shard_count: u16) -> Self {
         let directory = tempfile::tempdir().unwrap();
         Self {
             network: Network::new(build_genesis(shard_count, 4)).unwrap(),
             location: DatabaseLocation::Sqlite(directory.path().join("index.sqlite")),
+            ledger_time_ms: Cell::new(0),
             logs: Arc::new(Logs(Mutex::new((0..shard_count).map(|_| ShardLog::default()).collect()))),
-            _directory: directory,
+            directory,
         }
     }
 
@@ -96,12 +110,29 @@ impl Harness {
         let header = BlockHeader {
             shard: ShardId(shard),
             height: Height(blocks.len() as u64 + 1),
+            parent: blocks.last().map_or(self.network.id, |block| block.certificate.header.compute_hash()),
             epoch,
+            ledger_time_ms: self.ledger_time_ms.get(),
+            entries_root: hash_value("test:", &entries),
             ..Default::default()
         };
         let certificate =
             Certificate { header, descendants: vec![], signers: ValidatorSet(0), signatures: vec![] };
         blocks.push(CertifiedBlock { certificate, events, entries });
+    }
+
+    /// Appends one block per request number.
+    pub fn append_freezes(&self, shard: u16, request_numbers: Range<u64>) {
+        request_numbers.for_each(|number| self.append_block(shard, vec![], vec![build_freeze(number)]));
+    }
+
+    /// Does what restoring the validators from a backup does.
+    pub fn truncate_log(&self, shard: usize, block_count: usize) {
+        self.logs.0.lock().unwrap()[shard].blocks.truncate(block_count);
+    }
+
+    pub fn get_database_path(&self) -> PathBuf {
+        self.directory.path().join("index.sqlite")
     }
 
     pub fn set_hidden(&self, shard: usize, is_hidden: bool) {
@@ -120,9 +151,9 @@ impl Harness {
         IndexReader::open(self.location.clone(), &self.network).unwrap()
     }
 
-    pub fn wait_for_heights(&self, expected: &[Height]) {
+    pub fn wait_for_heights(&self, expected: &[u64]) {
         let reader = self.open_reader();
-        wait_until(|| reader.get_status().unwrap().shards.iter().map(|shard| &shard.height).eq(expected));
+        wait_until(|| reader.get_status().unwrap().shards.iter().map(|shard| &shard.height.0).eq(expected));
     }
 
     pub fn list_feed(&self) -> Vec<Entry> {
@@ -138,4 +169,25 @@ pub fn wait_for_error(indexer: &mut Indexer) -> IndexError {
         error.is_some()
     });
     error.unwrap()
+}
+
+/// Returns the three hops of a purchase that the seller, account 9, rejects with `code`.
+pub fn build_failed_purchase(request_number: u64, code: RejectCode) -> [Entry; 3] {
+    let (event, seats) = (EventId { issuer: build_account(9), number: 1 }, SeatChoice::Any(1));
+    let purchase = Operation::Purchase { seller: event.issuer, event, seats: seats.clone(), max_total: 1 };
+    [
+        build_request(request_number, 0, purchase, Status::Saved),
+        build_entry(
+            request_number,
+            9,
+            Step::Receipt(ReceiptBody::Order { event, seats, payment: 1 }),
+            Status::Saved,
+        ),
+        build_entry(
+            request_number,
+            0,
+            Step::Receipt(ReceiptBody::Return { amount: 1, code }),
+            Status::Rejected(code),
+        ),
+    ]
 }

@@ -3,5 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod following;
+mod forks;
 mod harness;
+mod migration;
 mod queries;

@@ -35,7 +35,7 @@ fn statements_are_complete_at_every_stage_of_a_merge() {
         );
         let build = |account: &u64| build_request(1, *account, Operation::FreezeAccount, Status::Settled);
         harness.append_block(0, vec![], accounts[first_sequence..].iter().map(build).collect());
-        harness.wait_for_heights(&[Height(height)]);
+        harness.wait_for_heights(&[height]);
         drop(indexer);
 
         let reader = harness.open_reader();
@@ -82,7 +82,7 @@ fn ticket_history_has_sales_and_scans_but_no_requests_of_strangers() {
     ];
     harness.append_block(0, vec![], entries);
     let _indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[Height(1)]);
+    harness.wait_for_heights(&[1]);
     let list_history = |seat| -> Vec<_> {
         let page = harness.open_reader().list_ticket_entries(TicketId { event, seat }, None, 10).unwrap();
         page.entries.iter().map(|indexed| indexed.sequence).collect()
@@ -97,7 +97,7 @@ fn feed_cursor_continues_and_is_refused_by_another_database() {
         let build = |number| build_request(number, 0, Operation::FreezeAccount, Status::Settled);
         harness.append_block(0, vec![], (0..3).map(build).collect());
         let indexer = harness.start_indexer(FollowerOptions::default());
-        harness.wait_for_heights(&[Height(1)]);
+        harness.wait_for_heights(&[1]);
         indexer
     });
     let [reader, other_reader] = harnesses.each_ref().map(Harness::open_reader);
@@ -108,4 +108,23 @@ fn feed_cursor_continues_and_is_refused_by_another_database() {
     assert!(matches!(other_reader.list_changes(cursor, 2), Err(IndexError::ForeignCursor)));
     let past_end = cursor.map(|cursor| Cursor { sequence: 4, ..cursor });
     assert!(matches!(reader.list_changes(past_end, 2), Err(IndexError::ForeignCursor)));
+}
+
+#[test]
+fn failed_order_is_marked_at_once_and_has_its_code_after_the_return() {
+    let harness = Harness::new(1);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let [purchase, order, last_hop] = build_failed_purchase(1, RejectCode::SaleNotOpen);
+    for (height, entries, code) in
+        [(1, vec![purchase, order], None), (2, vec![last_hop], Some(RejectCode::SaleNotOpen))]
+    {
+        harness.append_block(0, vec![], entries);
+        harness.wait_for_heights(&[height]);
+        let reader = harness.open_reader();
+        let order = reader.list_account_entries(build_account(9), None, 1).unwrap().entries.remove(0);
+        assert_eq!((order.is_returned(), order.return_code), (true, code));
+        let mut feed = reader.list_changes(None, 9).unwrap().entries;
+        feed.retain(IndexedEntry::is_returned);
+        assert_eq!(feed, [order]);
+    }
 }

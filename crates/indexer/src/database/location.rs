@@ -1,0 +1,67 @@
+//! The address of a database, as the operator writes it.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use percent_encoding::percent_decode_str;
+
+use super::tls::TlsOptions;
+use crate::IndexError;
+
+/// A SQLite file or a PostgreSQL database. `Display` omits the password.
+#[derive(Clone)]
+pub enum DatabaseLocation {
+    Sqlite(PathBuf),
+    Postgres(Box<PostgresLocation>),
+}
+
+#[derive(Clone)]
+pub struct PostgresLocation {
+    pub(super) config: tokio_postgres::Config,
+    pub(super) tls: TlsOptions,
+}
+
+/// Takes out libpq's TLS parameters, most of which the driver does not know, and leaves the rest to the driver.
+fn parse_postgres_url(url: &str) -> Result<PostgresLocation, IndexError> {
+    let (base, query) = url.rsplit_once('?').unwrap_or((url, ""));
+    let mut tls = TlsOptions::default();
+    let mut other_pairs = Vec::new();
+    for pair in query.split('&') {
+        let (name, value) = pair.split_once('=').unwrap_or_default();
+        if !tls.try_set_parameter(name, &percent_decode_str(value).decode_utf8_lossy())? {
+            other_pairs.push(pair);
+        }
+    }
+    let mut config: tokio_postgres::Config = format!("{base}?{}", other_pairs.join("&")).parse()?;
+    config.ssl_mode(tls.get_driver_mode());
+    Ok(PostgresLocation { config, tls })
+}
+
+impl FromStr for DatabaseLocation {
+    type Err = IndexError;
+
+    fn from_str(text: &str) -> Result<Self, IndexError> {
+        match text.split_once("://") {
+            None => Ok(Self::Sqlite(text.into())),
+            Some(("postgres" | "postgresql", _)) => Ok(Self::Postgres(Box::new(parse_postgres_url(text)?))),
+            Some((scheme, _)) => Err(IndexError::Database(format!(
+                "the database must be a file path or a postgresql:// URL, got the scheme {scheme:?}"
+            ))),
+        }
+    }
+}
+
+impl std::fmt::Display for DatabaseLocation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Sqlite(path) => path.display().fmt(formatter),
+            Self::Postgres(location) => {
+                write!(
+                    formatter,
+                    "PostgreSQL database {}",
+                    location.config.get_dbname().unwrap_or("(default)")
+                )
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! One connection type over SQLite and PostgreSQL. Statements use `$1` parameters, integers and byte strings.
+
+mod location;
+mod postgres;
+mod schema;
+mod tls;
+mod values;
+
+use std::time::Duration;
+
+pub use self::location::DatabaseLocation;
+use self::postgres::PostgresConnection;
+use self::schema::{POSTGRES_SCHEMA, SQLITE_SCHEMA};
+pub(crate) use self::values::{Parameter, Row};
+use crate::IndexError;
+
+/// `synchronous = FULL` matters: a sequence number that a consumer has seen must survive a power loss.
+const SQLITE_SETTINGS: &str = "
+    PRAGMA page_size = 16384;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA secure_delete = OFF;
+    PRAGMA cache_size = -32768;
+    PRAGMA journal_size_limit = 268435456;";
+
+/// After an [`IndexError::Database`], it must be dropped.
+pub(crate) enum Connection {
+    Sqlite(rusqlite::Connection),
+    Postgres(PostgresConnection),
+}
+
+impl Connection {
+    /// `timeout` limits each wait for a locked SQLite file or for PostgreSQL.
+    pub fn open(location: &DatabaseLocation, timeout: Duration) -> Result<Self, IndexError> {
+        match location {
+            DatabaseLocation::Sqlite(path) => {
+                let connection = rusqlite::Connection::open(path)?;
+                connection.busy_timeout(timeout)?;
+                connection.execute_batch(SQLITE_SETTINGS)?;
+                Ok(Self::Sqlite(connection))
+            }
+            DatabaseLocation::Postgres(location) => {
+                PostgresConnection::open(location, timeout).map(Self::Postgres)
+            }
+        }
+    }
+
+    pub fn create_tables(&mut self) -> Result<(), IndexError> {
+        self.run_script(self.select_dialect(SQLITE_SCHEMA, POSTGRES_SCHEMA))
+    }
+
+    pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
+        if matches!(self, Self::Sqlite(_)) { sqlite } else { postgres }
+    }
+
+    fn run_script(&mut self, script: &str) -> Result<(), IndexError> {
+        match self {
+            Self::Sqlite(connection) => Ok(connection.execute_batch(script)?),
+            Self::Postgres(connection) => connection.run_script(script),
+        }
+    }
+
+    /// Runs `action` on one snapshot.
+    pub fn read_snapshot<T>(
+        &mut self,
+        action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        let begin = self.select_dialect("BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        self.run_transaction(begin, action)
+    }
+
+    pub fn write_atomically<T>(
+        &mut self,
+        action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        self.run_transaction(self.select_dialect("BEGIN IMMEDIATE", "BEGIN"), action)
+    }
+
+    fn run_transaction<T>(
+        &mut self,
+        begin: &str,
+        action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        match self {
+            Self::Sqlite(connection) => connection.execute_batch(begin)?,
+            Self::Postgres(connection) => connection.begin_transaction(begin)?,
+        }
+        let result = action(self);
+        if matches!(result, Err(IndexError::Database(_))) {
+            // A rollback could wait for another timeout. Dropping the connection rolls back too.
+            return result;
+        }
+        let end_result = self.run_script(if result.is_ok() { "COMMIT" } else { "ROLLBACK" });
+        result.and_then(|value| end_result.map(|()| value))
+    }
+
+    /// Runs `sql` and converts each row. Parameters must first appear in `sql` in ascending order.
+    pub fn query_rows<T>(
+        &mut self,
+        sql: &'static str,
+        parameters: &[Parameter<'_>],
+        mut convert: impl FnMut(Row<'_>) -> Result<T, IndexError>,
+    ) -> Result<Vec<T>, IndexError> {
+        match self {
+            Self::Sqlite(connection) => {
+                let mut statement = connection.prepare_cached(sql)?;
+                let rows = statement.query(rusqlite::params_from_iter(parameters))?;
+                rows.and_then(|row| convert(Row::Sqlite(row))).collect()
+            }
+            Self::Postgres(connection) => connection
+                .query_rows(sql, parameters)?
+                .iter()
+                .map(|row| convert(Row::Postgres(row)))
+                .collect(),
+        }
+    }
+
+    /// Returns the number of rows of the statement's `RETURNING` clause.
+    pub fn execute_statement(
+        &mut self,
+        sql: &'static str,
+        parameters: &[Parameter<'_>],
+    ) -> Result<usize, IndexError> {
+        Ok(self.query_rows(sql, parameters, |_| Ok(()))?.len())
+    }
+
+    /// Appends `rows`, which have a value for every column of `table`.
+    pub fn insert_rows<'a, const COLUMN_COUNT: usize>(
+        &mut self,
+        table: &'static str,
+        rows: impl Iterator<Item = [Parameter<'a>; COLUMN_COUNT]>,
+    ) -> Result<(), IndexError> {
+        match self {
+            Self::Sqlite(connection) => {
+                let sql = format!("INSERT INTO {table} VALUES ({})", ["?"; COLUMN_COUNT].join(","));
+                let mut statement = connection.prepare_cached(&sql)?;
+                for row in rows {
+                    statement.execute(rusqlite::params_from_iter(row))?;
+                }
+                Ok(())
+            }
+            Self::Postgres(connection) => connection.copy_rows(table, rows),
+        }
+    }
+}

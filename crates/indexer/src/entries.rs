@@ -1,0 +1,84 @@
+//! Table `entries`.
+
+use mojave_types::{BlockHeader, Entry, Height, RejectCode, ShardId, decode, encode_into};
+
+use crate::IndexError;
+use crate::database::{Connection, Parameter, Row};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexedEntry {
+    /// The entry's index in the change feed.
+    pub sequence: u64,
+    pub shard: ShardId,
+    pub height: Height,
+    pub ledger_time_ms: u64,
+    pub entry: Entry,
+    /// Why this hop returned its receipt to the sender. It is known once that return is indexed.
+    pub return_code: Option<RejectCode>,
+}
+
+fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
+    Ok(IndexedEntry {
+        sequence: row.get_unsigned(0)?,
+        shard: ShardId(row.get_unsigned(1)? as u16),
+        height: Height(row.get_unsigned(2)?),
+        ledger_time_ms: row.get_unsigned(3)?,
+        entry: decode(row.get_bytes(4)?)?,
+        return_code: None,
+    })
+}
+
+/// Each item has the entry's sequence number.
+pub(crate) fn insert_entries<'a>(
+    connection: &mut Connection,
+    entries: impl Iterator<Item = (u64, (&'a BlockHeader, &'a Entry))> + Clone,
+) -> Result<(), IndexError> {
+    let mut encoded = Vec::new();
+    let mut ranges = Vec::new();
+    for (_, (_, entry)) in entries.clone() {
+        let start = encoded.len();
+        encode_into(entry, &mut encoded);
+        ranges.push(start..encoded.len());
+    }
+    let rows = entries.zip(ranges).map(|((sequence, (header, entry)), range)| {
+        [
+            Parameter::from_unsigned(sequence),
+            Parameter::Integer(header.shard.0.into()),
+            Parameter::from_unsigned(header.height.0),
+            Parameter::from_unsigned(header.ledger_time_ms),
+            Parameter::Bytes(&entry.account.0),
+            Parameter::Integer(entry.balance_change),
+            Parameter::Bytes(&encoded[range]),
+        ]
+    });
+    connection.insert_rows("entries", rows)
+}
+
+/// Returns the entries of `sequences`, newest first.
+pub(crate) fn read_listed_entries(
+    connection: &mut Connection,
+    sequences: &[u64],
+) -> Result<Vec<IndexedEntry>, IndexError> {
+    let sql = connection.select_dialect(
+        "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
+         WHERE sequence IN (SELECT value FROM json_each($1)) ORDER BY sequence DESC",
+        "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
+         WHERE sequence = ANY($1) ORDER BY sequence DESC",
+    );
+    let values: Vec<_> = sequences.iter().map(|sequence| *sequence as i64).collect();
+    connection.query_rows(sql, &[Parameter::Integers(&values)], convert_row)
+}
+
+pub(crate) fn read_entries_from(
+    connection: &mut Connection,
+    first_sequence: u64,
+    limit: usize,
+) -> Result<Vec<IndexedEntry>, IndexError> {
+    let end_sequence = first_sequence.saturating_add(limit as u64).min(i64::MAX as u64);
+    connection.query_rows(
+        "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
+         WHERE sequence >= $1 AND sequence < $2 ORDER BY sequence",
+        &[Parameter::from_unsigned(first_sequence), Parameter::from_unsigned(end_sequence)],
+        convert_row,
+    )
+}

@@ -1,0 +1,83 @@
+//! Why a seller or a recipient returned a receipt.
+//!
+//! The hop that fails is `Saved`, since it emits a return. Only the entry that applies the return, on the sender's
+//! account, has the code. Table `returns` finds that code by request.
+
+use foldhash::HashMap;
+use mojave_types::{Entry, ReceiptBody, RejectCode, Status, Step, decode, encode};
+
+use crate::IndexError;
+use crate::database::{Connection, Parameter};
+use crate::entries::IndexedEntry;
+
+/// The id comes first because it starts with a time, which keeps insertions near the end of the table.
+fn encode_request_key(entry: &Entry) -> Vec<u8> {
+    [entry.key.id.0, entry.key.account.0].concat()
+}
+
+/// Returns whether `entry` emitted a return, or `None` if it does not show that: the refund of a free ticket.
+fn has_emitted_return(entry: &Entry) -> Option<bool> {
+    use ReceiptBody::*;
+    let Step::Receipt(body) = &entry.step else { return Some(false) };
+    match body {
+        Credit { .. } | Ticket { .. } => Some(entry.status == Status::Saved),
+        Order { .. } => Some(entry.seats.is_empty()),
+        RefundClaim { seat, .. } => (seat.terms.face_price > 0).then_some(entry.balance_change == 0),
+        Open { .. }
+        | Delivery { .. }
+        | Refund { .. }
+        | Return { .. }
+        | ReturnTicket { .. }
+        | Royalty { .. }
+        | Fee { .. } => Some(false),
+    }
+}
+
+impl IndexedEntry {
+    /// Returns whether this hop is known to have failed and returned its receipt to the sender.
+    pub fn is_returned(&self) -> bool {
+        self.return_code.is_some() || has_emitted_return(&self.entry) == Some(true)
+    }
+}
+
+/// Records the returns among `entries`, each of which has its sequence number.
+pub(crate) fn insert_returns<'a>(
+    connection: &mut Connection,
+    entries: impl Iterator<Item = (u64, &'a Entry)>,
+) -> Result<(), IndexError> {
+    let returns = entries.filter_map(|(sequence, entry)| match &entry.step {
+        Step::Receipt(ReceiptBody::Return { code, .. } | ReceiptBody::ReturnTicket { code, .. }) => {
+            Some((encode_request_key(entry), sequence, encode(code)))
+        }
+        _ => None,
+    });
+    let returns: Vec<_> = returns.collect();
+    let rows = returns.iter().map(|(request, sequence, code)| {
+        [Parameter::Bytes(request), Parameter::from_unsigned(*sequence), Parameter::Bytes(code)]
+    });
+    connection.insert_rows("returns", rows)
+}
+
+pub(crate) fn attach_return_codes(
+    connection: &mut Connection,
+    entries: &mut [IndexedEntry],
+) -> Result<(), IndexError> {
+    let candidates: Vec<_> =
+        entries.iter_mut().filter(|indexed| has_emitted_return(&indexed.entry) != Some(false)).collect();
+    if candidates.is_empty() {
+        return Ok(());
+    }
+    let requests: Vec<_> = candidates.iter().map(|indexed| encode_request_key(&indexed.entry)).collect();
+    let sql = connection.select_dialect(
+        "SELECT request, code FROM returns WHERE request IN (SELECT unhex(value) FROM json_each($1))",
+        "SELECT request, code FROM returns WHERE request = ANY($1)",
+    );
+    let rows = connection.query_rows(sql, &[Parameter::ByteStrings(&requests)], |row| {
+        Ok((row.get_bytes(0)?.to_vec(), decode(row.get_bytes(1)?)?))
+    })?;
+    let codes: HashMap<_, RejectCode> = rows.into_iter().collect();
+    for (indexed, request) in candidates.into_iter().zip(requests) {
+        indexed.return_code = codes.get(&request).copied();
+    }
+    Ok(())
+}

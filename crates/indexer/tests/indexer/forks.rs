@@ -1,0 +1,77 @@
+//! Restored ledgers and restored databases.
+
+use mojave_indexer::*;
+use mojave_types::*;
+
+use crate::harness::*;
+
+#[test]
+fn indexer_stops_on_a_restored_ledger_of_any_height() {
+    for (new_block_count, is_running) in (0..4).flat_map(|count| [(count, false), (count, true)]) {
+        let harness = Harness::new(1);
+        harness.append_freezes(0, 1..4);
+        let options = FollowerOptions { skip_gaps: true };
+        let indexer = harness.start_indexer(options);
+        harness.wait_for_heights(&[3]);
+        let indexer = is_running.then_some(indexer);
+
+        harness.truncate_log(0, 1);
+        harness.append_freezes(0, 10..10 + new_block_count);
+        let error = wait_for_error(&mut indexer.unwrap_or_else(|| harness.start_indexer(options)));
+        assert!(matches!(error, IndexError::BrokenChain { shard: ShardId(0), height: Height(3) }), "{error}");
+        let reader = harness.open_reader();
+        assert!(matches!(reader.get_status(), Err(IndexError::BrokenChain { .. })));
+        assert!(matches!(reader.list_changes(None, 1), Err(IndexError::BrokenChain { .. })));
+        assert!(matches!(
+            reader.list_account_entries(build_account(0), None, 1),
+            Err(IndexError::BrokenChain { .. })
+        ));
+
+        // The operator finds a backup that has the indexed chain.
+        harness.truncate_log(0, 1);
+        harness.append_freezes(0, 2..5);
+        let _indexer = harness.start_indexer(options);
+        wait_until(|| reader.get_status().is_ok());
+        assert_eq!(harness.list_feed(), (1..5).map(build_freeze).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn cursor_survives_a_restored_database_only_if_the_order_is_the_same() {
+    for (first_shard, is_same_order) in [(0, true), (1, false)] {
+        let harness = Harness::new(2);
+        let index_until = |hidden_shard: Option<usize>, heights: [u64; 2]| {
+            (0..2).for_each(|shard| harness.set_hidden(shard, hidden_shard == Some(shard)));
+            let _indexer = harness.start_indexer(FollowerOptions::default());
+            harness.wait_for_heights(&heights);
+            harness.open_reader().get_status().unwrap().end_cursor
+        };
+        harness.append_freezes(0, 1..2);
+        let common_cursor = index_until(None, [1, 0]);
+        let backup = std::fs::read(harness.get_database_path()).unwrap();
+        harness.append_freezes(0, 2..3);
+        harness.append_freezes(1, 3..4);
+        index_until(Some(1), [2, 0]);
+        index_until(None, [2, 1]);
+        harness.append_freezes(1, 4..5);
+        let cursor = index_until(None, [2, 2]);
+
+        std::fs::write(harness.get_database_path(), backup).unwrap();
+        harness.truncate_log(1, 1);
+        index_until(Some(1 - first_shard), [[2, 0], [1, 1]][first_shard]);
+        index_until(None, [2, 1]);
+        harness.append_freezes(1, 4..5);
+        assert_eq!(index_until(None, [2, 2]).sequence, cursor.sequence);
+        let reader = harness.open_reader();
+        assert_eq!(reader.list_changes(Some(common_cursor), 9).unwrap().entries.len(), 3);
+        for result in [
+            reader.list_changes(Some(cursor), 9),
+            reader.list_account_entries(build_account(0), Some(cursor), 9),
+        ] {
+            assert!(matches!(
+                (result, is_same_order),
+                (Ok(_), true) | (Err(IndexError::ForeignCursor), false)
+            ));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+# Binding the index to one history
+
+## Problem
+
+The index stored a height per shard, and a cursor stored a sequence number. After all validators were restored from a
+backup, the indexer waited for the next height and appended blocks of the new fork to those of the old one. A restored
+database likewise accepted newer cursors once it had caught up, in another order.
+
+## Blocks
+
+The progress row now has each shard's newest header hash, which the next block must name as its parent. That alone
+detects a restore only when the new fork passes the old height, which can take days. So a second thread per shard reads
+the header by quorum once a second. Such a read is at least as high as every certified block, so a lower one proves a
+loss. The finding is stored, because other gateways read the same database.
+
+A database of 0.1.0 has no hash. Its newest block is fetched again and compared by its ledger time.
+
+## Cursors
+
+The options were compared by reasoning.
+
+| Digest per | Verdict |
+|---|---|
+| Entry | A hash and a column for each of 120,000 entries/s, and a migration that rewrites the table |
+| Commit | Commit boundaries depend on timing, so a restore would invalidate cursors even when the order is the same |
+| Block | Chosen: one hash and one small row per block with entries. The header hash covers the entries. |
+
+Entries of 0.1.0 get no digests. A cursor without one is accepted only up to the end of those entries.
+
+## Outdated answers
+
+With its tables locked against writes, the database answered every read, with old data. A heartbeat row would cost an
+fsync per second on an idle network, and would show that the indexer runs, not that it is current. The gateway instead
+compares the heights in the read's snapshot with the times at which it saw those heights in the ledger.
+
+`statement_timeout` cannot end a wait on a paused server, and the blocking driver has no timeout of its own. The
+connection therefore runs the asynchronous driver under a local timeout.
+
+## The reason of a failed hop
+
+The seller's entry of a failed order is `Saved`; only the return has the code. A new field in the entry would not help
+old entries, and the feed cannot wait for the return, which may depend on a shard that is down. A table of returns by
+request id is joined at read time. Ids start with a time, so its insertions are nearly sequential.
