@@ -22,6 +22,14 @@ verifies, and must not report an outcome that no committee certified.
 - **Layouts are declarations.** Each SDK has a codec of under 200 lines, and describes the types to it as dataclasses or
   as combinators. It is slower than handwritten encoders would be, but one process still handles 7,000 to 9,000
   transfers/s, and a backend scales by processes.
+- **A read names its subject.** Forked Python workers shared the parent's connection, and 7 to 10% of their reads returned
+  another worker's account. Each process now has its own connections, but a caching proxy or a gateway restarted on
+  another network can misdirect an answer too. Comparing `id` would miss pages and `not_found`, so every response has the
+  network id and the call's path and query. They are in the body, because a proxy may drop unknown headers.
+- **A refusal is final only if the request confirms it.** Some requests can never get a certificate, so an outbox resent
+  them for good. Trusting the gateway's `is_final` would allow the double payment above. The SDK instead checks the
+  claim against the request's own bytes and the local clock, and still reports it as unresolved. Only malformed seats
+  under a valid signature are a `RejectedError`, since that needs no one's word.
 
 ## What the tests found
 

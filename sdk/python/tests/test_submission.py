@@ -1,56 +1,19 @@
 """Resending and distrust, against a scripted gateway."""
 
-import json
-import threading
-from http.server import BaseHTTPRequestHandler, HTTPServer
+import pickle
 
 import pytest
-from vectors import NETWORK, OTHER, SIGNER, VECTORS
+from mock_gateway import build_error
+from vectors import EVENT, NETWORK, OTHER, SIGNER, VECTORS
 
 import mojave_ledger as mojave
 
 TRANSFER, OTHER_REQUEST = (mojave.SignedRequest(bytes.fromhex(VECTORS["requests"][i]["signed"])) for i in (1, 2))
+FREEZE = mojave.FreezeAccount()
+UUID4 = "9b1deb4d3b7d4bad9bdd2b0d7b3dcb6d"
 SAVED, SETTLED, REJECTED = (
     {"outcome": {"certificate_index": 0, "proven_entry": entry["proven_entry"]}} for entry in VECTORS["entries"][:3]
 )
-
-
-def build_error(code):
-    return {"error": {"code": code, "message": "scripted", "retry_after_ms": 1}}
-
-
-class Handler(BaseHTTPRequestHandler):
-    def send_json(self, status, document):
-        self.send_response(status)
-        self.end_headers()
-        self.wfile.write(json.dumps(document).encode())
-
-    def do_GET(self):
-        self.send_json(200, {"genesis": VECTORS["genesis"]})
-
-    def do_POST(self):
-        """A step is a list of results, an HTTP status, or None to close the connection. The last step repeats."""
-        self.server.received.append(json.loads(self.rfile.read(int(self.headers["content-length"])))["requests"])
-        step = self.server.script.pop(0) if len(self.server.script) > 1 else self.server.script[0]
-        if isinstance(step, list):
-            self.send_json(200, {"results": step, "certificates": [VECTORS["certificate"]]})
-        elif step:
-            self.send_json(step, "proxy error")
-
-
-@pytest.fixture
-def gateway():
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        server.received, server.url = [], f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        yield server
-        server.shutdown()
-
-
-@pytest.fixture
-def ledger(gateway):
-    with mojave.Ledger(gateway.url, NETWORK.id) as ledger:
-        yield ledger
 
 
 def test_same_bytes_are_resent_until_settled(gateway, ledger):
@@ -107,3 +70,62 @@ def test_proof_of_another_body_is_an_id_conflict(gateway, ledger):
 def test_gateway_of_another_network_is_refused(gateway):
     with pytest.raises(mojave.LedgerError, match="wrong_network"):
         mojave.Ledger(gateway.url, "00" * 32)
+
+
+def sign_unchecked(operation, request_id=None, network_id=NETWORK.id, expires_at_ms=None):
+    """Signs what `Ledger.sign` refuses, as release 0.1.0 did."""
+    body = mojave.Request(SIGNER.account, request_id or mojave.create_request_id(), expires_at_ms, operation)
+    return mojave.SignedRequest.sign(network_id, SIGNER.key, body)
+
+
+@pytest.mark.parametrize(
+    "seats",
+    [*map(mojave.NamedSeats, [[3, 2], [2, 2], [], list(range(9))]), mojave.AnySeats(0), mojave.AnySeats(9)],
+)
+def test_malformed_seats_are_refused_at_signing_and_rejected_if_stored(gateway, ledger, seats):
+    purchase = mojave.Purchase(OTHER, EVENT, seats, 1)
+    with pytest.raises(ValueError, match="seats: .* must be 1 to 8"):
+        ledger.sign(SIGNER, purchase)
+    gateway.script = [[build_error("malformed")]]
+    with pytest.raises(mojave.RejectedError, match="malformed: seats"):
+        ledger.submit(sign_unchecked(purchase))
+
+
+@pytest.mark.parametrize("request_id", [UUID4, "00000000000040008000000000000000", ""])
+def test_id_without_a_current_time_is_refused_at_signing(ledger, request_id):
+    with pytest.raises(ValueError, match="request_id"):
+        ledger.sign(SIGNER, FREEZE, request_id=request_id)
+
+
+def test_id_of_another_format_with_a_current_time_is_signed(ledger):
+    request_id = mojave.create_request_id()[:12] + "0" * 20
+    assert ledger.sign(SIGNER, FREEZE, request_id=request_id).request_id == request_id
+
+
+@pytest.mark.parametrize(
+    ("code", "request_sent"),
+    [
+        ("expired", sign_unchecked(FREEZE, expires_at_ms=1)),
+        ("id_in_future", sign_unchecked(FREEZE, UUID4)),
+        ("outcome_unknown", sign_unchecked(FREEZE, "00" * 16)),
+        ("bad_signature", sign_unchecked(FREEZE, network_id="00" * 32)),
+        ("malformed", mojave.SignedRequest(TRANSFER.data[:-1])),
+    ],
+)
+def test_refusal_is_final_only_if_the_request_confirms_it(gateway, ledger, code, request_sent):
+    gateway.script = [[build_error(code)] * 2]
+    results = ledger.submit_batch([request_sent, ledger.sign(SIGNER, FREEZE)])
+    assert [(result.code, result.is_final) for result in results] == [(code, True), (code, False)]
+
+
+def test_unknown_wait_for_is_named(ledger):
+    with pytest.raises(ValueError, match="wait_for must be 'saved' or 'settled', got 'save'"):
+        ledger.submit(TRANSFER, wait_for="save")
+
+
+def test_errors_and_networks_survive_pickling(gateway, ledger):
+    gateway.script = [[REJECTED, {**SAVED, **build_error("unknown_key")}]]
+    for error in [*ledger.submit_batch([TRANSFER, TRANSFER]), mojave.LedgerError("overloaded", "text", 5)]:
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+    assert pickle.loads(pickle.dumps(NETWORK)).id == NETWORK.id

@@ -1,5 +1,6 @@
 import time
 import uuid
+from pathlib import Path
 
 import pytest
 from vectors import NETWORK, OPERATIONS, OTHER, SIGNER, VECTORS
@@ -11,6 +12,11 @@ def test_genesis_file_and_bytes_give_the_network_id(tmp_path):
     (tmp_path / "genesis.json").write_text(VECTORS["genesis_json"], encoding="utf-8")
     assert mojave.Network.load(tmp_path / "genesis.json").id == NETWORK.id == VECTORS["network_id"]
     assert NETWORK.fee_bps == 250
+
+
+def test_genesis_file_without_a_protocol_version_keeps_its_id():
+    network = mojave.Network.load(Path(__file__).parents[3] / "crates/indexer/tests/v1/genesis.json")
+    assert network.id == "8f6516730eff2a12839b7a4718ad86a012fbacf668e5bb3f4b69ef92c6283f4f"
 
 
 @pytest.mark.parametrize(("operation", "vector"), list(zip(OPERATIONS, VECTORS["requests"], strict=True)))

@@ -81,6 +81,10 @@ export const u64: Codec<bigint> = {
   write: (value, parts) => writeUnsigned(value, 8, parts),
   read: (reader) => reader.data.readBigUInt64LE(reader.consumeBytes(8)),
 };
+export const i64: Codec<bigint> = {
+  write: (value, parts) => u64.write(BigInt.asUintN(64, value), parts),
+  read: (reader) => BigInt.asIntN(64, u64.read(reader)),
+};
 /** A 64-bit time in milliseconds, which is exact as a number for 285,000 years. */
 export const milliseconds: Codec<number> = {
   write: (value, parts) => writeUnsigned(value, 8, parts),
@@ -147,11 +151,24 @@ export function defineList<T>(item: Codec<T>): Codec<T[]> {
   };
 }
 
-/** The fields in the order of `fields`. */
-export function defineStruct<F extends Fields>(fields: F): Codec<Struct<F>> {
+/** Throws unless `value` is an object with no other keys than `names`, since a misspelled key would be ignored. */
+export function requireKnownKeys(value: unknown, names: readonly string[], noun: "field" | "option"): void {
+  const describeExpected = (): string => (names.length > 0 ? `the ${noun}s ${names.join(", ")}` : `no ${noun}s`);
+  if (Object.prototype.toString.call(value) !== "[object Object]") {
+    throw new RangeError(`expected an object with ${describeExpected()}, got ${value === null ? null : typeof value}`);
+  }
+  for (const key of Object.keys(value as object)) {
+    if (!names.includes(key)) throw new RangeError(`unknown ${noun} ${key}; expected ${describeExpected()}`);
+  }
+}
+
+/** The fields in the order of `fields`. A value may also have `unencodedNames`. */
+export function defineStruct<F extends Fields>(fields: F, unencodedNames: string[] = []): Codec<Struct<F>> {
   const entries = Object.entries(fields);
+  const names = [...unencodedNames, ...Object.keys(fields)];
   return {
     write(value, parts) {
+      requireKnownKeys(value, names, "field");
       for (const [name, codec] of entries) {
         try {
           codec.write(value[name], parts);
@@ -171,7 +188,7 @@ export function defineStruct<F extends Fields>(fields: F): Codec<Struct<F>> {
 /** The index of `type` in `variants`, then that variant's fields. */
 export function defineUnion<V extends Record<string, Fields>>(variants: V): Codec<Union<V>> {
   const tag = defineEnum(Object.keys(variants));
-  const structs = new Map(Object.entries(variants).map(([type, fields]) => [type, defineStruct(fields)]));
+  const structs = new Map(Object.entries(variants).map(([type, fields]) => [type, defineStruct(fields, ["type"])]));
   return {
     write(value, parts) {
       const type = value.type as string;

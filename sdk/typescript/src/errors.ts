@@ -1,7 +1,7 @@
 /** Errors. Only `RejectedError` proves anything about a request. */
 
-import type { Outcome } from "./network.js";
 import type { SignedRequest } from "./signing.js";
+import type { Outcome } from "./views.js";
 
 /** `code` is stable. docs/gateway.md lists the gateway's codes, and docs/guide.md those of the SDK. */
 export class LedgerError extends Error {
@@ -15,20 +15,24 @@ export class LedgerError extends Error {
   }
 }
 
-/** A certificate shows that the request had no effect and never will. */
+/**
+ * The request had no effect and never will.
+ * `outcome` is the certificate. It is undefined only for the code `malformed`, which the SDK verifies itself.
+ */
 export class RejectedError extends LedgerError {
   constructor(
     code: string,
     detail: string,
     readonly request: SignedRequest,
-    readonly outcome: Outcome,
+    readonly outcome: Outcome | undefined,
   ) {
     super(code, detail);
   }
 }
 
 /**
- * The request may have been executed, or may be later. Submit `request` again; never sign a replacement.
+ * The request may have been executed, or may be later. Never sign a replacement under a new id.
+ * Submit `request` again unless `isFinal`, which means that no resend can resolve it.
  * `saved` is the certificate of its first hop, if one arrived.
  */
 export class UnresolvedError extends LedgerError {
@@ -36,6 +40,7 @@ export class UnresolvedError extends LedgerError {
     cause: LedgerError,
     readonly request: SignedRequest,
     public saved?: Outcome,
+    readonly isFinal = false,
   ) {
     super(cause.code, cause.detail, cause.retryAfterMs);
   }

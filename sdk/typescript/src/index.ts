@@ -2,7 +2,7 @@
 
 export * from "./errors.js";
 export * from "./ledger.js";
-export { Network, type Outcome } from "./network.js";
+export { Network } from "./network.js";
 export type * from "./operations.js";
 export * from "./signing.js";
 export type { SubmitResult, WaitFor } from "./submission.js";

@@ -1,17 +1,34 @@
 /** The client of one gateway. */
 
+import { requireKnownKeys } from "./codec.js";
+import { type HeaderValues, parseEndpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
-import { computeNetworkId, Network, type Outcome } from "./network.js";
+import { computeNetworkId, Network } from "./network.js";
 import type { AccountId, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { resolveBatch, type SubmitResult, type WaitFor } from "./submission.js";
 import { Transport } from "./transport.js";
-import type { Account, ChangePage, Entry, Event, RequestRecord, Ticket } from "./views.js";
+import { describeMalformedOperation, describeUnusableId } from "./validity.js";
+import type { Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket } from "./views.js";
 
 const MAX_BATCH_SIZE = 1000;
 const MAX_CONCURRENT_BATCHES = 8;
 
 type Segments = (string | number)[];
+
+export interface ConnectOptions {
+  /** How long each call retries transient errors. */
+  timeoutMs?: number;
+  /** The gateway's token. The default is $MOJAVE_GATEWAY_TOKEN. */
+  token?: string;
+  /** Added to every call, for a proxy. */
+  headers?: HeaderValues;
+}
+
+export interface ChangeOptions {
+  limit?: number;
+  waitMs?: number;
+}
 
 export interface SignOptions {
   expiresAtMs?: number;
@@ -28,6 +45,11 @@ export interface PageOptions {
 
 function buildPath(segments: Segments): string {
   return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}
+
+function getPageSize(options: PageOptions, defaultSize: number): number {
+  requireKnownKeys(options, ["pageSize"], "option");
+  return options.pageSize ?? defaultSize;
 }
 
 export class Ledger {
@@ -47,17 +69,15 @@ export class Ledger {
    * `network` is a pinned genesis, or a pinned network id, whose genesis is then fetched and checked by its hash.
    * A wrong URL or network fails at once. Later calls retry transient errors for up to `timeoutMs`.
    */
-  static async connect(
-    url: string,
-    network: Network | Digest,
-    { timeoutMs = 60_000 }: { timeoutMs?: number } = {},
-  ): Promise<Ledger> {
-    const transport = new Transport(url);
-    const genesis = Buffer.from(
-      (await transport.callOnce<{ genesis: string }>("/v1/network", timeoutMs)).genesis,
-      "hex",
-    );
+  static async connect(url: string, network: Network | Digest, options: ConnectOptions = {}): Promise<Ledger> {
+    requireKnownKeys(options, ["timeoutMs", "token", "headers"], "option");
+    const { timeoutMs = 60_000, token = process.env.MOJAVE_GATEWAY_TOKEN ?? "", headers = {} } = options;
+    if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) {
+      throw new RangeError(`timeoutMs must be a positive number, got ${timeoutMs}`);
+    }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
+    const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
+    const genesis = await transport.fetchGenesis(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
@@ -65,14 +85,16 @@ export class Ledger {
     return new Ledger(transport, network instanceof Network ? network : new Network(genesis), timeoutMs);
   }
 
-  /** Signs under a new id, unless one is given. It makes no network call. */
-  sign(
-    signer: Signer,
-    operation: Operation,
-    { expiresAtMs, requestId = createRequestId() }: SignOptions = {},
-  ): SignedRequest {
+  /** Signs under a new id, unless one is given. It makes no network call. Invalid input throws `RangeError`. */
+  sign(signer: Signer, operation: Operation, options: SignOptions = {}): SignedRequest {
+    requireKnownKeys(options, ["expiresAtMs", "requestId"], "option");
+    const { expiresAtMs, requestId = createRequestId() } = options;
     const request = { sender: signer.account, request_id: requestId, expires_at_ms: expiresAtMs, operation };
-    return SignedRequest.sign(this.network.id, signer.key, request);
+    // Encoding checks the types that the other checks rely on.
+    const signed = SignedRequest.sign(this.network.id, signer.key, request);
+    const reason = describeMalformedOperation(operation) ?? describeUnusableId(requestId, this.network);
+    if (reason) throw new RangeError(reason);
+    return signed;
   }
 
   /** Returns a verified outcome, or throws `RejectedError` or `UnresolvedError`. */
@@ -86,10 +108,12 @@ export class Ledger {
    * Returns each request's outcome or error. The requests are executed in no particular order.
    * The timeout applies to each group of 1,000 from when it is first sent.
    */
-  async submitBatch(
-    requests: readonly SignedRequest[],
-    { waitFor = "settled" }: SubmitOptions = {},
-  ): Promise<SubmitResult[]> {
+  async submitBatch(requests: readonly SignedRequest[], options: SubmitOptions = {}): Promise<SubmitResult[]> {
+    requireKnownKeys(options, ["waitFor"], "option");
+    const { waitFor = "settled" } = options;
+    if (waitFor !== "saved" && waitFor !== "settled") {
+      throw new RangeError(`waitFor must be "saved" or "settled", got ${waitFor}`);
+    }
     const context = { transport: this.#transport, network: this.network, waitFor, timeoutMs: this.#timeoutMs };
     const groups: SubmitResult[][] = [];
     let nextIndex = 0;
@@ -142,22 +166,22 @@ export class Ledger {
     return this.#getOptional(["events", event.issuer, event.number]);
   }
 
-  listTickets(holder: AccountId, { pageSize = 100 }: PageOptions = {}): AsyncGenerator<Ticket> {
-    return this.#listItems(["accounts", holder, "tickets"], pageSize);
+  listTickets(holder: AccountId, options: PageOptions = {}): AsyncGenerator<Ticket> {
+    return this.#listItems(["accounts", holder, "tickets"], getPageSize(options, 100));
   }
 
-  listUnsoldSeats(event: EventId, { pageSize = 1000 }: PageOptions = {}): AsyncGenerator<number> {
-    return this.#listItems(["events", event.issuer, event.number, "unsold-seats"], pageSize);
+  listUnsoldSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<number> {
+    return this.#listItems(["events", event.issuer, event.number, "unsold-seats"], getPageSize(options, 1000));
   }
 
   /** Yields the account's indexed entries, newest first. */
-  listStatement(account: AccountId, { pageSize = 100 }: PageOptions = {}): AsyncGenerator<Entry> {
-    return this.#listItems(["accounts", account, "statement"], pageSize);
+  listStatement(account: AccountId, options: PageOptions = {}): AsyncGenerator<Entry> {
+    return this.#listItems(["accounts", account, "statement"], getPageSize(options, 100));
   }
 
   /** Yields the ticket's indexed entries, newest first. */
-  listTicketHistory({ event, seat }: TicketId, { pageSize = 100 }: PageOptions = {}): AsyncGenerator<Entry> {
-    return this.#listItems(["events", event.issuer, event.number, "seats", seat, "history"], pageSize);
+  listTicketHistory({ event, seat }: TicketId, options: PageOptions = {}): AsyncGenerator<Entry> {
+    return this.#listItems(["events", event.issuer, event.number, "seats", seat, "history"], getPageSize(options, 100));
   }
 
   /** Returns the cursor from which `readChanges` yields only entries that are not indexed yet. */
@@ -166,10 +190,9 @@ export class Ledger {
   }
 
   /** Returns the entries after `cursor`, or from the start. If there are none, it waits up to `waitMs`. */
-  readChanges(
-    cursor?: string | null,
-    { limit = 1000, waitMs = 0 }: { limit?: number; waitMs?: number } = {},
-  ): Promise<ChangePage> {
-    return this.#transport.getJson("/v1/changes", this.#timeoutMs + waitMs, { cursor, limit, wait_ms: waitMs });
+  async readChanges(cursor?: string | null, options: ChangeOptions = {}): Promise<ChangePage> {
+    requireKnownKeys(options, ["limit", "waitMs"], "option");
+    const { limit = 1000, waitMs = 0 } = options;
+    return this.#transport.getJson("/v1/changes", this.#timeoutMs, { cursor, limit, wait_ms: Math.ceil(waitMs) });
   }
 }

@@ -1,42 +1,25 @@
 /** A pinned network, and the verification of outcomes against its committees. */
 
 import { readFileSync } from "node:fs";
-import { type Decoded, decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
+import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
 import { buildSignedMessage, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
-import type { AccountId, Digest, RequestId } from "./operations.js";
-import type { Status } from "./views.js";
+import type { AccountId, Digest } from "./operations.js";
+import type { Outcome } from "./views.js";
 import * as wire from "./wire.js";
 
 const CERTIFICATE_CACHE_SIZE = 1024;
 const MAX_MERKLE_DEPTH = 32;
 
-type BlockHeader = Decoded<typeof wire.header>;
-
-/** A verified entry of a certified block. */
-export interface Outcome {
-  sender: AccountId;
-  request_id: RequestId;
-  digest: Digest;
-  status: Status;
-  rejection: wire.RejectCode | null;
-  seats: number[];
-  shard: number;
-  height: number;
-  ledger_time_ms: number;
-  /** In hexadecimal. It is what `mojave verify` reads. */
-  proof: string;
-}
-
 export function computeNetworkId(genesis: Uint8Array): Digest {
   return hashTagged("mojave/genesis:", genesis);
 }
 
-function hashHeader(header: BlockHeader): Digest {
-  return hashTagged("mojave/header:", encodeValue(wire.header, header));
+function hashHeader(header: wire.BlockHeader): Digest {
+  return hashTagged("mojave/header:", encodeValue(wire.blockHeader, header));
 }
 
-function computeMerkleRoot(leaf: Uint8Array, { index, siblings }: Decoded<typeof wire.merklePath>): Digest {
+function computeMerkleRoot(leaf: Uint8Array, { index, siblings }: wire.MerklePath): Digest {
   if (siblings.length > MAX_MERKLE_DEPTH || index >= 2 ** siblings.length) {
     throw new RangeError(`index ${index} does not fit a Merkle path of ${siblings.length} siblings`);
   }
@@ -69,19 +52,20 @@ export class Network {
   readonly registrar: AccountId;
   readonly feeAccount: AccountId;
   readonly feeBps: number;
-  readonly #genesis: Decoded<typeof wire.genesis>;
+  readonly recordRetentionMs: number;
+  readonly maxIdLeadMs: number;
+  readonly #genesis: wire.Genesis;
   /** By certificate, oldest first. */
-  readonly #certifiedHeaders = new Map<string, BlockHeader>();
+  readonly #certifiedHeaders = new Map<string, wire.BlockHeader>();
 
   constructor(genesis: Uint8Array) {
     this.id = computeNetworkId(genesis);
     this.#genesis = decodeValue(wire.genesis, viewBytes(genesis));
-    if (this.#genesis.format_version !== 1) {
-      throw new RangeError(`format_version must be 1, got ${this.#genesis.format_version}`);
-    }
     this.registrar = this.#genesis.registrar;
     this.feeAccount = this.#genesis.fee_account;
     this.feeBps = this.#genesis.parameters.fee_bps;
+    this.recordRetentionMs = Number(this.#genesis.parameters.record_retention_ms);
+    this.maxIdLeadMs = Number(this.#genesis.parameters.max_id_lead_ms);
   }
 
   /** Reads a genesis.json. */
@@ -90,10 +74,11 @@ export class Network {
     const wrapInteger = (token: string): string => (token.startsWith('"') ? token : `{"integer":"${token}"}`);
     const text = readFileSync(path, "utf8").replace(/"(?:[^"\\]|\\.)*"|\d+/g, wrapInteger);
     const genesis = JSON.parse(text, (_, value) => (value?.integer ? BigInt(value.integer) : value));
-    return new Network(encodeValue(wire.genesis, genesis));
+    if (genesis.format_version !== 1n) throw new RangeError(`format_version must be 1, got ${genesis.format_version}`);
+    return new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }));
   }
 
-  #verifyCertificate(text: string): BlockHeader {
+  #verifyCertificate(text: string): wire.BlockHeader {
     const { header, descendants, signers, signatures } = decodeValue(wire.certificate, parseHex(text));
     const committee = this.#genesis.committees[header.shard]?.validators;
     if (!committee) throw new RangeError(`shard ${header.shard} is not in genesis`);
@@ -147,7 +132,7 @@ export class Network {
         request_id,
         digest,
         status: status.type,
-        rejection: status.type === "rejected" ? status.code : null,
+        rejection: status.type === "rejected" ? status.value : null,
         seats,
         shard: header.shard,
         height: Number(header.height),

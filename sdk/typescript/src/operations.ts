@@ -1,15 +1,36 @@
+// Generated from the Rust types by `cargo run --release -p mojave-sdk-codegen`. Do not edit.
 /** What a request can do. Fields have the names that the HTTP API and docs/requests.md use. */
 
-/** 32 hexadecimal digits. */
-export type AccountId = string;
-/** A UUIDv7 as 32 hexadecimal digits. */
-export type RequestId = string;
-/** 64 hexadecimal digits. */
-export type PublicKey = string;
-/** 64 hexadecimal digits. */
-export type Digest = string;
-/** Minor units of the currency. */
+export const MAX_SEATS_PER_PURCHASE = 8;
+
+export type AccountId = string; // 32 hexadecimal digits
+
+/** A UUIDv7. The ledger interprets only its first 48 bits, a time in milliseconds since the Unix epoch. */
+export type RequestId = string; // 32 hexadecimal digits
+
+export type PublicKey = string; // 64 hexadecimal digits
+
+/** Minor units of the currency. The supply is at most `i64::MAX`. */
 export type Amount = bigint;
+
+/** Conditions fixed at issue. They travel with the ticket. */
+export interface TicketTerms {
+  /** The primary price, and the refund after a cancellation. */
+  face_price: Amount;
+  /** The issuer's share of each resale, in basis points, rounded down. */
+  royalty_bps: number;
+  /** The highest listing price. */
+  resale_cap: Amount;
+}
+
+/** `seat_count` consecutive seats from `first_seat`. */
+export interface SeatRange {
+  first_seat: number;
+  seat_count: number;
+  terms: TicketTerms;
+  /** The ledger time from which the primary sale is open. */
+  opens_at_ms: number;
+}
 
 export interface EventId {
   issuer: AccountId;
@@ -21,42 +42,40 @@ export interface TicketId {
   seat: number;
 }
 
-export interface TicketTerms {
-  face_price: Amount;
-  /** The issuer's share of a resale, in basis points. */
-  royalty_bps: number;
-  resale_cap: Amount;
-}
-
-export interface SeatRange {
-  first_seat: number;
-  seat_count: number;
-  terms: TicketTerms;
-  opens_at_ms: number;
-}
-
-/** 1 to 8 distinct seats in ascending order, or in a primary sale, the 1 to 8 lowest unsold seats. */
-export type SeatChoice = { type: "named"; numbers: number[] } | { type: "any"; count: number };
+export type SeatChoice =
+  /** Distinct seats in ascending order. */
+  | { type: "named"; numbers: Array<number> }
+  /** This many of the issuer's lowest unsold seats whose sale is open. Primary sale only. */
+  | { type: "any"; count: number };
 
 export type Operation =
+  /** Only the registrar may send it. */
   | { type: "open_account"; account: AccountId; key: PublicKey; recovery_key?: PublicKey | null }
   | { type: "transfer"; to: AccountId; amount: Amount }
+  /** The sender is the issuer. */
   | { type: "issue_tickets"; event_number: number; range: SeatRange }
   | { type: "list_ticket"; ticket: TicketId; price: Amount }
   | { type: "cancel_listing"; ticket: TicketId }
+  /** Debits `max_total`; the change returns with the tickets. */
   | { type: "purchase"; seller: AccountId; event: EventId; seats: SeatChoice; max_total: Amount }
   | { type: "transfer_ticket"; ticket: TicketId; to: AccountId }
   | { type: "redeem_ticket"; ticket: TicketId }
+  /** The sender is the issuer. */
   | { type: "cancel_event"; event_number: number }
   | { type: "refund_ticket"; ticket: TicketId }
+  /** Replaces the key. `recovery_key` replaces the recovery key if present. */
   | { type: "rotate_key"; key: PublicKey; recovery_key?: PublicKey | null }
   | { type: "freeze_account" }
   | { type: "unfreeze_account" };
 
-/** The signed body. The ledger executes at most one body per `sender` and `request_id`. */
+/** The body of a request. */
 export interface Request {
   sender: AccountId;
   request_id: RequestId;
+  /** A request first executed at a later ledger time is rejected as `expired`. */
   expires_at_ms?: number | null;
   operation: Operation;
 }
+
+/** A 256-bit hash. */
+export type Digest = string; // 64 hexadecimal digits

@@ -3,7 +3,7 @@
 import { createPrivateKey, createPublicKey, type KeyObject, randomBytes, randomUUID, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { decodeValue, encodeValue, viewBytes } from "./codec.js";
-import { buildSignedMessage, hashTagged } from "./crypto.js";
+import { buildSignedMessage, hashTagged, verifySignature } from "./crypto.js";
 import type { AccountId, Digest, PublicKey, Request, RequestId } from "./operations.js";
 import * as wire from "./wire.js";
 
@@ -81,6 +81,17 @@ export class SignedRequest {
 
   decodeBody(): Request {
     return decodeValue(wire.signedRequest, viewBytes(this.data)).request;
+  }
+
+  /** Returns whether `data` decodes, and its own public key signed it for `networkId`. */
+  hasValidSignature(networkId: Digest): boolean {
+    try {
+      const { public_key, signature } = decodeValue(wire.signedRequest, viewBytes(this.data));
+      const message = buildSignedMessage("mojave/request", networkId, this.digest);
+      return verifySignature(public_key, message, Buffer.from(signature, "hex"));
+    } catch {
+      return false;
+    }
   }
 }
 

@@ -2,16 +2,15 @@
 
 import { viewBytes } from "./codec.js";
 import { LedgerError, RejectedError, UnresolvedError } from "./errors.js";
-import type { Network, Outcome } from "./network.js";
+import type { Network } from "./network.js";
+import { RetryTimer, TRANSIENT_CODES } from "./retry.js";
 import type { SignedRequest } from "./signing.js";
-import { convertError, type ErrorJson, RetryTimer, TRANSIENT_CODES, type Transport } from "./transport.js";
+import { convertError, type ErrorJson, type Transport } from "./transport.js";
+import { interpretRefusal } from "./validity.js";
+import type { Outcome } from "./views.js";
 
 export type WaitFor = "saved" | "settled";
 export type SubmitResult = Outcome | RejectedError | UnresolvedError;
-
-/** How long the gateway waits in one attempt, and how much longer its response may take. */
-const ATTEMPT_TIMEOUT_MS = 10_000;
-const RESPONSE_MARGIN_MS = 2000;
 
 interface BatchJson {
   results: { outcome?: { certificate_index: number; proven_entry: string }; error?: ErrorJson }[];
@@ -25,7 +24,7 @@ export interface SubmissionContext {
   timeoutMs: number;
 }
 
-/** Throws if the result proves nothing. */
+/** Throws if the result is invalid. */
 function interpretResult(
   context: SubmissionContext,
   request: SignedRequest,
@@ -34,7 +33,8 @@ function interpretResult(
 ): SubmitResult {
   const result = response.results[index];
   const error = result?.error && convertError(result.error);
-  if (!result?.outcome) throw error ?? new LedgerError("invalid_response", "the result is empty");
+  if (error && !result.outcome) return interpretRefusal(context.network, request, error);
+  if (!result?.outcome) throw new LedgerError("invalid_response", "the result is empty");
   const certificate = response.certificates[result.outcome.certificate_index] ?? "";
   const outcome = context.network.verifyEntry(certificate, result.outcome.proven_entry);
   if (outcome.sender !== request.sender || outcome.request_id !== request.requestId) {
@@ -48,11 +48,8 @@ function interpretResult(
     return new RejectedError(outcome.rejection, detail, request, outcome);
   }
   if (outcome.status === "settled" || context.waitFor === "saved") return outcome;
-  return new UnresolvedError(
-    error ?? new LedgerError("timeout", "the request is saved but not settled"),
-    request,
-    outcome,
-  );
+  const cause = error ?? new LedgerError("timeout", "the request is saved, not settled");
+  return interpretRefusal(context.network, request, cause, outcome);
 }
 
 function markUnresolved(error: unknown, request: SignedRequest): UnresolvedError {
@@ -68,11 +65,11 @@ interface Slot {
   result?: SubmitResult;
 }
 
-async function sendAttempt(context: SubmissionContext, slots: Slot[], timeoutMs: number): Promise<void> {
+async function sendAttempt(context: SubmissionContext, slots: Slot[], timer: RetryTimer): Promise<void> {
   const requests = slots.map((slot) => viewBytes(slot.request.data).toString("hex"));
-  const body = { requests, wait_for: context.waitFor, timeout_ms: timeoutMs };
+  const body = { requests, wait_for: context.waitFor, timeout_ms: timer.getGatewayTimeoutMs() };
   const [call] = await Promise.allSettled([
-    context.transport.callOnce<BatchJson>("/v1/batches", timeoutMs + RESPONSE_MARGIN_MS, body),
+    context.transport.callOnce<BatchJson>("/v1/batches", timer.getResponseTimeoutMs(), body),
   ]);
   slots.forEach((slot, index) => {
     const previous = slot.result;
@@ -94,7 +91,7 @@ export async function resolveBatch(context: SubmissionContext, requests: SignedR
     result instanceof UnresolvedError && TRANSIENT_CODES.has(result.code) ? result.retryAfterMs : -1;
   let pending = slots;
   do {
-    await sendAttempt(context, pending, Math.min(timer.getRemainingMs(), ATTEMPT_TIMEOUT_MS));
+    await sendAttempt(context, pending, timer);
     pending = pending.filter((slot) => getRetryDelayMs(slot) >= 0);
   } while (pending.length > 0 && (await timer.waitForRetry(Math.max(...pending.map(getRetryDelayMs)))));
   return slots.flatMap((slot) => slot.result ?? []);

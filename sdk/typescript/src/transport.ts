@@ -1,13 +1,11 @@
-/** HTTP calls to a gateway, and the policy for retrying them. */
+/** HTTP calls to a gateway, and the check that each response belongs to its call. */
 
-import { setTimeout as sleep } from "node:timers/promises";
+import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
+import type { Digest } from "./operations.js";
+import { RetryTimer, TRANSIENT_CODES } from "./retry.js";
 
-/** Other errors need the caller's attention, even those that are not final. */
-export const TRANSIENT_CODES = new Set(["timeout", "overloaded", "unavailable", "internal", "unreachable"]);
 const AMOUNT_FIELDS = new Set(["balance", "balance_change", "face_price", "resale_cap", "price"]);
-const FIRST_BACKOFF_MS = 50;
-const MAX_BACKOFF_MS = 2000;
 /** Node.js fires a longer timer at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
@@ -19,87 +17,111 @@ export interface ErrorJson {
   retry_after_ms?: number;
 }
 
-export function convertError(error: ErrorJson): LedgerError {
-  return new LedgerError(error.code, error.message, Number(error.retry_after_ms) || 0);
+interface ResponseJson {
+  subject?: { network_id?: Digest; target?: string };
+  error?: ErrorJson;
+}
+
+export function convertError(error: ErrorJson | undefined): LedgerError {
+  if (typeof error?.code !== "string") return new LedgerError("invalid_response", "the error has no code");
+  return new LedgerError(error.code, error.message, Math.max(Number(error.retry_after_ms) || 0, 0));
+}
+
+/** Classifies a response that is not the gateway's by its status alone, whatever its body claims. */
+function convertProxyResponse({ status, headers }: Response): LedgerError {
+  const finalCode = [401, 403, 407].includes(status) ? "unauthorized" : "invalid_response";
+  return convertError({
+    code: status === 408 || status === 429 || status >= 500 ? "unavailable" : finalCode,
+    message: `HTTP status ${status} without a gateway's JSON`,
+    retry_after_ms: 1000 * Number(headers.get("retry-after")),
+  });
 }
 
 function reviveAmount(name: string, value: unknown): unknown {
   return typeof value === "string" && AMOUNT_FIELDS.has(name) ? BigInt(value) : value;
 }
 
-/** Exponential backoff with jitter, up to a deadline. */
-export class RetryTimer {
-  readonly #deadline: number;
-  #backoffMs = FIRST_BACKOFF_MS;
-
-  constructor(timeoutMs: number) {
-    this.#deadline = performance.now() + timeoutMs;
+function parseObject(text: string, hasAmounts: boolean): ResponseJson | null {
+  try {
+    // A reviver makes parsing several times slower.
+    const document = JSON.parse(text, hasAmounts ? reviveAmount : undefined);
+    return typeof document === "object" ? document : null;
+  } catch {
+    return null;
   }
+}
 
-  getRemainingMs(): number {
-    return Math.max(Math.floor(this.#deadline - performance.now()), 1);
-  }
-
-  /** Sleeps, or returns false if the deadline would pass first. */
-  async waitForRetry(retryAfterMs: number): Promise<boolean> {
-    const delayMs = retryAfterMs + this.#backoffMs * Math.random();
-    this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
-    if (delayMs >= this.#deadline - performance.now()) return false;
-    await sleep(delayMs);
-    return true;
+async function repeatCall<T>(timer: RetryTimer, retriedCodes: Set<string>, call: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await call();
+    } catch (error) {
+      const isRetried = error instanceof LedgerError && retriedCodes.has(error.code);
+      if (!isRetried || !(await timer.waitForRetry(error.retryAfterMs))) throw error;
+    }
   }
 }
 
 export class Transport {
-  readonly #url: string;
+  readonly #endpoint: Endpoint;
+  readonly #networkId: Digest;
 
-  constructor(url: string) {
-    this.#url = url.replace(/\/+$/, "");
+  constructor(endpoint: Endpoint, networkId: Digest) {
+    this.#endpoint = endpoint;
+    this.#networkId = networkId;
   }
 
-  /** Sends a POST if there is a `body`, and otherwise a GET. */
-  async callOnce<T>(path: string, timeoutMs: number, body?: object): Promise<T> {
-    const options = body && {
-      method: "POST",
-      headers: { "content-type": "application/json" },
-      body: JSON.stringify(body),
-    };
-    let response: Response;
-    let text: string;
+  async #fetchText(target: string, timeoutMs: number, body?: object): Promise<[Response, string]> {
+    const { url, headers } = this.#endpoint;
+    const signal = AbortSignal.timeout(Math.min(Math.ceil(timeoutMs), MAX_TIMER_MS));
+    const options = body
+      ? { method: "POST", headers: { ...headers, "content-type": "application/json" }, body: JSON.stringify(body) }
+      : { headers };
     try {
-      response = await fetch(this.#url + path, {
-        ...options,
-        signal: AbortSignal.timeout(Math.min(timeoutMs, MAX_TIMER_MS)),
-      });
-      text = await response.text();
+      // Following a redirect would send the headers to another server.
+      const response = await fetch(url + target, { ...options, signal, redirect: "manual" });
+      return [response, await response.text()];
     } catch (error) {
-      throw new LedgerError("unreachable", `${this.#url} did not answer: ${(error as Error).cause ?? error}`);
+      throw new LedgerError("unreachable", `${url} did not answer: ${(error as Error).cause ?? error}`);
     }
-    let error: LedgerError;
-    try {
-      // A batch result has no amounts, and a reviver makes parsing several times slower.
-      const document = JSON.parse(text, body ? undefined : reviveAmount);
-      if (response.ok) return document;
-      error = convertError(document.error);
-    } catch {
-      // A proxy answers like this while the gateway restarts.
-      const code = response.status >= 500 || response.status === 429 ? "unavailable" : "invalid_response";
-      error = new LedgerError(code, `HTTP status ${response.status} without a gateway's JSON`);
-    }
-    throw error;
   }
 
+  /** Sends a POST if there is a `body`, and otherwise a GET. A result without `subject` needs another check. */
+  async callOnce<T>(target: string, timeoutMs: number, body?: object): Promise<T & ResponseJson> {
+    const [response, text] = await this.#fetchText(target, timeoutMs, body);
+    const document = parseObject(text, !body);
+    if (!document) throw convertProxyResponse(response);
+    const networkId = document.subject?.network_id;
+    if (networkId && networkId !== this.#networkId) {
+      throw new LedgerError("wrong_network", `the gateway serves network ${networkId}, expected ${this.#networkId}`);
+    }
+    if (networkId && document.subject?.target !== target) {
+      throw new LedgerError("invalid_response", `the response to ${target} belongs to another call`);
+    }
+    if (!response.ok) throw networkId ? convertError(document.error) : convertProxyResponse(response);
+    return document as T & ResponseJson;
+  }
+
+  /** Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once. */
+  async fetchGenesis(timeoutMs: number): Promise<Buffer> {
+    const { genesis } = await repeatCall(new RetryTimer(timeoutMs), new Set(["unavailable"]), () =>
+      this.callOnce<{ genesis?: unknown }>("/v1/network", timeoutMs),
+    );
+    if (typeof genesis === "string") return Buffer.from(genesis, "hex");
+    throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
+  }
+
+  /** Reads with retries. The result carries no proof, so it must name this network and this call. */
   async getJson<T>(path: string, timeoutMs: number, query: Query = {}): Promise<T> {
     const present = Object.entries(query).filter(([, value]) => value !== null && value !== undefined);
     const parameters = new URLSearchParams(present.map(([name, value]): [string, string] => [name, String(value)]));
-    const timer = new RetryTimer(timeoutMs);
-    for (;;) {
-      try {
-        return await this.callOnce(`${path}?${parameters}`, timer.getRemainingMs());
-      } catch (error) {
-        const isTransient = error instanceof LedgerError && TRANSIENT_CODES.has(error.code);
-        if (!isTransient || !(await timer.waitForRetry(error.retryAfterMs))) throw error;
-      }
-    }
+    const waitMs = Math.max(Number(query.wait_ms) || 0, 0);
+    const timer = new RetryTimer(timeoutMs + waitMs);
+    const { subject, ...result } = await repeatCall(timer, TRANSIENT_CODES, () => {
+      parameters.set("timeout_ms", String(timer.getGatewayTimeoutMs()));
+      return this.callOnce(`${path}?${parameters}`, timer.getResponseTimeoutMs() + waitMs);
+    });
+    if (subject?.network_id) return result as T;
+    throw new LedgerError("invalid_response", "the response has no subject; a gateway of 0.1.0 must be upgraded");
   }
 }

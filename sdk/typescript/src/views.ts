@@ -1,4 +1,4 @@
-/** What reads return. The gateway checks them against a quorum; they carry no proof. */
+/** What calls return. Only `Outcome` carries a proof; the gateway checks reads against a quorum. */
 
 import type {
   AccountId,
@@ -14,6 +14,21 @@ import type {
 import type { RejectCode } from "./wire.js";
 
 export type Status = "saved" | "settled" | "rejected";
+
+/** A verified entry of a certified block. */
+export interface Outcome {
+  sender: AccountId;
+  request_id: RequestId;
+  digest: Digest;
+  status: Status;
+  rejection: RejectCode | null;
+  seats: number[];
+  shard: number;
+  height: number;
+  ledger_time_ms: number;
+  /** In hexadecimal. It is what `mojave verify` reads. */
+  proof: string;
+}
 
 export interface Account {
   id: AccountId;

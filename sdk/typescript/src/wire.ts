@@ -1,115 +1,208 @@
-/** The layout of requests, genesis, certificates and entries (docs/wire-format.md). Order is significant. */
+// Generated from the Rust types by `cargo run --release -p mojave-sdk-codegen`. Do not edit.
+/** The layout of requests, genesis, certificates and entries (docs/wire-format.md). */
 
-import {
-  type Codec,
-  type Decoded,
-  defineEnum,
-  defineHex,
-  defineList,
-  defineOption,
-  defineStruct,
-  defineUnion,
-  flag,
-  milliseconds,
-  u8,
-  u16,
-  u32,
-  u64,
-  utf8String,
-} from "./codec.js";
-import type { Operation, Request } from "./operations.js";
+import * as codec from "./codec.js";
+import type * as operations from "./operations.js";
 
-const id = defineHex(16);
-const key = defineHex(32);
-const digest = defineHex(32);
-const signature = defineHex(64);
+export const accountId: codec.Codec<operations.AccountId> = codec.defineHex(16);
 
-const event = defineStruct({ issuer: id, number: u32 });
-const ticket = defineStruct({ event, seat: u32 });
-const terms = defineStruct({ face_price: u64, royalty_bps: u16, resale_cap: u64 });
-const range = defineStruct({ first_seat: u32, seat_count: u32, terms, opens_at_ms: milliseconds });
-const seatChoice = defineUnion({ named: { numbers: defineList(u32) }, any: { count: u8 } });
+export const requestId: codec.Codec<operations.RequestId> = codec.defineHex(16);
 
-const operation: Codec<Operation> = defineUnion({
-  open_account: { account: id, key, recovery_key: defineOption(key) },
-  transfer: { to: id, amount: u64 },
-  issue_tickets: { event_number: u32, range },
-  list_ticket: { ticket, price: u64 },
-  cancel_listing: { ticket },
-  purchase: { seller: id, event, seats: seatChoice, max_total: u64 },
-  transfer_ticket: { ticket, to: id },
-  redeem_ticket: { ticket },
-  cancel_event: { event_number: u32 },
-  refund_ticket: { ticket },
-  rotate_key: { key, recovery_key: defineOption(key) },
+export const publicKey: codec.Codec<operations.PublicKey> = codec.defineHex(32);
+
+export const amount: codec.Codec<operations.Amount> = codec.u64;
+
+export const ticketTerms: codec.Codec<operations.TicketTerms> = codec.defineStruct({
+  face_price: amount,
+  royalty_bps: codec.u16,
+  resale_cap: amount,
+});
+
+export const seatRange: codec.Codec<operations.SeatRange> = codec.defineStruct({
+  first_seat: codec.u32,
+  seat_count: codec.u32,
+  terms: ticketTerms,
+  opens_at_ms: codec.milliseconds,
+});
+
+export const eventId: codec.Codec<operations.EventId> = codec.defineStruct({
+  issuer: accountId,
+  number: codec.u32,
+});
+
+export const ticketId: codec.Codec<operations.TicketId> = codec.defineStruct({
+  event: eventId,
+  seat: codec.u32,
+});
+
+export const seatChoice: codec.Codec<operations.SeatChoice> = codec.defineUnion({
+  named: { numbers: codec.defineList(codec.u32) },
+  any: { count: codec.u8 },
+});
+
+export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
+  open_account: { account: accountId, key: publicKey, recovery_key: codec.defineOption(publicKey) },
+  transfer: { to: accountId, amount: amount },
+  issue_tickets: { event_number: codec.u32, range: seatRange },
+  list_ticket: { ticket: ticketId, price: amount },
+  cancel_listing: { ticket: ticketId },
+  purchase: { seller: accountId, event: eventId, seats: seatChoice, max_total: amount },
+  transfer_ticket: { ticket: ticketId, to: accountId },
+  redeem_ticket: { ticket: ticketId },
+  cancel_event: { event_number: codec.u32 },
+  refund_ticket: { ticket: ticketId },
+  rotate_key: { key: publicKey, recovery_key: codec.defineOption(publicKey) },
   freeze_account: {},
   unfreeze_account: {},
 });
 
-export const request: Codec<Request> = defineStruct({
-  sender: id,
-  request_id: id,
-  expires_at_ms: defineOption(milliseconds),
-  operation,
-});
-export const signedRequest = defineStruct({ request, public_key: key, signature });
-
-export const genesis = defineStruct({
-  format_version: u16,
-  name: utf8String,
-  is_test_network: flag,
-  created_at_ms: u64,
-  parameters: defineStruct({
-    record_retention_ms: u64,
-    max_id_lead_ms: u64,
-    fee_bps: u16,
-    snapshot_interval_ms: u64,
-    snapshot_interval_entries: u64,
-    max_channel_backlog_bytes: u64,
-    load_report_interval_ms: u64,
-    max_concurrent_moves: u32,
-    max_moving_bytes: u64,
-    move_cooldown_ms: u64,
-    staging_grace_ms: u64,
-  }),
-  committees: defineList(defineStruct({ validators: defineList(defineStruct({ public_key: key, coin_key: key })) })),
-  planner_key: key,
-  operator_key: key,
-  registrar: id,
-  fee_account: id,
-  accounts: defineList(defineStruct({ id, key, recovery_key: defineOption(key), balance: u64 })),
-  population: defineOption(
-    defineStruct({
-      seed: u64,
-      wallet_count: u32,
-      initial_balance: u64,
-      promoter_accounts: defineList(defineStruct({ bucket: u16, ticket_count: u32, extra_wallet_count: u32 })),
-    }),
-  ),
+export const request: codec.Codec<operations.Request> = codec.defineStruct({
+  sender: accountId,
+  request_id: requestId,
+  expires_at_ms: codec.defineOption(codec.milliseconds),
+  operation: operation,
 });
 
-const value = defineStruct({ money: u64, tickets: u64 });
-export const header = defineStruct({
-  shard: u16,
-  height: u64,
+export const digest: codec.Codec<operations.Digest> = codec.defineHex(32);
+
+export const signature = codec.defineHex(64);
+export type Signature = codec.Decoded<typeof signature>;
+
+export const signedRequest = codec.defineStruct({
+  request: request,
+  public_key: publicKey,
+  signature: signature,
+});
+export type SignedRequest = codec.Decoded<typeof signedRequest>;
+
+export const protocolVersion = codec.u16;
+export type ProtocolVersion = codec.Decoded<typeof protocolVersion>;
+
+export const parameters = codec.defineStruct({
+  record_retention_ms: codec.u64,
+  max_id_lead_ms: codec.u64,
+  fee_bps: codec.u16,
+  snapshot_interval_ms: codec.u64,
+  snapshot_interval_entries: codec.u64,
+  max_channel_backlog_bytes: codec.u64,
+  load_report_interval_ms: codec.u64,
+  max_concurrent_moves: codec.u32,
+  max_moving_bytes: codec.u64,
+  move_cooldown_ms: codec.u64,
+  staging_grace_ms: codec.u64,
+});
+export type Parameters = codec.Decoded<typeof parameters>;
+
+export const validatorInfo = codec.defineStruct({
+  public_key: publicKey,
+  coin_key: codec.defineHex(32),
+}, ["address"]);
+export type ValidatorInfo = codec.Decoded<typeof validatorInfo>;
+
+export const committee = codec.defineStruct({
+  validators: codec.defineList(validatorInfo),
+});
+export type Committee = codec.Decoded<typeof committee>;
+
+export const genesisAccount = codec.defineStruct({
+  id: accountId,
+  key: publicKey,
+  recovery_key: codec.defineOption(publicKey),
+  balance: amount,
+});
+export type GenesisAccount = codec.Decoded<typeof genesisAccount>;
+
+export const bucketId = codec.u16;
+export type BucketId = codec.Decoded<typeof bucketId>;
+
+export const promoterAccount = codec.defineStruct({
+  bucket: bucketId,
+  ticket_count: codec.u32,
+  extra_wallet_count: codec.u32,
+});
+export type PromoterAccount = codec.Decoded<typeof promoterAccount>;
+
+export const population = codec.defineStruct({
+  seed: codec.u64,
+  wallet_count: codec.u32,
+  initial_balance: amount,
+  promoter_accounts: codec.defineList(promoterAccount),
+});
+export type Population = codec.Decoded<typeof population>;
+
+export const genesis = codec.defineStruct({
+  protocol_version: protocolVersion,
+  name: codec.utf8String,
+  is_test_network: codec.flag,
+  created_at_ms: codec.u64,
+  parameters: parameters,
+  committees: codec.defineList(committee),
+  planner_key: publicKey,
+  operator_key: publicKey,
+  registrar: accountId,
+  fee_account: accountId,
+  accounts: codec.defineList(genesisAccount),
+  population: codec.defineOption(population),
+}, ["format_version"]);
+export type Genesis = codec.Decoded<typeof genesis>;
+
+export const shardId = codec.u16;
+export type ShardId = codec.Decoded<typeof shardId>;
+
+export const height = codec.u64;
+export type Height = codec.Decoded<typeof height>;
+
+export const epoch = codec.u64;
+export type Epoch = codec.Decoded<typeof epoch>;
+
+export const validatorSet = codec.u32;
+export type ValidatorSet = codec.Decoded<typeof validatorSet>;
+
+export const value = codec.defineStruct({
+  money: codec.u64,
+  tickets: codec.u64,
+});
+export type Value = codec.Decoded<typeof value>;
+
+export const totals = codec.defineStruct({
+  held: value,
+  parked: value,
+  sent: value,
+  received: value,
+  issued_tickets: codec.u64,
+});
+export type Totals = codec.Decoded<typeof totals>;
+
+export const blockHeader = codec.defineStruct({
+  shard: shardId,
+  height: height,
   parent: digest,
-  epoch: u64,
-  ledger_time_ms: u64,
-  eligible: u32,
+  epoch: epoch,
+  ledger_time_ms: codec.u64,
+  eligible: validatorSet,
   entries_root: digest,
   channels_root: digest,
   events_hash: digest,
   write_set_hash: digest,
-  totals: defineStruct({ held: value, parked: value, sent: value, received: value, issued_tickets: u64 }),
+  totals: totals,
 });
-export const certificate = defineStruct({
-  header,
-  descendants: defineList(header),
-  signers: u32,
-  signatures: defineList(signature),
-});
+export type BlockHeader = codec.Decoded<typeof blockHeader>;
 
-const code = defineEnum([
+export const certificate = codec.defineStruct({
+  header: blockHeader,
+  descendants: codec.defineList(blockHeader),
+  signers: validatorSet,
+  signatures: codec.defineList(signature),
+});
+export type Certificate = codec.Decoded<typeof certificate>;
+
+export const seat = codec.defineStruct({
+  number: codec.u32,
+  terms: ticketTerms,
+});
+export type Seat = codec.Decoded<typeof seat>;
+
+export const rejectCode = codec.defineEnum([
   "expired",
   "account_frozen",
   "not_authorized",
@@ -132,36 +225,52 @@ const code = defineEnum([
   "issuer_cannot_pay",
   "route_congested",
 ]);
-export type RejectCode = Decoded<typeof code>;
+export type RejectCode = codec.Decoded<typeof rejectCode>;
 
-const seat = defineStruct({ number: u32, terms });
-const receipt = defineUnion({
-  open: { key, recovery_key: defineOption(key) },
-  credit: { amount: u64 },
-  ticket: { event, seat },
-  order: { event, seats: seatChoice, payment: u64 },
-  delivery: { event, seats: defineList(seat), change: u64 },
-  refund_claim: { event, seat },
-  refund: { amount: u64 },
-  return: { amount: u64, code },
-  return_ticket: { event, seat, code },
-  royalty: { amount: u64 },
-  fee: { amount: u64 },
+export const receiptBody = codec.defineUnion({
+  open: { key: publicKey, recovery_key: codec.defineOption(publicKey) },
+  credit: { amount: amount },
+  ticket: { event: eventId, seat: seat },
+  order: { event: eventId, seats: seatChoice, payment: amount },
+  delivery: { event: eventId, seats: codec.defineList(seat), change: amount },
+  refund_claim: { event: eventId, seat: seat },
+  refund: { amount: amount },
+  return: { amount: amount, code: rejectCode },
+  return_ticket: { event: eventId, seat: seat, code: rejectCode },
+  royalty: { amount: amount },
+  fee: { amount: amount },
 });
+export type ReceiptBody = codec.Decoded<typeof receiptBody>;
 
-export const entry = defineStruct({
-  sender: id,
-  request_id: id,
-  digest,
-  account: id,
-  step: defineUnion({
-    request: { expires_at_ms: defineOption(u64), operation },
-    receipt: { body: receipt },
-    replay: {},
-  }),
-  status: defineUnion({ saved: {}, settled: {}, rejected: { code } }),
-  balance_change_bits: u64,
-  balance: u64,
-  seats: defineList(u32),
+export const step = codec.defineUnion({
+  request: { expires_at_ms: codec.defineOption(codec.u64), operation: operation },
+  receipt: { value: receiptBody },
+  replay: {},
 });
-export const merklePath = defineStruct({ index: u32, siblings: defineList(digest) });
+export type Step = codec.Decoded<typeof step>;
+
+export const status = codec.defineUnion({
+  saved: {},
+  settled: {},
+  rejected: { value: rejectCode },
+});
+export type Status = codec.Decoded<typeof status>;
+
+export const entry = codec.defineStruct({
+  sender: accountId,
+  request_id: requestId,
+  digest: digest,
+  account: accountId,
+  step: step,
+  status: status,
+  balance_change: codec.i64,
+  balance: amount,
+  seats: codec.defineList(codec.u32),
+});
+export type Entry = codec.Decoded<typeof entry>;
+
+export const merklePath = codec.defineStruct({
+  index: codec.u32,
+  siblings: codec.defineList(digest),
+});
+export type MerklePath = codec.Decoded<typeof merklePath>;

@@ -1,11 +1,9 @@
 // Resending and distrust, against a scripted gateway.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:http";
-import { json } from "node:stream/consumers";
 import { test } from "node:test";
-import { Ledger, SignedRequest } from "mojave-ledger";
+import { createRequestId, Ledger, SignedRequest } from "mojave-ledger";
+import { buildError, startGateway } from "./mock-gateway.js";
 import { network, other, signer, vectors } from "./vectors.js";
 
 const transferHex = vectors.requests[1].signed;
@@ -15,24 +13,6 @@ const [transfer, otherRequest] = [1, 2].map(
 const [saved, settled, rejected] = vectors.entries.map(({ proven_entry }) => ({
   outcome: { certificate_index: 0, proven_entry },
 }));
-const buildError = (code) => ({ error: { code, message: "scripted", retry_after_ms: 1 } });
-
-/** A step is a list of results, an HTTP status, or null to close the connection. The last step repeats. */
-async function startGateway(context, script, options) {
-  const received = [];
-  const server = createServer(async (request, response) => {
-    if (request.method === "GET") return response.end(JSON.stringify({ genesis: vectors.genesis }));
-    received.push((await json(request)).requests);
-    const step = script.length > 1 ? script.shift() : script[0];
-    if (step === null) return response.destroy();
-    if (typeof step === "number") return response.writeHead(step).end("proxy error");
-    response.end(JSON.stringify({ results: step, certificates: [vectors.certificate] }));
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  const url = `http://127.0.0.1:${server.address().port}`;
-  return { url, received, ledger: await Ledger.connect(url, network.id, options) };
-}
 
 test("same bytes are resent until settled", async (context) => {
   const { ledger, received } = await startGateway(context, [null, 502, [buildError("overloaded")], [saved], [settled]]);
@@ -88,4 +68,73 @@ test("proof of another body is an id conflict", async (context) => {
 test("gateway of another network is refused", async (context) => {
   const { url } = await startGateway(context, []);
   await assert.rejects(Ledger.connect(url, "00".repeat(32)), { code: "wrong_network" });
+});
+
+const freeze = { type: "freeze_account" };
+const uuid4 = "9b1deb4d3b7d4bad9bdd2b0d7b3dcb6d";
+
+/** Signs what `Ledger.sign` refuses, as release 0.1.0 did. */
+function signUnchecked(operation, request_id = createRequestId(), networkId = network.id) {
+  return SignedRequest.sign(networkId, signer.key, { sender: signer.account, request_id, operation });
+}
+
+test("malformed seats are refused at signing and rejected if stored", async (context) => {
+  const { ledger } = await startGateway(context, [[buildError("malformed")]]);
+  const named = [[3, 2], [2, 2], [], [0, 1, 2, 3, 4, 5, 6, 7, 8]].map((numbers) => ({ type: "named", numbers }));
+  for (const seats of [...named, { type: "any", count: 0 }, { type: "any", count: 9 }]) {
+    const purchase = { type: "purchase", seller: other, event: { issuer: other, number: 1 }, seats, max_total: 1n };
+    assert.throws(() => ledger.sign(signer, purchase), /seats: .* must be 1 to 8/);
+    await assert.rejects(ledger.submit(signUnchecked(purchase)), { name: "RejectedError", code: "malformed" });
+  }
+});
+
+test("id is signed only if it is a UUIDv7 or starts with a current time", async (context) => {
+  const { ledger } = await startGateway(context, []);
+  for (const requestId of [uuid4, "00000000000040008000000000000000"]) {
+    assert.throws(() => ledger.sign(signer, freeze, { requestId }), /requestId must be a UUIDv7/);
+  }
+  const requestId = createRequestId().slice(0, 12).padEnd(32, "0");
+  assert.equal(ledger.sign(signer, freeze, { requestId }).requestId, requestId);
+});
+
+test("refusal is final only if the request confirms it", async (context) => {
+  for (const [code, request] of [
+    ["expired", SignedRequest.sign(network.id, signer.key, { ...transfer.decodeBody(), expires_at_ms: 1 })],
+    ["id_in_future", signUnchecked(freeze, uuid4)],
+    ["outcome_unknown", signUnchecked(freeze, "00".repeat(16))],
+    ["bad_signature", signUnchecked(freeze, createRequestId(), "00".repeat(32))],
+    ["malformed", new SignedRequest(transfer.data.subarray(0, -1))],
+  ]) {
+    const { ledger } = await startGateway(context, [[buildError(code), buildError(code)]]);
+    const results = await ledger.submitBatch([request, ledger.sign(signer, freeze)]);
+    assert.deepEqual(
+      results.map((result) => `${result.code} ${result.isFinal}`),
+      [`${code} true`, `${code} false`],
+    );
+  }
+});
+
+test("unknown fields and options are named", async (context) => {
+  const { ledger, url } = await startGateway(context, []);
+  const key = signer.key.publicKey;
+  const ticket = { event: { issuer: other, number: 1 }, seat: 1 };
+  for (const [call, expected] of [
+    [() => ledger.sign(signer, freeze, { expires_at_ms: 1 }), /unknown option expires_at_ms; .*expiresAtMs/],
+    [() => ledger.sign(signer, freeze, 1), /expected an object with the options expiresAtMs, requestId, got number/],
+    [() => ledger.sign(signer, { ...freeze, expires_at_ms: 1 }), /operation: unknown field expires_at_ms/],
+    [() => ledger.sign(signer, { type: "open_account", account: other, key, recoveryKey: key }), /field recoveryKey/],
+    [() => ledger.sign(signer, { type: "redeem_ticket", ticket: { ...ticket, row: 2 } }), /ticket: unknown field row/],
+    [() => SignedRequest.sign(network.id, signer.key, { ...transfer.decodeBody(), expiresAtMs: 1 }), /expiresAtMs/],
+    [() => ledger.submit(transfer, { wait_for: "saved" }), /unknown option wait_for/],
+    [() => ledger.submit(transfer, { waitFor: "save" }), /waitFor must be "saved" or "settled", got save/],
+    [() => ledger.listTickets(other, { limit: 1 }), /unknown option limit/],
+    [() => ledger.listUnsoldSeats(ticket.event, { limit: 1 }), /unknown option limit/],
+    [() => ledger.listStatement(other, { limit: 1 }), /unknown option limit/],
+    [() => ledger.listTicketHistory(ticket, { limit: 1 }), /unknown option limit/],
+    [() => ledger.readChanges(null, { account: other }), /unknown option account/],
+    [() => Ledger.connect(url, network, { timeout: 5 }), /unknown option timeout/],
+    [() => Ledger.connect(url, network, { timeoutMs: Number.NaN }), /timeoutMs must be a positive number/],
+  ]) {
+    await assert.rejects(async () => call(), expected);
+  }
 });

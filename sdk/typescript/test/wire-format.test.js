@@ -16,6 +16,11 @@ test("genesis file and bytes give the network id", (context) => {
   assert.deepEqual([network.id, network.feeBps], [vectors.network_id, 250]);
 });
 
+test("genesis file without a protocol version keeps its id", () => {
+  const path = new URL("../../../crates/indexer/tests/v1/genesis.json", import.meta.url);
+  assert.equal(Network.load(path).id, "8f6516730eff2a12839b7a4718ad86a012fbacf668e5bb3f4b69ef92c6283f4f");
+});
+
 test("signed bytes match", () => {
   assert.equal(operations.length, vectors.requests.length);
   assert.equal(formatHex(signer.key.exportSeed()), vectors.seed);

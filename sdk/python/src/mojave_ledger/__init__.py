@@ -4,7 +4,7 @@ from ._submission import SubmitResult, WaitFor
 from ._wire import RejectCode
 from .errors import LedgerError, RejectedError, UnresolvedError
 from .ledger import Ledger
-from .network import Network, Outcome
+from .network import Network
 from .operations import (
     AccountId,
     Amount,
@@ -34,7 +34,7 @@ from .operations import (
     UnfreezeAccount,
 )
 from .signing import SecretKey, SignedRequest, Signer, create_account_id, create_request_id
-from .views import Account, ChangePage, Entry, Event, RequestRecord, Status, Ticket
+from .views import Account, ChangePage, Entry, Event, Outcome, RequestRecord, Status, Ticket
 
 __all__ = [
     "Account",

@@ -3,17 +3,16 @@
 from collections.abc import Sequence
 from typing import Any, Literal
 
-from ._transport import TRANSIENT_CODES, RetryTimer, Transport, convert_error
+from ._retry import TRANSIENT_CODES, RetryTimer
+from ._transport import Transport, convert_error
+from ._validity import interpret_refusal
 from .errors import LedgerError, RejectedError, UnresolvedError
-from .network import Network, Outcome
+from .network import Network
 from .signing import SignedRequest
+from .views import Outcome
 
 WaitFor = Literal["saved", "settled"]
 SubmitResult = Outcome | RejectedError | UnresolvedError
-
-# How long the gateway waits in one attempt, and how much longer its response may take.
-_ATTEMPT_TIMEOUT_S = 10.0
-_RESPONSE_MARGIN_S = 2.0
 
 
 def _interpret_result(
@@ -21,7 +20,7 @@ def _interpret_result(
 ) -> SubmitResult:
     error = convert_error(result["error"]) if "error" in result else None
     if "outcome" not in result:
-        return UnresolvedError(error or LedgerError("invalid_response", "the result is empty"), request)
+        return interpret_refusal(network, request, error or LedgerError("invalid_response", "the result is empty"))
     certificate = certificates[result["outcome"]["certificate_index"]]
     try:
         outcome = network.verify_entry(certificate, bytes.fromhex(result["outcome"]["proven_entry"]))
@@ -36,19 +35,22 @@ def _interpret_result(
         return RejectedError(outcome.rejection, message, request, outcome)
     if outcome.status == "settled" or wait_for == "saved":
         return outcome
-    return UnresolvedError(error or LedgerError("timeout", "the request is saved but not settled"), request, outcome)
+    refusal = interpret_refusal(network, request, error or LedgerError("timeout", "the request is saved, not settled"))
+    if isinstance(refusal, UnresolvedError):
+        refusal.saved = outcome
+    return refusal
 
 
 def _send_attempt(
-    transport: Transport, network: Network, requests: list[SignedRequest], wait_for: WaitFor, timeout_s: float
+    transport: Transport, network: Network, requests: list[SignedRequest], wait_for: WaitFor, timer: RetryTimer
 ) -> list[SubmitResult]:
     body = {
         "requests": [request.data.hex() for request in requests],
         "wait_for": wait_for,
-        "timeout_ms": max(int(timeout_s * 1000), 1),
+        "timeout_ms": timer.get_gateway_timeout_ms(),
     }
     try:
-        response = transport.call_once("/v1/batches", timeout_s + _RESPONSE_MARGIN_S, body=body)
+        response = transport.call_once("/v1/batches", timer.get_response_timeout_s(), body)
         certificates = [bytes.fromhex(text) for text in response["certificates"]]
         pairs = zip(requests, response["results"], strict=True)
         return [_interpret_result(network, request, wait_for, result, certificates) for request, result in pairs]
@@ -62,12 +64,13 @@ def _send_attempt(
 def resolve_batch(
     transport: Transport, network: Network, requests: Sequence[SignedRequest], wait_for: WaitFor, timeout_s: float
 ) -> list[SubmitResult]:
+    if wait_for not in ("saved", "settled"):
+        raise ValueError(f"wait_for must be 'saved' or 'settled', got {wait_for!r}")
     timer = RetryTimer(timeout_s)
     results: dict[int, SubmitResult] = {}
     pending_indexes = list(range(len(requests)))
     while True:
-        attempt_timeout_s = min(timer.get_remaining_s(), _ATTEMPT_TIMEOUT_S)
-        attempt = _send_attempt(transport, network, [requests[i] for i in pending_indexes], wait_for, attempt_timeout_s)
+        attempt = _send_attempt(transport, network, [requests[i] for i in pending_indexes], wait_for, timer)
         retry_delays_ms = {}
         for index, result in zip(pending_indexes, attempt, strict=True):
             previous, results[index] = results.get(index), result

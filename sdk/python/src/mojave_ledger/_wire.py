@@ -1,28 +1,195 @@
+# Generated from the Rust types by `cargo run --release -p mojave-sdk-codegen`. Do not edit.
 """The layout of genesis, certificates and entries (docs/wire-format.md)."""
 
 from dataclasses import dataclass
 from typing import Annotated, Literal
 
-from ._codec import build_hex_codec, build_integer_codec
-from .operations import (
-    U16,
-    U32,
-    U64,
-    AccountId,
-    Amount,
-    AnySeats,
-    Digest,
-    EventId,
-    NamedSeats,
-    Operation,
-    PublicKey,
-    Request,
-    RequestId,
-    TicketTerms,
-)
+from ._codec import build_hex_codec
+from .operations import *
 
-I64 = Annotated[int, build_integer_codec(8, signed=True)]
+
 Signature = Annotated[str, build_hex_codec(64)]
+
+
+@dataclass(frozen=True, slots=True)
+class SignedRequest:
+    request: Request
+    public_key: PublicKey
+    signature: Signature
+
+
+ProtocolVersion = U16
+"""Selects every rule that decides the contents or the order of blocks. It is replicated state."""
+
+
+@dataclass(frozen=True, slots=True)
+class Parameters:
+    """Limits that execution depends on, and that all validators must therefore share."""
+    record_retention_ms: U64
+    """How long request records are kept after the time in their id."""
+    max_id_lead_ms: U64
+    """How far the time in a request id may be ahead of ledger time."""
+    fee_bps: U16
+    """The platform's share of each purchase, rounded down."""
+    snapshot_interval_ms: U64
+    """A shard flushes and pins a snapshot after this much ledger time with entries..."""
+    snapshot_interval_entries: U64
+    """...or after this many entries."""
+    max_channel_backlog_bytes: U64
+    """The unacknowledged bytes above which a channel takes no new requests."""
+    load_report_interval_ms: U64
+    max_concurrent_moves: U32
+    max_moving_bytes: U64
+    """The most bytes in concurrent moves. One bucket alone may be larger."""
+    move_cooldown_ms: U64
+    """How long the planner may not move a bucket again."""
+    staging_grace_ms: U64
+    """How long a destination waits for its remaining validators after 2f+1 have staged a bucket."""
+
+
+@dataclass(frozen=True, slots=True)
+class ValidatorInfo:
+    public_key: PublicKey
+    """Signs consensus messages and block headers, and authenticates connections."""
+    coin_key: Annotated[str, build_hex_codec(32)]
+    """The compressed Ristretto point that verifies this validator's coin shares."""
+
+
+@dataclass(frozen=True, slots=True)
+class Committee:
+    validators: list[ValidatorInfo]
+
+
+@dataclass(frozen=True, slots=True)
+class GenesisAccount:
+    id: AccountId
+    key: PublicKey
+    recovery_key: PublicKey | None
+    balance: Amount
+
+
+BucketId = U16
+"""The unit of ownership. A decoded value may be out of range; check it against [`BUCKET_COUNT`]."""
+
+
+@dataclass(frozen=True, slots=True)
+class PromoterAccount:
+    """One account of a promoter. It is the issuer of event 0."""
+    bucket: BucketId
+    ticket_count: U32
+    """Seats `0..ticket_count` are issued and unsold."""
+    extra_wallet_count: U32
+    """Further funded wallets in `bucket`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Population:
+    seed: U64
+    wallet_count: U32
+    """Wallet i is in bucket i modulo 4,096."""
+    initial_balance: Amount
+    """The balance of every derived account."""
+    promoter_accounts: list[PromoterAccount]
+    """The accounts of all promoters."""
+
+
+@dataclass(frozen=True, slots=True)
+class Genesis:
+    protocol_version: ProtocolVersion
+    """The protocol version at height 0."""
+    name: str
+    is_test_network: bool
+    """Only a test network allows derived keys, emulated links and injected faults."""
+    created_at_ms: U64
+    """The ledger time at height 0."""
+    parameters: Parameters
+    committees: list[Committee]
+    """Indexed by shard."""
+    planner_key: PublicKey
+    operator_key: PublicKey
+    registrar: AccountId
+    """The account that may open accounts. It must be in `accounts`."""
+    fee_account: AccountId
+    """The account that receives platform fees. It must be in `accounts`."""
+    accounts: list[GenesisAccount]
+    population: Population | None = None
+    """Further accounts and tickets, derived from a seed. Test networks only."""
+
+
+ShardId = U16
+
+
+Height = U64
+"""A block number within one shard. Genesis is 0."""
+
+
+Epoch = U64
+"""A version of the ownership map and of the system configuration. Genesis is 0."""
+
+
+ValidatorSet = U32
+"""A subset of one committee, as a bit mask."""
+
+
+@dataclass(frozen=True, slots=True)
+class Value:
+    """A quantity of money and tickets. Cumulative flows wrap around."""
+    money: U64
+    tickets: U64
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """A shard's books. On any consistent cut, the sum over shards of `held + parked + sent - received` is the genesis supply of money, and the sum of `issued_tickets` for tickets."""
+    held: Value
+    """In active buckets. Unsold, redeemed and void tickets count."""
+    parked: Value
+    """In receipts that wait for a bucket's handoff."""
+    sent: Value
+    """Put on channels since genesis, in receipts and handoffs."""
+    received: Value
+    """Taken from channels since genesis."""
+    issued_tickets: U64
+    """Issued on this shard, genesis included."""
+
+
+@dataclass(frozen=True, slots=True)
+class BlockHeader:
+    shard: ShardId
+    height: Height
+    parent: Digest
+    """The hash of the previous header. It is the network id at height 1."""
+    epoch: Epoch
+    ledger_time_ms: U64
+    eligible: ValidatorSet
+    """The validators that consensus currently finds reliable. Clients and relayers prefer them."""
+    entries_root: Digest
+    """The Merkle root of the encoded entries."""
+    channels_root: Digest
+    """The Merkle root of one encoded `ChannelState` per shard, in shard order."""
+    events_hash: Digest
+    """The result of [`hash_events`]."""
+    write_set_hash: Digest
+    totals: Totals
+
+
+@dataclass(frozen=True, slots=True)
+class Certificate:
+    """2f+1 signatures that certify `header`, directly or through a descendant."""
+    header: BlockHeader
+    descendants: list[BlockHeader]
+    """The consecutive headers after `header`, up to the signed one. It is empty if `header` itself is signed."""
+    signers: ValidatorSet
+    signatures: list[Signature]
+    """One signature per signer, in ascending order of index."""
+
+
+@dataclass(frozen=True, slots=True)
+class Seat:
+    number: U32
+    terms: TicketTerms
+
+
 RejectCode = Literal[
     "expired",
     "account_frozen",
@@ -46,234 +213,169 @@ RejectCode = Literal[
     "issuer_cannot_pay",
     "route_congested",
 ]
+"""Why a request was finally rejected. Every rejection is recorded and moves no value."""
 
 
 @dataclass(frozen=True, slots=True)
-class Envelope:
-    request: Request
-    public_key: PublicKey
-    signature: Signature
-
-
-@dataclass(frozen=True, slots=True)
-class Parameters:
-    record_retention_ms: U64
-    max_id_lead_ms: U64
-    fee_bps: U16
-    snapshot_interval_ms: U64
-    snapshot_interval_entries: U64
-    max_channel_backlog_bytes: U64
-    load_report_interval_ms: U64
-    max_concurrent_moves: U32
-    max_moving_bytes: U64
-    move_cooldown_ms: U64
-    staging_grace_ms: U64
-
-
-@dataclass(frozen=True, slots=True)
-class Validator:
-    public_key: PublicKey
-    coin_key: PublicKey
-
-
-@dataclass(frozen=True, slots=True)
-class Committee:
-    validators: list[Validator]
-
-
-@dataclass(frozen=True, slots=True)
-class GenesisAccount:
-    id: AccountId
+class OpenReceiptBody:
+    """Creates the account."""
     key: PublicKey
-    recovery_key: PublicKey | None
-    balance: Amount
+    recovery_key: PublicKey | None = None
 
 
 @dataclass(frozen=True, slots=True)
-class PromoterAccount:
-    bucket: U16
-    ticket_count: U32
-    extra_wallet_count: U32
-
-
-@dataclass(frozen=True, slots=True)
-class Population:
-    seed: U64
-    wallet_count: U32
-    initial_balance: Amount
-    promoter_accounts: list[PromoterAccount]
-
-
-@dataclass(frozen=True, slots=True)
-class Genesis:
-    format_version: U16
-    name: str
-    is_test_network: bool
-    created_at_ms: U64
-    parameters: Parameters
-    committees: list[Committee]
-    planner_key: PublicKey
-    operator_key: PublicKey
-    registrar: AccountId
-    fee_account: AccountId
-    accounts: list[GenesisAccount]
-    population: Population | None
-
-
-@dataclass(frozen=True, slots=True)
-class Value:
-    money: U64
-    tickets: U64
-
-
-@dataclass(frozen=True, slots=True)
-class Totals:
-    held: Value
-    parked: Value
-    sent: Value
-    received: Value
-    issued_tickets: U64
-
-
-@dataclass(frozen=True, slots=True)
-class BlockHeader:
-    shard: U16
-    height: U64
-    parent: Digest
-    epoch: U64
-    ledger_time_ms: U64
-    eligible: U32
-    entries_root: Digest
-    channels_root: Digest
-    events_hash: Digest
-    write_set_hash: Digest
-    totals: Totals
-
-
-@dataclass(frozen=True, slots=True)
-class Certificate:
-    header: BlockHeader
-    descendants: list[BlockHeader]
-    signers: U32
-    signatures: list[Signature]
-
-
-@dataclass(frozen=True, slots=True)
-class Seat:
-    number: U32
-    terms: TicketTerms
-
-
-@dataclass(frozen=True, slots=True)
-class Open:
-    key: PublicKey
-    recovery_key: PublicKey | None
-
-
-@dataclass(frozen=True, slots=True)
-class Credit:
+class CreditReceiptBody:
+    """Credits the recipient of a transfer. Not final if the recipient is unknown: it emits `Return`."""
     amount: Amount
 
 
 @dataclass(frozen=True, slots=True)
-class Ticket:
+class TicketReceiptBody:
+    """Delivers a transferred ticket. Not final if the recipient is unknown: it emits `ReturnTicket`."""
     event: EventId
     seat: Seat
 
 
 @dataclass(frozen=True, slots=True)
-class Order:
+class OrderReceiptBody:
+    """Carries the buyer's money to the seller. Never final: it emits `Delivery` or `Return`."""
     event: EventId
-    seats: NamedSeats | AnySeats
+    seats: SeatChoice
     payment: Amount
 
 
 @dataclass(frozen=True, slots=True)
-class Delivery:
+class DeliveryReceiptBody:
+    """Completes a purchase."""
     event: EventId
     seats: list[Seat]
     change: Amount
 
 
 @dataclass(frozen=True, slots=True)
-class RefundClaim:
+class RefundClaimReceiptBody:
+    """Carries a ticket to its issuer. Never final: it emits `Refund` or `ReturnTicket`."""
     event: EventId
     seat: Seat
 
 
 @dataclass(frozen=True, slots=True)
-class Refund:
+class RefundReceiptBody:
+    """Completes a refund."""
     amount: Amount
 
 
 @dataclass(frozen=True, slots=True)
-class Return:
+class ReturnReceiptBody:
+    """Returns money to the sender and rejects the request."""
     amount: Amount
     code: RejectCode
 
 
 @dataclass(frozen=True, slots=True)
-class ReturnTicket:
+class ReturnTicketReceiptBody:
+    """Returns a ticket to the sender and rejects the request."""
     event: EventId
     seat: Seat
     code: RejectCode
 
 
 @dataclass(frozen=True, slots=True)
-class Royalty:
+class RoyaltyReceiptBody:
+    """The issuer's share of a resale. It is outside the route: its entry is `Saved` and writes no record."""
     amount: Amount
 
 
 @dataclass(frozen=True, slots=True)
-class Fee:
+class FeeReceiptBody:
+    """The platform's share of a purchase. Like `Royalty`, it is outside the route."""
     amount: Amount
+
+
+ReceiptBody = (
+    OpenReceiptBody
+    | CreditReceiptBody
+    | TicketReceiptBody
+    | OrderReceiptBody
+    | DeliveryReceiptBody
+    | RefundClaimReceiptBody
+    | RefundReceiptBody
+    | ReturnReceiptBody
+    | ReturnTicketReceiptBody
+    | RoyaltyReceiptBody
+    | FeeReceiptBody
+)
+"""What a receipt carries. The hop that applies it is final unless it is marked otherwise."""
 
 
 @dataclass(frozen=True, slots=True)
 class RequestStep:
+    """The first and only execution of the request."""
     expires_at_ms: U64 | None
     operation: Operation
 
 
 @dataclass(frozen=True, slots=True)
 class ReceiptStep:
-    body: Open | Credit | Ticket | Order | Delivery | RefundClaim | Refund | Return | ReturnTicket | Royalty | Fee
+    """The application of a receipt, whether it crossed a channel or stayed inside the shard."""
+    value: ReceiptBody
 
 
 @dataclass(frozen=True, slots=True)
 class ReplayStep:
+    """A fresh proof of the record in the bucket of `Entry::account`. It changes nothing."""
+
+
+Step = (
+    RequestStep
+    | ReceiptStep
+    | ReplayStep
+)
+
+
+@dataclass(frozen=True, slots=True)
+class SavedStatus:
+    """Committed and irreversible, with a receipt still travelling."""
+
+
+@dataclass(frozen=True, slots=True)
+class SettledStatus:
     pass
 
 
 @dataclass(frozen=True, slots=True)
-class Saved:
-    pass
+class RejectedStatus:
+    value: RejectCode
 
 
-@dataclass(frozen=True, slots=True)
-class Settled:
-    pass
-
-
-@dataclass(frozen=True, slots=True)
-class Rejected:
-    code: RejectCode
+Status = (
+    SavedStatus
+    | SettledStatus
+    | RejectedStatus
+)
+"""The state of a request after one hop."""
 
 
 @dataclass(frozen=True, slots=True)
 class Entry:
+    """One step on one account. It is a leaf of the block's Merkle tree."""
     sender: AccountId
     request_id: RequestId
     digest: Digest
+    """The body executed under `key`. A client that sent another body has an id conflict."""
     account: AccountId
-    step: RequestStep | ReceiptStep | ReplayStep
-    status: Saved | Settled | Rejected
+    step: Step
+    status: Status
     balance_change: I64
+    """The change of the balance of `account`."""
     balance: Amount
+    """The balance of `account` after the step. It is 0 for an unknown account and for a replay."""
     seats: list[U32]
+    """The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays."""
 
 
 @dataclass(frozen=True, slots=True)
 class MerklePath:
+    """The siblings of one leaf, lowest first."""
     index: U32
     siblings: list[Digest]

@@ -1,10 +1,9 @@
 """Errors. Only `RejectedError` proves anything about a request."""
 
-from typing import TYPE_CHECKING
+from typing import Any
 
-if TYPE_CHECKING:
-    from .network import Outcome
-    from .signing import SignedRequest
+from .signing import SignedRequest
+from .views import Outcome
 
 
 class LedgerError(Exception):
@@ -16,23 +15,34 @@ class LedgerError(Exception):
         self.message = message
         self.retry_after_ms = retry_after_ms
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        # The default calls the constructor with `args`, which holds only the formatted text.
+        return Exception.__new__, (type(self), *self.args), self.__dict__
+
 
 class RejectedError(LedgerError):
-    """A certificate shows that the request had no effect and never will."""
+    """The request had no effect and never will.
 
-    def __init__(self, code: str, message: str, request: "SignedRequest", outcome: "Outcome") -> None:
+    `outcome` is the certificate. It is None only for the code `malformed`, which the SDK verifies itself.
+    """
+
+    def __init__(self, code: str, message: str, request: SignedRequest, outcome: Outcome | None) -> None:
         super().__init__(code, message)
         self.request = request
         self.outcome = outcome
 
 
 class UnresolvedError(LedgerError):
-    """The request may have been executed, or may be later. Submit `request` again; never sign a replacement.
+    """The request may have been executed, or may be later. Never sign a replacement under a new id.
 
-    `saved` is the certificate of its first hop, if one arrived.
+    Submit `request` again unless `is_final`, which means that no resend can resolve it. `saved` is the certificate of
+    its first hop, if one arrived.
     """
 
-    def __init__(self, cause: LedgerError, request: "SignedRequest", saved: "Outcome | None" = None) -> None:
+    def __init__(
+        self, cause: LedgerError, request: SignedRequest, saved: Outcome | None = None, *, is_final: bool = False
+    ) -> None:
         super().__init__(cause.code, cause.message, cause.retry_after_ms)
         self.request = request
         self.saved = saved
+        self.is_final = is_final

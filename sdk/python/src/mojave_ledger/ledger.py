@@ -1,6 +1,7 @@
 """The client of one gateway."""
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -8,11 +9,12 @@ from urllib.parse import quote
 from ._codec import convert_json
 from ._submission import SubmitResult, WaitFor, resolve_batch
 from ._transport import Transport
+from ._validity import describe_malformed_operation, describe_unusable_id
 from .errors import LedgerError
-from .network import Network, Outcome, compute_network_id
+from .network import Network, compute_network_id
 from .operations import AccountId, Digest, EventId, Operation, Request, RequestId, TicketId
 from .signing import SignedRequest, Signer, create_request_id
-from .views import Account, ChangePage, Entry, Event, RequestRecord, Ticket
+from .views import Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket
 
 T = TypeVar("T")
 
@@ -25,19 +27,29 @@ def _build_path(*segments: str | int) -> str:
 
 
 class Ledger:
-    """A thread-safe client. `network` is a pinned genesis, or a pinned network id.
+    """A thread-safe and fork-safe client. `network` is a pinned genesis, or a pinned network id.
 
     With an id, the constructor fetches genesis from the gateway and checks its hash. Every call retries transient
-    errors for up to `timeout_s`.
+    errors for up to `timeout_s`. `token` is the gateway's and defaults to $MOJAVE_GATEWAY_TOKEN. `headers` are added
+    to every call, for a proxy.
     """
 
-    def __init__(self, url: str, network: Network | Digest, timeout_s: float = 60.0) -> None:
-        self._transport = Transport(url)
-        self._timeout_s = timeout_s
+    def __init__(
+        self,
+        url: str,
+        network: Network | Digest,
+        timeout_s: float = 60.0,
+        *,
+        token: str | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
+        if not timeout_s > 0:
+            raise ValueError(f"timeout_s must be positive, got {timeout_s}")
         network_id = network.id if isinstance(network, Network) else network.lower()
+        self._transport = Transport(url, network_id, token, headers or {})
+        self._timeout_s = timeout_s
         try:
-            # No retry: a wrong URL or network fails here and now.
-            genesis = bytes.fromhex(self._transport.call_once("/v1/network", timeout_s)["genesis"])
+            genesis = self._transport.fetch_genesis(timeout_s)
             actual_id = compute_network_id(genesis)
             if actual_id != network_id:
                 raise LedgerError("wrong_network", f"the gateway serves network {actual_id}, expected {network_id}")
@@ -63,9 +75,15 @@ class Ledger:
         expires_at_ms: int | None = None,
         request_id: RequestId | None = None,
     ) -> SignedRequest:
-        """Signs under a new id, unless one is given. It makes no network call."""
-        request = Request(signer.account, request_id or create_request_id(), expires_at_ms, operation)
-        return SignedRequest.sign(self.network.id, signer.key, request)
+        """Signs under a new id, unless one is given. It makes no network call. Invalid input raises `ValueError`."""
+        request_id = create_request_id() if request_id is None else request_id
+        request = Request(signer.account, request_id, expires_at_ms, operation)
+        # Encoding checks the types that the other checks rely on.
+        signed = SignedRequest.sign(self.network.id, signer.key, request)
+        reason = describe_malformed_operation(operation) or describe_unusable_id(request_id, self.network.parameters)
+        if reason:
+            raise ValueError(reason)
+        return signed
 
     def submit(self, request: SignedRequest, *, wait_for: WaitFor = "settled") -> Outcome:
         """Returns a verified outcome, or raises `RejectedError` or `UnresolvedError`."""
@@ -138,9 +156,7 @@ class Ledger:
         """Returns the cursor from which `read_changes` yields only entries that are not indexed yet."""
         return str(self._transport.get_json("/v1/index", self._timeout_s)["end_cursor"])
 
-    def read_changes(self, cursor: str | None = None, *, limit: int = 1000, wait_ms: int = 0) -> ChangePage:
+    def read_changes(self, cursor: str | None = None, *, limit: int = 1000, wait_ms: float = 0) -> ChangePage:
         """Returns the entries after `cursor`, or from the start. If there are none, it waits up to `wait_ms`."""
-        query = {"cursor": cursor, "limit": limit, "wait_ms": wait_ms}
-        return convert_json(
-            ChangePage, self._transport.get_json("/v1/changes", self._timeout_s + wait_ms / 1000, query)
-        )
+        query = {"cursor": cursor, "limit": limit, "wait_ms": math.ceil(wait_ms)}
+        return convert_json(ChangePage, self._transport.get_json("/v1/changes", self._timeout_s, query))

@@ -4,7 +4,6 @@ import functools
 import hashlib
 import json
 import os
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
@@ -12,28 +11,12 @@ from . import _wire
 from ._codec import Reader, convert_json, decode_value, encode_value, read_value
 from ._ed25519 import verify_signature
 from .errors import LedgerError
-from .operations import AccountId, Digest, RequestId
+from .operations import Digest
 from .signing import build_signed_message
-from .views import Status
+from .views import Outcome
 
 _CERTIFICATE_CACHE_SIZE = 1024
 _MAX_MERKLE_DEPTH = 32
-
-
-@dataclass(frozen=True, slots=True)
-class Outcome:
-    """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads."""
-
-    sender: AccountId
-    request_id: RequestId
-    digest: Digest
-    status: Status
-    rejection: _wire.RejectCode | None
-    seats: list[int]
-    shard: int
-    height: int
-    ledger_time_ms: int
-    proof: bytes = field(repr=False)
 
 
 def compute_network_id(genesis: bytes) -> Digest:
@@ -59,18 +42,23 @@ class Network:
     def __init__(self, genesis: bytes) -> None:
         self.id: Digest = compute_network_id(genesis)
         self._genesis = decode_value(_wire.Genesis, genesis)
-        if self._genesis.format_version != 1:
-            raise ValueError(f"format_version must be 1, got {self._genesis.format_version}")
         self.registrar = self._genesis.registrar
         self.fee_account = self._genesis.fee_account
         self.fee_bps = self._genesis.parameters.fee_bps
+        self.parameters = self._genesis.parameters
         self._get_certified_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
+
+    def __reduce__(self) -> tuple[type[Self], tuple[bytes]]:
+        return type(self), (encode_value(self._genesis),)
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a genesis.json."""
+        document = {"protocol_version": 1, **json.loads(Path(path).read_bytes())}
+        if document.get("format_version") != 1:
+            raise ValueError(f"format_version must be 1, got {document.get('format_version')}")
         try:
-            return cls(encode_value(convert_json(_wire.Genesis, json.loads(Path(path).read_bytes()))))
+            return cls(encode_value(convert_json(_wire.Genesis, document)))
         except KeyError as error:
             raise ValueError(f"{path} has no field {error}") from None
 
@@ -117,8 +105,8 @@ class Network:
                 raise ValueError("the entry is not in the certified block")
         except ValueError as error:
             raise LedgerError("invalid_proof", str(error)) from None
-        rejection = entry.status.code if isinstance(entry.status, _wire.Rejected) else None
-        is_saved = isinstance(entry.status, _wire.Saved)
+        rejection = entry.status.value if isinstance(entry.status, _wire.RejectedStatus) else None
+        is_saved = isinstance(entry.status, _wire.SavedStatus)
         return Outcome(
             sender=entry.sender,
             request_id=entry.request_id,

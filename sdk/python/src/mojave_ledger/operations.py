@@ -1,3 +1,4 @@
+# Generated from the Rust types by `cargo run --release -p mojave-sdk-codegen`. Do not edit.
 """What a request can do. Field and union order define the signed bytes (docs/wire-format.md)."""
 
 from dataclasses import dataclass
@@ -9,12 +10,44 @@ U8 = Annotated[int, build_integer_codec(1)]
 U16 = Annotated[int, build_integer_codec(2)]
 U32 = Annotated[int, build_integer_codec(4)]
 U64 = Annotated[int, build_integer_codec(8)]
-Amount = U64
-"""Minor units of the currency."""
+I64 = Annotated[int, build_integer_codec(8, signed=True)]
+
+MAX_SEATS_PER_PURCHASE = 8
+
+
 AccountId = Annotated[str, build_hex_codec(16)]
+
+
 RequestId = Annotated[str, build_hex_codec(16)]
+"""A UUIDv7. The ledger interprets only its first 48 bits, a time in milliseconds since the Unix epoch."""
+
+
 PublicKey = Annotated[str, build_hex_codec(32)]
-Digest = Annotated[str, build_hex_codec(32)]
+
+
+Amount = U64
+"""Minor units of the currency. The supply is at most `i64::MAX`."""
+
+
+@dataclass(frozen=True, slots=True)
+class TicketTerms:
+    """Conditions fixed at issue. They travel with the ticket."""
+    face_price: Amount
+    """The primary price, and the refund after a cancellation."""
+    royalty_bps: U16
+    """The issuer's share of each resale, in basis points, rounded down."""
+    resale_cap: Amount
+    """The highest listing price."""
+
+
+@dataclass(frozen=True, slots=True)
+class SeatRange:
+    """`seat_count` consecutive seats from `first_seat`."""
+    first_seat: U32
+    seat_count: U32
+    terms: TicketTerms
+    opens_at_ms: U64 = 0
+    """The ledger time from which the primary sale is open."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,40 +63,26 @@ class TicketId:
 
 
 @dataclass(frozen=True, slots=True)
-class TicketTerms:
-    """Fixed at issue. `royalty_bps` is the issuer's share of a resale, in basis points."""
-
-    face_price: Amount
-    royalty_bps: U16
-    resale_cap: Amount
-
-
-@dataclass(frozen=True, slots=True)
-class SeatRange:
-    first_seat: U32
-    seat_count: U32
-    terms: TicketTerms
-    opens_at_ms: U64 = 0
-
-
-@dataclass(frozen=True, slots=True)
 class NamedSeats:
-    """1 to 8 distinct seats in ascending order."""
-
+    """Distinct seats in ascending order."""
     numbers: list[U32]
 
 
 @dataclass(frozen=True, slots=True)
 class AnySeats:
-    """The 1 to 8 lowest unsold seats. Primary sale only."""
-
+    """This many of the issuer's lowest unsold seats whose sale is open. Primary sale only."""
     count: U8
+
+
+SeatChoice = (
+    NamedSeats
+    | AnySeats
+)
 
 
 @dataclass(frozen=True, slots=True)
 class OpenAccount:
     """Only the registrar may send it."""
-
     account: AccountId
     key: PublicKey
     recovery_key: PublicKey | None = None
@@ -78,7 +97,6 @@ class Transfer:
 @dataclass(frozen=True, slots=True)
 class IssueTickets:
     """The sender is the issuer."""
-
     event_number: U32
     range: SeatRange
 
@@ -96,11 +114,10 @@ class CancelListing:
 
 @dataclass(frozen=True, slots=True)
 class Purchase:
-    """Debits `max_total`, and the change returns with the tickets. In a primary sale, `seller` is the issuer."""
-
+    """Debits `max_total`; the change returns with the tickets."""
     seller: AccountId
     event: EventId
-    seats: NamedSeats | AnySeats
+    seats: SeatChoice
     max_total: Amount
 
 
@@ -118,33 +135,29 @@ class RedeemTicket:
 @dataclass(frozen=True, slots=True)
 class CancelEvent:
     """The sender is the issuer."""
-
     event_number: U32
 
 
 @dataclass(frozen=True, slots=True)
 class RefundTicket:
-    """Returns a ticket of a cancelled event for its face price."""
-
     ticket: TicketId
 
 
 @dataclass(frozen=True, slots=True)
 class RotateKey:
-    """Replaces the key, and the recovery key if one is given."""
-
+    """Replaces the key. `recovery_key` replaces the recovery key if present."""
     key: PublicKey
     recovery_key: PublicKey | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class FreezeAccount:
-    """A frozen account still receives."""
+    pass
 
 
 @dataclass(frozen=True, slots=True)
 class UnfreezeAccount:
-    """If the account has a recovery key, that key must sign it."""
+    pass
 
 
 Operation = (
@@ -166,9 +179,13 @@ Operation = (
 
 @dataclass(frozen=True, slots=True)
 class Request:
-    """The signed body. The ledger executes at most one body per `sender` and `request_id`."""
-
+    """The body of a request."""
     sender: AccountId
     request_id: RequestId
     expires_at_ms: U64 | None
+    """A request first executed at a later ledger time is rejected as `expired`."""
     operation: Operation
+
+
+Digest = Annotated[str, build_hex_codec(32)]
+"""A 256-bit hash."""

@@ -11,7 +11,8 @@ from typing import Self
 from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 
 from ._codec import decode_value, encode_value
-from ._wire import Envelope
+from ._ed25519 import verify_signature
+from ._wire import SignedRequest as Envelope
 from .operations import AccountId, Digest, PublicKey, Request, RequestId
 
 _PUBLIC_KEY_AND_SIGNATURE_BYTES = 96
@@ -94,3 +95,12 @@ class SignedRequest:
 
     def decode_body(self) -> Request:
         return decode_value(Envelope, self.data).request
+
+    def has_valid_signature(self, network_id: Digest) -> bool:
+        """Returns whether `data` decodes, and its own public key signed it for `network_id`."""
+        try:
+            envelope = decode_value(Envelope, self.data)
+        except ValueError:
+            return False
+        message = build_signed_message(b"mojave/request", network_id, bytes.fromhex(self.digest))
+        return verify_signature(bytes.fromhex(envelope.public_key), message, bytes.fromhex(envelope.signature))

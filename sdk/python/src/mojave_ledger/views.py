@@ -1,12 +1,28 @@
-"""What reads return. The gateway checks them against a quorum; they carry no proof."""
+"""What calls return. Only `Outcome` carries a proof; the gateway checks reads against a quorum."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from ._wire import RejectCode
 from .operations import AccountId, Amount, Digest, EventId, PublicKey, RequestId, SeatRange, TicketId, TicketTerms
 
 Status = Literal["saved", "settled", "rejected"]
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads."""
+
+    sender: AccountId
+    request_id: RequestId
+    digest: Digest
+    status: Status
+    rejection: RejectCode | None
+    seats: list[int]
+    shard: int
+    height: int
+    ledger_time_ms: int
+    proof: bytes = field(repr=False)
 
 
 @dataclass(frozen=True, slots=True)

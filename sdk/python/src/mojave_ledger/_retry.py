@@ -1,0 +1,44 @@
+"""The policy for repeating a call."""
+
+import random
+import time
+
+# Other errors need the caller's attention, even those that are not final.
+TRANSIENT_CODES = frozenset({"timeout", "overloaded", "unavailable", "internal", "unreachable"})
+# The gateway's default and largest `timeout_ms`.
+FIRST_ATTEMPT_TIMEOUT_S = 10.0
+MAX_ATTEMPT_TIMEOUT_S = 600.0
+_MIN_RESPONSE_MARGIN_S = 2.0
+_FIRST_BACKOFF_S = 0.05
+_MAX_BACKOFF_S = 2.0
+
+
+class RetryTimer:
+    """Exponential backoff with jitter, up to a deadline. An attempt may take twice as long as the slowest before it."""
+
+    def __init__(self, timeout_s: float) -> None:
+        self._attempt_started_at = time.monotonic()
+        self._deadline = self._attempt_started_at + timeout_s
+        self._attempt_timeout_s = FIRST_ATTEMPT_TIMEOUT_S
+        self._backoff_s = _FIRST_BACKOFF_S
+
+    def get_gateway_timeout_ms(self) -> int:
+        """Returns how long the gateway may wait in this attempt."""
+        return max(int(1000 * min(self._attempt_timeout_s, self._deadline - self._attempt_started_at)), 1)
+
+    def get_response_timeout_s(self) -> float:
+        gateway_timeout_s = self.get_gateway_timeout_ms() / 1000
+        return gateway_timeout_s + max(_MIN_RESPONSE_MARGIN_S, gateway_timeout_s / 5)
+
+    def wait_for_retry(self, retry_after_ms: int) -> bool:
+        """Sleeps, or returns False if the deadline would pass first."""
+        now = time.monotonic()
+        doubled_duration_s = 2 * (now - self._attempt_started_at)
+        self._attempt_timeout_s = min(max(self._attempt_timeout_s, doubled_duration_s), MAX_ATTEMPT_TIMEOUT_S)
+        delay_s = retry_after_ms / 1000 + self._backoff_s * random.random()
+        self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
+        if now + delay_s >= self._deadline:
+            return False
+        time.sleep(delay_s)
+        self._attempt_started_at = time.monotonic()
+        return True

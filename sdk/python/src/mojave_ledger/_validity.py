@@ -1,0 +1,51 @@
+"""Recognizes requests that no resend can resolve: before they are signed, and after the ledger refuses them."""
+
+import time
+
+from ._wire import Parameters
+from .errors import LedgerError, RejectedError, UnresolvedError
+from .network import Network
+from .operations import MAX_SEATS_PER_PURCHASE, AnySeats, Operation, Purchase, RequestId
+from .signing import SignedRequest
+
+
+def describe_malformed_operation(operation: Operation) -> str | None:
+    """Returns why validators never order `operation`, or None if they do."""
+    if not isinstance(operation, Purchase):
+        return None
+    seats, limit = operation.seats, MAX_SEATS_PER_PURCHASE
+    if isinstance(seats, AnySeats):
+        return None if 1 <= seats.count <= limit else f"seats: count must be 1 to {limit}, got {seats.count}"
+    if 1 <= len(seats.numbers) <= limit and list(seats.numbers) == sorted(set(seats.numbers)):
+        return None
+    return f"seats: numbers must be 1 to {limit} distinct seats in ascending order, got {seats.numbers}"
+
+
+def _get_id_age_ms(request_id: RequestId) -> int:
+    return time.time_ns() // 1_000_000 - int(request_id[:12], 16)
+
+
+def describe_unusable_id(request_id: RequestId, parameters: Parameters) -> str | None:
+    """The ledger reads only the first 48 bits, so an id of another format is usable if they are a current time."""
+    is_uuid7 = request_id[12] == "7"
+    if is_uuid7 or -parameters.max_id_lead_ms <= _get_id_age_ms(request_id) <= parameters.record_retention_ms:
+        return None
+    return f"request_id must be a UUIDv7, as create_request_id returns, got {request_id}"
+
+
+def interpret_refusal(network: Network, request: SignedRequest, error: LedgerError) -> RejectedError | UnresolvedError:
+    """A refusal has no proof, so it ends the request only if the request's own bytes confirm it."""
+    if error.code in ("malformed", "bad_signature"):
+        if not request.has_valid_signature(network.id):
+            # These bytes never execute, but they may be a damaged copy of bytes that did.
+            return UnresolvedError(error, request, is_final=True)
+        if reason := describe_malformed_operation(request.decode_body().operation):
+            return RejectedError("malformed", reason, request, None)
+    elif error.code in ("outcome_unknown", "id_in_future"):
+        is_final = abs(_get_id_age_ms(request.request_id)) > network.parameters.record_retention_ms
+        return UnresolvedError(error, request, is_final=is_final)
+    elif error.code == "expired" and request.has_valid_signature(network.id):
+        expires_at_ms = request.decode_body().expires_at_ms
+        is_final = expires_at_ms is not None and expires_at_ms < time.time_ns() // 1_000_000
+        return UnresolvedError(error, request, is_final=is_final)
+    return UnresolvedError(error, request)

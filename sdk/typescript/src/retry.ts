@@ -1,0 +1,47 @@
+/** The policy for repeating a call. */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+/** Other errors need the caller's attention, even those that are not final. */
+export const TRANSIENT_CODES = new Set(["timeout", "overloaded", "unavailable", "internal", "unreachable"]);
+/** The gateway's default and largest `timeout_ms`. */
+const FIRST_ATTEMPT_TIMEOUT_MS = 10_000;
+const MAX_ATTEMPT_TIMEOUT_MS = 600_000;
+const MIN_RESPONSE_MARGIN_MS = 2000;
+const FIRST_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2000;
+
+/** Exponential backoff with jitter, up to a deadline. An attempt may take twice as long as the slowest before it. */
+export class RetryTimer {
+  readonly #deadline: number;
+  #attemptStartedAt = performance.now();
+  #attemptTimeoutMs = FIRST_ATTEMPT_TIMEOUT_MS;
+  #backoffMs = FIRST_BACKOFF_MS;
+
+  constructor(timeoutMs: number) {
+    this.#deadline = this.#attemptStartedAt + timeoutMs;
+  }
+
+  /** Returns how long the gateway may wait in this attempt. */
+  getGatewayTimeoutMs(): number {
+    return Math.max(Math.floor(Math.min(this.#attemptTimeoutMs, this.#deadline - this.#attemptStartedAt)), 1);
+  }
+
+  getResponseTimeoutMs(): number {
+    const gatewayTimeoutMs = this.getGatewayTimeoutMs();
+    return gatewayTimeoutMs + Math.max(MIN_RESPONSE_MARGIN_MS, gatewayTimeoutMs / 5);
+  }
+
+  /** Sleeps, or returns false if the deadline would pass first. */
+  async waitForRetry(retryAfterMs: number): Promise<boolean> {
+    const now = performance.now();
+    const doubledDurationMs = 2 * (now - this.#attemptStartedAt);
+    this.#attemptTimeoutMs = Math.min(Math.max(this.#attemptTimeoutMs, doubledDurationMs), MAX_ATTEMPT_TIMEOUT_MS);
+    const delayMs = retryAfterMs + this.#backoffMs * Math.random();
+    this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
+    if (now + delayMs >= this.#deadline) return false;
+    await sleep(delayMs);
+    this.#attemptStartedAt = performance.now();
+    return true;
+  }
+}

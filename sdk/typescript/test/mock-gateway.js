@@ -1,0 +1,35 @@
+// A scripted gateway.
+
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
+import { Ledger } from "mojave-ledger";
+import { network, vectors } from "./vectors.js";
+
+export const buildError = (code) => ({ error: { code, message: "scripted", retry_after_ms: 1 } });
+export const buildSubject = (target, network_id = network.id) => ({ subject: { network_id, target } });
+
+/**
+ * A step is a list of results, a proxy's HTTP status, a function from the target to the status, body and headers, or
+ * null to close the connection. The last step repeats.
+ */
+export async function startGateway(context, script, options) {
+  const gateway = { received: [], connectStatuses: [] };
+  const server = createServer(async (request, response) => {
+    const sendJson = (status, body, headers) => response.writeHead(status, headers).end(JSON.stringify(body));
+    gateway.lastHeaders = request.headers;
+    if (request.url === "/v1/network")
+      return sendJson(gateway.connectStatuses.shift() ?? 200, { genesis: vectors.genesis });
+    if (request.method === "POST") gateway.received.push((await json(request)).requests);
+    const step = script.length > 1 ? script.shift() : script[0];
+    if (step === null) return response.destroy();
+    if (typeof step === "number") return response.writeHead(step).end("proxy error");
+    if (typeof step === "function") return sendJson(...step(request.url));
+    sendJson(200, { results: step, certificates: [vectors.certificate] });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  gateway.url = `http://127.0.0.1:${server.address().port}`;
+  gateway.ledger = await Ledger.connect(gateway.url, network.id, options);
+  return gateway;
+}
