@@ -2,8 +2,11 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from pathlib import Path
 
 import mojave_ledger as mojave
 
@@ -31,9 +34,33 @@ def start_server(*arguments):
             process.terminate()
 
 
+def list_child_processes(parent_id: int) -> dict[int, str]:
+    """Returns each child's command line by its id."""
+    children = {}
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"\nPPid:\t{parent_id}\n".encode() in (directory / "status").read_bytes():
+                children[int(directory.name)] = (directory / "cmdline").read_text()
+    return children
+
+
+@contextlib.contextmanager
+def pause_processes(process_ids: list[int]) -> Iterator[None]:
+    def send_signal(number: int) -> None:
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, number)
+
+    send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(signal.SIGCONT)
+
+
 class Localnet:
-    def __init__(self, directory, url):
-        self.directory, self.url = directory, url
+    def __init__(self, directory, url, process_id):
+        self.directory, self.url, self.process_id = directory, url, process_id
         self.ledger = mojave.Ledger(url, mojave.Network.load(directory / "genesis.json"))
         self.registrar = mojave.Signer.load(directory / "keys/registrar.key")
         self.treasury = mojave.Signer.load(directory / "keys/treasury.key")
@@ -43,6 +70,10 @@ class Localnet:
         result = subprocess.run(command, capture_output=True, text=True, timeout=TEST_TIMEOUT_S)
         assert not check or result.returncode == 0, result.stderr
         return result
+
+    def pause_validators(self, *names: str) -> contextlib.AbstractContextManager[None]:
+        children = list_child_processes(self.process_id)
+        return pause_processes([child for name in names for child in children if f"/{name}/" in children[child]])
 
     def settle_operations(self, signer, operations):
         outcomes = self.ledger.submit_batch([self.ledger.sign(signer, operation) for operation in operations])
@@ -54,6 +85,14 @@ class Localnet:
         self.settle_operations(self.registrar, [mojave.OpenAccount(w.account, w.key.public_key) for w in wallets])
         self.settle_operations(self.treasury, [mojave.Transfer(wallet.account, balance) for wallet in wallets])
         return wallets
+
+
+@contextlib.contextmanager
+def start_localnet(directory: Path, *options: object) -> Iterator[Localnet]:
+    with start_server("localnet", "--network", directory, "--no-planner", *options) as process:
+        localnet = Localnet(directory, process.url, process.pid)
+        with localnet.ledger:
+            yield localnet
 
 
 def list_feed(ledger, cursor=None):

@@ -2,10 +2,12 @@
 
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import httpx
-from support import TEST_TIMEOUT_S
+import pytest
+from support import TEST_TIMEOUT_S, Localnet, wait_until
 
 import mojave_ledger as mojave
 
@@ -32,7 +34,7 @@ def test_each_result_has_its_status_and_finality(localnet):
         (ledger.sign(wallet, transfer).data[:-64] + settled.data[-64:], (400, "bad_signature", True, False)),
         (ledger.sign(mojave.Signer(wallet.account), transfer).data, (403, "unknown_key", False, False)),
         (ledger.sign(wallet, transfer, request_id="7f" * 16).data, (409, "id_in_future", False, False)),
-        (ledger.sign(wallet, transfer, request_id="00" * 16).data, (410, "outcome_unknown", True, False)),
+        (ledger.sign(wallet, transfer, request_id="00" * 6 + "70" * 10).data, (410, "outcome_unknown", True, False)),
     ]:
         response = post_request(localnet, data)
         error = response.json()["error"]
@@ -57,6 +59,46 @@ def test_pages_have_every_ticket_and_seat_once(localnet):
         assert seats == list(range(first_seat, first_seat + 8))
     for page_size in (999, 1000):
         assert list(ledger.list_unsold_seats(event, page_size=page_size)) == list(range(first_seat + 8, 2**32 - 1))
+
+
+def test_request_of_a_replaced_key_ends(localnet: Localnet) -> None:
+    ledger, [wallet] = localnet.ledger, localnet.open_wallets(1, 100)
+    transfer = mojave.Transfer(localnet.treasury.account, 1)
+    expiring = ledger.sign(wallet, transfer, expires_at_ms=time.time_ns() // 1_000_000)
+    executed, pending = ledger.sign(wallet, transfer), ledger.sign(wallet, transfer)
+    ledger.submit(executed)
+    new_key = mojave.SecretKey()
+    localnet.settle_operations(wallet, [mojave.RotateKey(new_key.public_key)])
+    with pytest.raises(mojave.UnresolvedError, match="unknown_key"):
+        ledger.submit(pending)
+    for request in (executed, pending):
+        signed_again = mojave.SignedRequest.sign(ledger.network.id, new_key, request.decode_body())
+        assert ledger.submit(signed_again).status == ledger.submit(request).status == "settled"
+    assert ledger.get_account(wallet.account).balance == 98
+    [refusal] = ledger.submit_batch([expiring])
+    assert (refusal.code, refusal.is_final) == ("expired", True)
+    with pytest.raises(mojave.RejectedError, match="expired"):
+        ledger.submit(mojave.SignedRequest.sign(ledger.network.id, new_key, expiring.decode_body()))
+
+
+def test_statement_of_a_seller_has_the_reason_of_each_failure(localnet: Localnet) -> None:
+    ledger, [seller, buyer] = localnet.ledger, localnet.open_wallets(2, 100)
+    event = mojave.EventId(seller.account, 1)
+    ranges = [mojave.SeatRange(seat, 1, mojave.TicketTerms(price, 0, 9)) for seat, price in [(1, 5), (2, 0)]]
+    localnet.settle_operations(seller, [mojave.IssueTickets(1, seat_range) for seat_range in ranges])
+    orders = [(buyer, mojave.Purchase(seller.account, event, mojave.AnySeats(2), total)) for total in (4, 5, 5)]
+    refunds = [(buyer, mojave.RefundTicket(mojave.TicketId(event, seat))) for seat in (1, 2)]
+    for signer, operation in [*orders, *refunds, (seller, mojave.CancelEvent(1)), *refunds]:
+        ledger.submit_batch([ledger.sign(signer, operation)])
+    wait_until(lambda: [entry.kind for entry in ledger.list_statement(buyer.account)].count("refund") == 2)
+    entries = [entry for entry in ledger.list_statement(seller.account) if entry.sender == buyer.account]
+    assert [(entry.kind, entry.status, entry.rejection) for entry in reversed(entries)] == [
+        ("order", "rejected", "price_too_high"),
+        ("order", "saved", None),
+        ("order", "rejected", "seat_unavailable"),
+        *[("refund_claim", "rejected", "event_not_cancelled")] * 2,
+        *[("refund_claim", "saved", None)] * 2,
+    ]
 
 
 def test_command_line_verifies_the_proof_of_an_sdk(localnet, tmp_path):

@@ -3,10 +3,14 @@
 import json
 import re
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import httpx
 import pytest
-from playwright.sync_api import expect, sync_playwright
-from support import TEST_TIMEOUT_S, start_server
+from playwright.sync_api import Page, expect, sync_playwright
+from support import TEST_TIMEOUT_S, Localnet, start_localnet, start_server, wait_until
 
 import mojave_ledger as mojave
 
@@ -17,7 +21,7 @@ expect.set_options(timeout=TEST_TIMEOUT_S * 1000)
 def page():
     executable = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable, args=["--disable-quic"]).new_page()
+        page = playwright.chromium.launch(executable_path=executable, args=["--disable-quic"]).new_page(has_touch=True)
         errors = []
         page.on("pageerror", errors.append)
         yield page
@@ -69,3 +73,134 @@ def test_dashboard_shows_markup_as_text_and_reports_outages(localnet, page, tmp_
         expect(page.locator("#validator-problems")).to_contain_text("Validator 1-3 is unreachable")
         expect(page.locator("#summary")).to_contain_text("MoneyUnknown")
     expect(page.locator("#connection")).to_contain_text("The gateway does not answer")
+
+
+def fetch_overview(localnet: Localnet) -> dict:
+    """Returns a sample in which every shard has answered."""
+
+    def try_fetch() -> dict | None:
+        overview = httpx.get(f"{localnet.url}/v1/overview", timeout=TEST_TIMEOUT_S).json()
+        return overview if overview["control"] and overview["conservation"] else None
+
+    return wait_until(try_fetch)
+
+
+def test_lost_quorum_is_stated_at_the_top_and_hides_old_load(page: Page, tmp_path: Path) -> None:
+    with start_localnet(tmp_path / "network", "--shards", 2) as localnet:
+        page.goto(localnet.url)
+        page.get_by_label("Bucket", exact=True).fill("1")
+        for shard, detail in [(1, "bucket 1 on shard 1, cost unknown"), (0, "Unknown: shard 0 has no quorum")]:
+            expect(page.locator("#connection")).to_have_text("● Live")
+            expect(page.get_by_role("alert")).to_be_hidden()
+            with localnet.pause_validators(f"{shard}-0", f"{shard}-1"):
+                expect(page.get_by_role("alert")).to_contain_text(f"Shard {shard} has no quorum: 2 of 4 validators")
+                expect(page.locator("#connection")).to_have_text("▲ Degraded")
+                expect(page.locator("#bucket-detail")).to_contain_text(detail)
+                expect(page.locator("#heat-map")).to_be_visible(visible=shard != 0)
+        expect(page.locator("#bucket-detail")).to_contain_text("bucket 1 on shard 1, cost 0/s")
+
+
+def test_page_opened_after_a_move_shows_its_cause_and_no_old_load(page: Page, tmp_path: Path) -> None:
+    def send_load() -> None:
+        while not stopped.is_set():
+            localnet.settle_operations(wallet, [mojave.Transfer(wallet.account, 1)] * 50)
+
+    with start_localnet(tmp_path / "network", "--shards", 2) as localnet, ThreadPoolExecutor(1) as executor:
+        [wallet], stopped = localnet.open_wallets(1, 100), threading.Event()
+        bucket = localnet.ledger.get_account(wallet.account).bucket
+        source, destination = bucket % 2, 1 - bucket % 2
+        load = executor.submit(send_load)
+        try:
+            wait_until(lambda: fetch_overview(localnet)["control"]["loads"][bucket] > 50)
+            localnet.run_command("plan", "submit", source, source + 2, "--to", destination)
+            wait_until(lambda: any(verdict["load"] for verdict in fetch_overview(localnet)["control"]["verdicts"]))
+        finally:
+            stopped.set()
+        load.result()
+
+        page.goto(localnet.url)
+        expect(page.locator("#verdicts")).to_contain_text(f"Shard {source} was the hottest")
+        expect(page.locator("#verdicts")).to_contain_text(f"Shard {source} → {destination}: {source}, {source + 2}")
+        expect(page.locator("#bucket-detail")).to_have_text("No load")
+        page.reload()
+        expect(page.locator("#trend-summary")).to_contain_text(f"shard {source} had the peak")
+
+        # Longer than the lifetime of a plan.
+        wait_until(lambda: fetch_overview(localnet)["shards"][0]["block_age_ms"] > 11_000)
+        localnet.run_command("plan", "submit", source, "--to", source)
+        expect(page.locator("#verdicts tr").first).to_contain_text(f"from shard {destination} to {source}Accepted")
+        assert page.locator("#verdicts td:last-child").all_inner_texts() == ["Accepted"] * 2
+
+
+@pytest.mark.parametrize(("width", "committee_size"), [(320, 4), (390, 10), (700, 31), (1280, 10), (1280, 31)])
+def test_every_column_is_visible(localnet: Localnet, page: Page, width: int, committee_size: int) -> None:
+    overview = fetch_overview(localnet)
+    for shard in overview["shards"]:
+        figures = {"entries_per_s": 123_456, "commit_p50_ms": 1234, "commit_p99_ms": 12_345, "height": 123_456_789}
+        shard.update(figures, validators=shard["validators"][:1] * committee_size)
+    route = {"source": 0, "destination": 1}
+    move = {"id": 12_345, "bucket": 4095, "phase": "caught_up", "age_ms": 100_000, "size_bytes": 123_456_789}
+    verdict = {"ledger_time_ms": 0, "description": "Move 128 buckets", "rejection": "cooling_down", "reason": "a " * 30}
+    routes = [{**route, "buckets": list(range(3000, 3128))}]
+    overview["control"].update(moves=[{**move, **route}], verdicts=[{**verdict, "routes": routes}])
+    page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
+    page.set_viewport_size({"width": width, "height": 800})
+    page.goto(localnet.url)
+    expect(page.locator("#shards .validator")).to_have_count(2 * committee_size)
+    script = "elements => elements.filter(element => element.scrollWidth > element.clientWidth).map(e => e.innerText)"
+    assert page.locator("html, .scroll, .tile, td").evaluate_all(script) == []
+
+
+def test_buckets_are_reachable_by_keyboard_and_tap(localnet: Localnet, page: Page) -> None:
+    overview = fetch_overview(localnet)
+    overview["control"]["owners"] = [bucket % 2 for bucket in range(4096)]
+    page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(localnet.url)
+    expect(page.locator("#heat-map")).to_be_visible()
+    page.get_by_role("link").press("Tab")
+    detail = page.locator("#bucket-detail")
+    for keys, bucket in [
+        ("End", 4095),
+        ("ArrowLeft", 4093),
+        ("Home ArrowRight", 2),
+        ("ArrowDown ArrowRight ArrowUp", 4),
+    ]:
+        for key in keys.split():
+            page.keyboard.press(key)
+        expect(detail).to_contain_text(f"Selected: bucket {bucket} on")
+    page.locator("#heat-map").tap(position={"x": 28 + 5 * 7 + 3, "y": 8})
+    expect(detail).to_contain_text("Selected: bucket 10 on shard 0")
+
+
+def test_hidden_tab_violation_and_gateway_error_are_stated(localnet: Localnet, page: Page) -> None:
+    status, alert = page.locator("#connection"), page.get_by_role("alert")
+    page.goto(localnet.url)
+    expect(status).to_have_text("● Live")
+    page.evaluate("Object.defineProperty(document, 'hidden', { value: true, configurable: true }) && null")
+    expect(status).to_have_text("Paused")
+    expect(alert).to_contain_text("The figures below are from")
+    page.evaluate("delete document.hidden")
+
+    overview = fetch_overview(localnet)
+    overview["conservation"]["money"] = {"expected": "1000", "held": "990", "in_flight": "5", "is_conserved": False}
+    page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
+    expect(alert).to_have_text("Money is not conserved. Run mojave audit.")
+    expect(page.locator("#summary")).to_contain_text("Money: NOT conserved995Expected 1,000")
+    for response, text in [({"json": {"error": {"message": "scripted"}}}, "scripted"), ({"body": ""}, "status 503")]:
+        page.route("**/v1/overview", lambda call, _, response=response: call.fulfill(status=503, **response))
+        expect(alert).to_contain_text(f"{text}). Retrying.The figures below are from")
+    page.unroute_all()
+    expect(status).to_have_text("● Live")
+
+
+def test_dashboard_asks_for_the_token(localnet: Localnet, page: Page, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("MOJAVE_GATEWAY_TOKEN", "0123456789abcdef")
+    with start_server("gateway", "--network", localnet.directory, "--listen", "127.0.0.1:0") as gateway:
+        page.goto(gateway.url)
+        for token, text in [("wrong", "does not accept this token"), ("0123456789abcdef", "Money: conserved")]:
+            page.get_by_label("Gateway token").fill(token)
+            page.keyboard.press("Enter")
+            expect(page.locator("body")).to_contain_text(text)
+        page.reload()
+        expect(page.locator("#connection")).to_have_text("● Live")

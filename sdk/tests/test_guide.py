@@ -1,4 +1,4 @@
-"""Runs the code of docs/guide.md on the installed packages, while buckets move and validators lie."""
+"""Runs the current guide and that of 0.1.0 on the installed packages while buckets move and validators lie."""
 
 import contextlib
 import itertools
@@ -16,23 +16,22 @@ from support import TEST_TIMEOUT_S, list_feed
 SDK_DIRECTORY = Path(__file__).parents[1]
 
 
-def extract_program(language, path):
-    guide = (SDK_DIRECTORY.parent / "docs/guide.md").read_text()
+def extract_program(guide, language, path):
     path.write_text("\n".join(re.findall(rf"^```{language}\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL)))
     return path
 
 
-def prepare_python(directory):
-    program = extract_program("python", directory / "guide.py")
+def prepare_python(guide, directory):
+    program = extract_program(guide, "python", directory / "guide.py")
     subprocess.run([sys.executable, "-m", "mypy", "--strict", program], cwd=directory, check=True)
     return [sys.executable, program]
 
 
-def prepare_typescript(directory):
+def prepare_typescript(guide, directory):
     modules = SDK_DIRECTORY / "typescript/node_modules"
     (directory / "package.json").write_text("{}")
     subprocess.run(["npm", "install", "--prefer-offline", os.environ["MOJAVE_NPM_PACKAGE"]], cwd=directory, check=True)
-    program = extract_program("typescript", directory / "guide.mts")
+    program = extract_program(guide, "typescript", directory / "guide.mts")
     options = ["--strict", "--module", "nodenext", "--types", "node", "--typeRoots", modules / "@types"]
     subprocess.run([modules / ".bin/tsc", *options, program], cwd=directory, check=True)
     return ["node", directory / "guide.mjs"]
@@ -60,8 +59,9 @@ def move_active_buckets(localnet, cursor):
 
 
 @pytest.mark.parametrize("prepare_program", [prepare_python, prepare_typescript])
-def test_guide_runs_while_its_buckets_move(localnet, tmp_path, prepare_program):
-    command = prepare_program(tmp_path)
+@pytest.mark.parametrize("guide_path", ["docs/guide.md", "sdk/tests/guide-0.1.0.txt"])
+def test_guide_runs_while_its_buckets_move(localnet, tmp_path, prepare_program, guide_path):
+    command = prepare_program((SDK_DIRECTORY.parent / guide_path).read_text(), tmp_path)
     environment = {**os.environ, "MOJAVE_NETWORK": str(localnet.directory), "MOJAVE_GATEWAY": localnet.url}
     # Every run must pass. They repeat until one has had an account on both shards.
     for _ in range(10):

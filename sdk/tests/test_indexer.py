@@ -3,10 +3,14 @@
 import collections
 import dataclasses
 import itertools
+import shutil
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from support import list_feed, start_server, wait_until
+from postgres import Postgres, run_query
+from support import list_feed, start_localnet, start_server, wait_until
 
 import mojave_ledger as mojave
 
@@ -16,11 +20,24 @@ def sqlite_path(tmp_path):
     return tmp_path / "index.sqlite"
 
 
+@pytest.fixture
+def postgres_url(postgres: Postgres) -> str:
+    return postgres.url
+
+
+@pytest.fixture
+def pooler_url(postgres: Postgres) -> Iterator[str]:
+    with postgres.start_pooler() as url:
+        yield url
+        sql = "SELECT current_setting('enable_seqscan'), current_setting('statement_timeout'), count(*)"
+        assert {run_query(url, f"{sql} FROM pg_prepared_statements") for _ in range(6)} == {"on|0|0"}
+
+
 def count_entries(feed):
     return collections.Counter(repr(dataclasses.replace(entry, sequence=0)) for entry in feed)
 
 
-@pytest.mark.parametrize("database_fixture", ["sqlite_path", "postgres_url"])
+@pytest.mark.parametrize("database_fixture", ["sqlite_path", "postgres_url", "pooler_url"])
 def test_killed_indexer_resumes_without_gaps_or_repeats(localnet, request, database_fixture):
     database = request.getfixturevalue(database_fixture)
     options = ["--network", localnet.directory, "--database", database, "--listen", "127.0.0.1:0"]
@@ -60,3 +77,31 @@ def test_killed_indexer_resumes_without_gaps_or_repeats(localnet, request, datab
             assert entry.kind != "credit" or entry.request_id in debited
         with pytest.raises(mojave.LedgerError, match="foreign_cursor"):
             ledger.read_changes(localnet.ledger.get_end_cursor())
+
+
+def test_indexer_stops_after_all_validators_are_restored(tmp_path: Path, sqlite_path: Path) -> None:
+    directory, backup = tmp_path / "network", tmp_path / "backup"
+    options = ["--database", sqlite_path, "--listen", "127.0.0.1:0"]
+    with start_localnet(directory, "--shards", 1, "--no-indexer") as localnet:
+        [wallet] = localnet.open_wallets(1, 100)
+    shutil.copytree(directory, backup)
+    with (
+        start_localnet(directory, "--shards", 1, "--no-indexer") as localnet,
+        start_server("indexer", "--network", directory, *options) as indexer,
+        mojave.Ledger(indexer.url, localnet.ledger.network) as ledger,
+    ):
+        localnet.settle_operations(localnet.treasury, [mojave.Transfer(wallet.account, 1)])
+        wait_until(lambda: [entry.balance for entry in ledger.list_statement(wallet.account)] == [101, 100, 0])
+
+    with start_localnet(backup, "--shards", 1, "--no-indexer") as localnet:
+        for transfer_count in (0, 5):
+            for _ in range(transfer_count):
+                localnet.settle_operations(localnet.treasury, [mojave.Transfer(wallet.account, 7)])
+            result = localnet.run_command("indexer", *options, check=False)
+            assert (result.returncode, "broken chain" in result.stderr) == (1, True), result.stderr
+        with (
+            start_server("gateway", "--network", backup, *options) as gateway,
+            mojave.Ledger(gateway.url, localnet.ledger.network) as ledger,
+            pytest.raises(mojave.LedgerError, match="broken_chain"),
+        ):
+            next(ledger.list_statement(wallet.account))

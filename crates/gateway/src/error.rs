@@ -10,6 +10,9 @@ use serde::Serialize;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoResponses, PartialSchema, ToSchema};
 
+/// A message can quote the input, which must not make an error large.
+const MAX_MESSAGE_BYTES: usize = 512;
+
 macro_rules! define_codes {
     ($($name:ident => $status:ident, $retry_after_ms:expr;)*) => {
         /// The codes other than rejections. One without a retry delay is final.
@@ -35,6 +38,7 @@ define_codes! {
     InvalidParameter => BAD_REQUEST, None;
     Malformed => BAD_REQUEST, None;
     BadSignature => BAD_REQUEST, None;
+    Unauthorized => UNAUTHORIZED, None;
     ForbiddenOrigin => FORBIDDEN, None;
     UnknownKey => FORBIDDEN, Some(1000);
     RouteNotFound => NOT_FOUND, None;
@@ -43,6 +47,7 @@ define_codes! {
     MethodNotAllowed => METHOD_NOT_ALLOWED, None;
     IdConflict => CONFLICT, None;
     ForeignCursor => CONFLICT, None;
+    BrokenChain => CONFLICT, None;
     IdInFuture => CONFLICT, Some(5000);
     OutcomeUnknown => GONE, None;
     BodyTooLarge => PAYLOAD_TOO_LARGE, None;
@@ -92,11 +97,26 @@ pub struct ApiError {
     retry_after_ms: Option<u32>,
 }
 
+/// Removes the middle, since a parser's message starts with the field and ends with what it expected.
+fn shorten_message(message: String) -> String {
+    if message.len() <= MAX_MESSAGE_BYTES {
+        return message;
+    }
+    let start = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES / 2)];
+    let end = &message[message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2)..];
+    format!("{start}...{end}")
+}
+
 impl ApiError {
     pub fn new(code: Code, message: impl ToString) -> Self {
         let (_, retry_after_ms) = code.get_status_and_delay();
         let is_final = retry_after_ms.is_none();
-        Self { code: ErrorCode::Gateway(code), message: message.to_string(), is_final, retry_after_ms }
+        Self {
+            code: ErrorCode::Gateway(code),
+            message: shorten_message(message.to_string()),
+            is_final,
+            retry_after_ms,
+        }
     }
 
     pub fn from_rejection(code: RejectCode) -> Self {
@@ -116,7 +136,9 @@ impl ApiError {
         };
         let retry_after =
             self.retry_after_ms.map(|delay_ms| [(header::RETRY_AFTER, delay_ms.div_ceil(1000))]);
-        (status, retry_after, Json(body)).into_response()
+        let challenge =
+            (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, retry_after, challenge, Json(body)).into_response()
     }
 }
 
@@ -176,10 +198,13 @@ impl From<ClientError> for ApiError {
 
 impl From<IndexError> for ApiError {
     fn from(error: IndexError) -> Self {
-        if matches!(error, IndexError::ForeignCursor) {
-            return Self::new(Code::ForeignCursor, error);
+        match error {
+            IndexError::ForeignCursor => Self::new(Code::ForeignCursor, error),
+            IndexError::BrokenChain { .. } => Self::new(Code::BrokenChain, error),
+            _ => {
+                tracing::warn!(%error, "an index query failed");
+                Self::new(Code::Unavailable, "the index database is unavailable")
+            }
         }
-        tracing::warn!(%error, "an index query failed");
-        Self::new(Code::Unavailable, "the index database is unavailable")
     }
 }

@@ -6,7 +6,6 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 
 use crate::error::{ApiError, Code};
-use crate::guard::MAX_BODY_BYTES;
 
 pub struct Path<T>(pub T);
 
@@ -43,9 +42,6 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
         let result = axum::Json::from_request(request, state).await;
         result.map(|json| Self(json.0)).map_err(|error| match error.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => {
-                ApiError::new(Code::BodyTooLarge, format!("the body must be at most {MAX_BODY_BYTES} bytes"))
-            }
             StatusCode::UNSUPPORTED_MEDIA_TYPE => {
                 ApiError::new(Code::UnsupportedMediaType, error.body_text())
             }

@@ -1,94 +1,121 @@
-//! Runs around every call: refuses other web origins, bounds memory and time, and sets the security headers.
+//! Runs around every call: checks access, receives the body within the limits, and completes the response.
 
-use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::HttpBody;
+use axum::Extension;
+use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
-use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use http_body_util::BodyExt;
+use mojave_crypto::Digest;
 use tokio::sync::Semaphore;
 
+use crate::access::AccessPolicy;
+use crate::connections::Caller;
+use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code};
+use crate::subject::Subject;
 
 /// Fits a full batch of the largest requests.
-pub const MAX_BODY_BYTES: usize = 1 << 20;
-/// The most body bytes in all calls in progress.
+const MAX_BODY_BYTES: usize = 1 << 20;
+/// The most body bytes in all calls that the gateway works on.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
-/// Longer than any wait that a caller can ask for. It ends calls whose body never arrives.
-const MAX_CALL_DURATION: Duration = Duration::from_secs(70);
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub struct Guard {
-    allowed_hosts: Vec<String>,
+    network_id: Digest,
+    access: AccessPolicy,
     admitted_bytes: Semaphore,
 }
 
-impl Guard {
-    pub fn new(allowed_hosts: Vec<String>) -> Self {
-        Self { allowed_hosts, admitted_bytes: Semaphore::new(MAX_ADMITTED_BYTES) }
-    }
-
-    /// Another site can point its own name at this address (DNS rebinding), but not an IP address or `localhost`.
-    fn is_host_allowed(&self, host: &str) -> bool {
-        let Ok(authority) = host.parse::<Authority>() else { return false };
-        let name = authority.host();
-        name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-            || name.eq_ignore_ascii_case("localhost")
-            || self.allowed_hosts.iter().any(|allowed| allowed.eq_ignore_ascii_case(name))
-    }
-
-    fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let get_text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        let host = get_text("host").unwrap_or_default();
-        if !self.is_host_allowed(host) {
-            let message = format!("the Host header is {host:?}; pass --allowed-host to accept that name");
-            return Err(ApiError::new(Code::ForbiddenOrigin, message));
-        }
-        let has_other_origin = get_text("origin").is_some_and(|origin| {
-            origin.split_once("://").is_none_or(|(_, rest)| !rest.eq_ignore_ascii_case(host))
-        });
-        // Images and scripts are fetched without an Origin header. A link to the dashboard stays allowed.
-        let is_embedded = matches!(get_text("sec-fetch-site"), Some("cross-site" | "same-site"))
-            && get_text("sec-fetch-dest") != Some("document");
-        if has_other_origin || is_embedded {
+async fn receive_body(
+    mut body: Body,
+    caller: &Caller,
+    mut consume: impl FnMut(&[u8]),
+) -> Result<(), ApiError> {
+    let timeout = caller.stall_timeout;
+    let describe_timeout =
+        |_| ApiError::new(Code::Timeout, format!("no part of the body arrived for {timeout:?}"));
+    let mut byte_count = 0;
+    while let Some(frame) = tokio::time::timeout(timeout, body.frame()).await.map_err(describe_timeout)? {
+        let frame = frame.map_err(|error| ApiError::new(Code::InvalidParameter, error))?;
+        let data = frame.into_data().unwrap_or_default();
+        byte_count += data.len();
+        if byte_count > MAX_BODY_BYTES {
             return Err(ApiError::new(
-                Code::ForbiddenOrigin,
-                "pages of other origins may not call the gateway",
+                Code::BodyTooLarge,
+                format!("the body must be at most {MAX_BODY_BYTES} bytes"),
             ));
         }
-        Ok(())
+        consume(&data);
+    }
+    Ok(())
+}
+
+impl Guard {
+    pub fn new(network_id: Digest, access: AccessPolicy) -> Self {
+        Self { network_id, access, admitted_bytes: Semaphore::new(MAX_ADMITTED_BYTES) }
     }
 
-    async fn run_call(&self, request: Request, next: Next) -> Result<Response, ApiError> {
-        self.check_origin(request.headers())?;
-        let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
-        let charged_bytes = body_bytes.min(MAX_BODY_BYTES as u64) as u32;
-        let _permit = self.admitted_bytes.try_acquire_many(charged_bytes).map_err(|_| {
+    fn check_access(&self, request: &Request) -> Result<(), ApiError> {
+        self.access.check_origin(request.headers())?;
+        if is_dashboard_file(request.uri().path()) {
+            Ok(())
+        } else {
+            self.access.check_token(request.headers())
+        }
+    }
+
+    async fn run_call(&self, caller: &Caller, request: Request, next: Next) -> Result<Response, ApiError> {
+        if let Err(error) = self.check_access(&request) {
+            // Closing with unread input would reset the connection before the caller has read the error.
+            drop(receive_body(request.into_body(), caller, |_| {}).await);
+            return Err(error);
+        }
+        caller.set_idle(true);
+        let (head, body) = request.into_parts();
+        let (mut bytes, lease) = (Vec::new(), caller.create_buffer_lease());
+        let append_data = |data: &[u8]| {
+            lease.add_amount(data.len());
+            bytes.extend_from_slice(data);
+        };
+        receive_body(body, caller, append_data).await?;
+        let _permit = self.admitted_bytes.try_acquire_many(bytes.len() as u32).map_err(|_| {
             ApiError::new(
                 Code::Overloaded,
                 format!("calls in progress hold {MAX_ADMITTED_BYTES} bytes, the limit"),
             )
         })?;
-        tokio::time::timeout(MAX_CALL_DURATION, next.run(request)).await.map_err(|_| {
-            ApiError::new(Code::Timeout, format!("the call took more than {MAX_CALL_DURATION:?}"))
-        })
+        drop(lease);
+        caller.set_idle(false);
+        Ok(next.run(Request::from_parts(head, bytes.into())).await)
     }
 }
 
-pub async fn guard_call(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    let mut response = guard.run_call(request, next).await.into_response();
+pub async fn guard_call(
+    State(guard): State<Arc<Guard>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let subject = Subject::for_api_call(guard.network_id, request.uri());
+    let (mut head, body) = guard.run_call(&caller, request, next).await.into_response().into_parts();
+    let mut bytes: Bytes = body.collect().await.unwrap_or_default().to_bytes();
+    if let Some(object) = subject.and_then(|subject| subject.add_to_object(&bytes)) {
+        head.headers.remove(header::CONTENT_LENGTH);
+        bytes = object.into();
+    }
     for (name, value) in [
         (header::CACHE_CONTROL, "no-store"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ] {
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        head.headers.insert(name, HeaderValue::from_static(value));
     }
-    response
+    caller.set_idle(true);
+    Response::from_parts(head, caller.lease_response(bytes).into())
 }

@@ -1,11 +1,20 @@
 //! The HTTP API and the dashboard. The gateway holds no keys: callers sign, and it routes, retries and verifies.
 
+mod access;
+mod connections;
+mod dashboard;
 mod error;
+mod eviction;
 mod extract;
 mod guard;
 mod overview;
 mod routes;
 mod server;
+mod services;
+mod subject;
 mod text;
 
-pub use server::{CLIENT_COUNT, Gateway, GatewayConfig};
+pub use access::{Authentication, TokenSet};
+pub use connections::ConnectionLimits;
+pub use routes::MAX_TIMEOUT_MS;
+pub use server::{CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig};

@@ -1,34 +1,32 @@
 //! Starts and stops the HTTP server.
 
-use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::net::SocketAddr;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anyhow::Context;
-use axum::Router;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use anyhow::{Context, ensure};
 use hyper_util::server::graceful::GracefulShutdown;
-use hyper_util::service::TowerToHyperService;
 use mojave_client::Client;
 use mojave_indexer::IndexReader;
-use tokio::sync::{Semaphore, oneshot};
+use mojave_types::Network;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::oneshot;
 
+use crate::access::{AccessPolicy, Authentication};
+use crate::connections::{ConnectionLimits, accept_connections, bind_listener};
+use crate::guard::Guard;
+use crate::overview::Monitor;
 use crate::routes::build_router;
+use crate::services::Services;
 
 /// Batches take turns on this many clients. A block's results arrive all at once, and each client verifies its share
 /// on its own thread (`journal/gateway-latency.md`).
 pub const CLIENT_COUNT: usize = 4;
-/// The most index queries at a time, and so the most database connections.
-const MAX_INDEX_QUERIES: usize = 16;
+pub const DEFAULT_MAX_INDEX_LAG: Duration = Duration::from_secs(10);
 /// The most threads that parse and serialize.
 const MAX_WORKER_THREADS: usize = 8;
-/// Further connections wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 8192;
-/// The buffer of one connection, and so the longest head of a call.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
-/// A connection is closed if the head of its next call takes longer to arrive.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// The descriptors kept for pollers, files and database connections.
+const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 /// How long calls in progress may take after a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -37,8 +35,25 @@ pub struct GatewayConfig {
     pub listen_address: String,
     /// The names accepted in the `Host` header, besides `localhost` and IP addresses.
     pub allowed_hosts: Vec<String>,
+    pub authentication: Authentication,
     /// Without it, the history routes answer `index_not_configured`.
     pub index: Option<IndexReader>,
+    /// History is `unavailable` while the index lacks a block that is older than this.
+    pub max_index_lag: Duration,
+    pub limits: ConnectionLimits,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: "127.0.0.1:0".to_owned(),
+            allowed_hosts: Vec::new(),
+            authentication: Authentication::default(),
+            index: None,
+            max_index_lag: DEFAULT_MAX_INDEX_LAG,
+            limits: ConnectionLimits::default(),
+        }
+    }
 }
 
 /// A running server. Dropping it stops the server.
@@ -49,59 +64,54 @@ pub struct Gateway {
     thread: Option<JoinHandle<()>>,
 }
 
-async fn accept_connections(
-    mut listener: tokio::net::TcpListener,
-    router: Router,
-    connections: Arc<GracefulShutdown>,
-) {
-    let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        // Unlike tokio's, this method waits and retries after an error.
-        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
-        drop(stream.set_nodelay(true));
-        let service = TowerToHyperService::new(router.clone());
-        let connection = connections.watch(builder.serve_connection(TokioIo::new(stream), service));
-        tokio::spawn(async move { drop((connection.await, slot)) });
-    }
+/// Returns the descriptors that callers may use without taking those of the connections to validators.
+fn count_spare_descriptors(network: &Network) -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + (CLIENT_COUNT + 1) * network.validators().count();
+    limit.saturating_sub(reserved_count).max(limit / 8)
 }
 
 impl Gateway {
-    /// Calls `connect_client` [`CLIENT_COUNT`] times.
+    /// Calls `connect_client` [`CLIENT_COUNT`] times, and once more for monitoring.
     pub fn start(
         connect_client: impl Fn() -> anyhow::Result<Client>,
         config: GatewayConfig,
     ) -> anyhow::Result<Self> {
-        let clients = (0..CLIENT_COUNT).map(|_| connect_client()).collect::<anyhow::Result<_>>()?;
-        let listener = TcpListener::bind(&config.listen_address)
-            .with_context(|| format!("cannot listen on {}", config.listen_address))?;
-        listener.set_nonblocking(true)?;
-        let address = listener.local_addr()?;
+        let GatewayConfig { listen_address, allowed_hosts, authentication, index, max_index_lag, mut limits } =
+            config;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS))
-            .max_blocking_threads(MAX_INDEX_QUERIES)
             .thread_name("gateway")
             .enable_all()
             .build()?;
-        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        let index = config.index.map(Arc::new);
-        let router = build_router(clients, index.clone(), config.allowed_hosts);
+        let listener = runtime
+            .block_on(async { bind_listener(&listen_address) })
+            .with_context(|| format!("cannot listen on {listen_address}"))?;
+        let address = listener.local_addr()?;
+        ensure!(
+            address.ip().to_canonical().is_loopback()
+                || !matches!(authentication, Authentication::LoopbackOnly),
+            "{listen_address} is not a loopback address, so the gateway needs a token; set MOJAVE_GATEWAY_TOKEN, for \
+             example to the output of `openssl rand -hex 32`"
+        );
+        let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| connect_client()).collect::<anyhow::Result<_>>()?;
+        let network = clients[0].network().clone();
+        limits.max_connections = limits.max_connections.min(count_spare_descriptors(&network));
+        let monitor = Monitor::start(runtime.handle(), connect_client()?, clients.clone());
+        let guard = Guard::new(network.id, AccessPolicy { allowed_hosts, authentication });
+        let router = build_router(Services::new(clients, monitor, index, max_index_lag), guard);
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {
-            let connections = Arc::new(GracefulShutdown::new());
-            let accept_task = runtime.spawn(accept_connections(listener, router, connections.clone()));
             runtime.block_on(async {
-                drop(stop_receiver.await);
-                accept_task.abort();
-                drop(accept_task.await);
-                if let Some(connections) = Arc::into_inner(connections) {
-                    drop(tokio::time::timeout(DRAIN_TIMEOUT, connections.shutdown()).await);
+                let shutdown = GracefulShutdown::new();
+                tokio::select! {
+                    () = accept_connections(listener, router, limits, &shutdown) => {}
+                    _ = stop_receiver => {}
                 }
+                drop(tokio::time::timeout(DRAIN_TIMEOUT, shutdown.shutdown()).await);
             });
-            // A PostgreSQL connection blocks when it is dropped, which is not allowed inside the runtime.
-            drop(runtime);
-            drop(index);
+            // An index query may be waiting for its database.
+            runtime.shutdown_background();
         });
         Ok(Self { address, stop_sender: Some(stop_sender), thread: Some(thread) })
     }

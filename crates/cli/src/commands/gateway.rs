@@ -1,12 +1,14 @@
 //! `mojave gateway`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
-use mojave_gateway::{CLIENT_COUNT, Gateway, GatewayConfig};
+use mojave_gateway::{
+    Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, TokenSet,
+};
 use mojave_indexer::{DatabaseLocation, IndexReader};
 use mojave_testbed::{Interrupt, LocalNetwork};
 use mojave_types::Network;
@@ -15,13 +17,15 @@ use crate::credential::CredentialArguments;
 use crate::session::{load_network, locate_network};
 
 pub const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
+const TOKEN_VARIABLE: &str = "MOJAVE_GATEWAY_TOKEN";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The most unresolved requests and reads. Further ones get `overloaded`.
 const MAX_CALLS_IN_FLIGHT: usize = 200_000;
 
 /// Serve the HTTP API and the dashboard until Ctrl-C
 ///
-/// The gateway holds no keys. It has no TLS or login: to expose it, put a reverse proxy in front of it.
+/// The gateway holds no account keys. Off loopback it needs a token, from MOJAVE_GATEWAY_TOKEN or --token-file. It has
+/// no TLS: to expose it, put a reverse proxy in front of it.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -44,12 +48,22 @@ pub struct ServerArguments {
     /// Accept this name in the Host header, besides localhost and IP addresses; may be repeated
     #[arg(long, value_name = "NAME")]
     allowed_host: Vec<String>,
+    /// Require one of the tokens in this file, one per line; an edit applies at once [default: MOJAVE_GATEWAY_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Require no token off loopback; whoever can connect then reads every account
+    #[arg(long, conflicts_with = "token_file")]
+    allow_anonymous: bool,
+    /// Answer history queries with `unavailable` while the index is further behind the ledger
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_MAX_INDEX_LAG.as_secs(),
+        value_parser = clap::value_parser!(u64).range(1..))]
+    max_index_lag_s: u64,
 }
 
 impl ServerArguments {
     pub fn build_client_config(&self, network: &Network) -> Result<ClientConfig> {
         let credential = self.credential.load_credential(network, locate_network(&self.network).0)?;
-        Ok(ClientConfig { credential, ..ClientConfig::default() })
+        Ok(ClientConfig { credential, timeout: MAX_TIMEOUT_MS * 1000, ..ClientConfig::default() })
     }
 
     /// Serves until Ctrl-C, or until `check_health` fails.
@@ -69,18 +83,58 @@ impl ServerArguments {
             ..self.build_client_config(&network)?
         };
         let connect_client = || Ok(Client::connect(network.clone(), config.clone(), None)?);
-        let gateway = Gateway::start(
-            connect_client,
-            GatewayConfig { listen_address, allowed_hosts: self.allowed_host, index },
-        )?;
+        let authentication = match load_authentication(self.token_file.as_deref())? {
+            Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,
+            authentication => authentication,
+        };
+        let gateway_config = GatewayConfig {
+            listen_address,
+            allowed_hosts: self.allowed_host,
+            authentication: authentication.clone(),
+            index,
+            max_index_lag: Duration::from_secs(self.max_index_lag_s),
+            ..GatewayConfig::default()
+        };
+        let gateway = Gateway::start(connect_client, gateway_config)?;
         println!("id        {}", network.id);
         println!("gateway   {}", gateway.get_url());
+        let mut is_token_file_valid = true;
         while !interrupt.is_set() {
             check_health()?;
+            if let (Some(path), Authentication::Tokens(tokens)) = (&self.token_file, &authentication) {
+                let result = read_token_file(path, tokens);
+                if std::mem::replace(&mut is_token_file_valid, result.is_ok())
+                    && let Err(error) = result
+                {
+                    tracing::warn!("{error:#}; the previous tokens stay valid");
+                }
+            }
             std::thread::sleep(WATCH_INTERVAL);
         }
         Ok(())
     }
+}
+
+fn read_token_file(path: &Path, tokens: &TokenSet) -> Result<()> {
+    let read = || tokens.replace_tokens(&std::fs::read_to_string(path)?);
+    read().with_context(|| format!("cannot use --token-file {}", path.display()))
+}
+
+pub fn load_authentication(token_file: Option<&Path>) -> Result<Authentication> {
+    let tokens = TokenSet::default();
+    if let Some(path) = token_file {
+        ensure!(path.is_file(), "--token-file {} must be a regular file", path.display());
+        read_token_file(path, &tokens)?;
+        ensure!(!tokens.is_empty(), "--token-file {} has no token", path.display());
+    } else if let Some(text) = std::env::var_os(TOKEN_VARIABLE) {
+        tokens
+            .replace_tokens(&text.to_string_lossy())
+            .with_context(|| format!("cannot use {TOKEN_VARIABLE}"))?;
+        ensure!(!tokens.is_empty(), "{TOKEN_VARIABLE} is set, but has no token");
+    } else {
+        return Ok(Authentication::LoopbackOnly);
+    }
+    Ok(Authentication::Tokens(tokens))
 }
 
 fn open_index(database: DatabaseLocation, network: &Network) -> Result<IndexReader> {
@@ -93,8 +147,12 @@ pub fn start_local_gateway(
     database: Option<DatabaseLocation>,
 ) -> Result<Gateway> {
     let index = database.map(|database| open_index(database, local.get_network())).transpose()?;
-    let config =
-        GatewayConfig { listen_address: listen_address.to_owned(), allowed_hosts: Vec::new(), index };
+    let config = GatewayConfig {
+        listen_address: listen_address.to_owned(),
+        authentication: load_authentication(None)?,
+        index,
+        ..GatewayConfig::default()
+    };
     Gateway::start(|| local.connect_client(), config)
 }
 

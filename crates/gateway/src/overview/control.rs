@@ -1,8 +1,75 @@
 //! Ownership, bucket loads, moves and plan verdicts.
 
-use mojave_types::{ControlView, MovePhase, MoveStatus, PlanAction, PlanRejection, PlanVerdict};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mojave_crypto::Digest;
+use mojave_types::{
+    BucketMove, ControlView, MovePhase, MoveStatus, Network, PlanAction, PlanRejection, PlanVerdict, ShardId,
+};
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use super::sample::Sample;
+
+/// The control state expires a load report after this many intervals, but only while its ledger time advances.
+const REPORT_LIFETIME_INTERVALS: u64 = 8;
+
+/// The shards' loads when a plan was decided.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+struct PlanLoad {
+    hottest_shard: usize,
+    cost_per_s: u64,
+    mean_cost_per_s: u64,
+}
+
+/// Remembers why each plan was made, which the control state does not.
+#[derive(Default)]
+pub struct PlanLoads {
+    /// Empty before the first view.
+    previous_owners: Vec<ShardId>,
+    by_plan: BTreeMap<Digest, Option<PlanLoad>>,
+}
+
+impl PlanLoads {
+    pub fn record_view(&mut self, view: &ControlView, shard_count: usize) {
+        // A small bucket can have moved since the previous view.
+        let owners = std::mem::replace(&mut self.previous_owners, view.ownership.owners.clone());
+        let mut costs = BTreeMap::<_, u64>::new();
+        for (owner, load) in owners.iter().zip(&view.loads) {
+            *costs.entry(owner.index()).or_default() += u64::from(load.cost_per_s);
+        }
+        let mean_cost_per_s = costs.values().sum::<u64>() / shard_count as u64;
+        let hottest = costs.into_iter().filter(|(_, cost)| *cost > 0).max_by_key(|(_, cost)| *cost);
+        let load = hottest.map(|(hottest_shard, cost_per_s)| PlanLoad {
+            hottest_shard,
+            cost_per_s,
+            mean_cost_per_s,
+        });
+        let moves = view.verdicts.iter().filter(|verdict| matches!(verdict.plan.action, PlanAction::Move(_)));
+        self.by_plan = moves
+            .map(|verdict| (verdict.digest, *self.by_plan.get(&verdict.digest).unwrap_or(&load)))
+            .collect();
+    }
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+struct Route {
+    source: u16,
+    destination: u16,
+    buckets: Vec<u16>,
+}
+
+fn group_routes(moves: &[BucketMove]) -> Vec<Route> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for route in moves {
+        groups.entry((route.source.0, route.destination.0)).or_default().push(route.bucket.0);
+    }
+    groups
+        .into_iter()
+        .map(|((source, destination), buckets)| Route { source, destination, buckets })
+        .collect()
+}
 
 #[derive(Clone, Serialize, ToSchema)]
 struct Move {
@@ -14,6 +81,7 @@ struct Move {
     #[schema(value_type = String)]
     phase: MovePhase,
     started_at_ms: u64,
+    age_ms: u64,
     size_bytes: u64,
 }
 
@@ -22,14 +90,18 @@ struct Verdict {
     ledger_time_ms: u64,
     is_from_operator: bool,
     description: String,
+    /// Empty unless the plan moves several buckets.
+    routes: Vec<Route>,
+    /// Null unless the plan moves buckets, and this gateway saw load when it was decided.
+    load: Option<PlanLoad>,
     /// The reason code. Null if the plan was accepted.
     #[schema(value_type = Option<String>)]
     rejection: Option<PlanRejection>,
     reason: Option<String>,
 }
 
-impl From<&PlanVerdict> for Verdict {
-    fn from(verdict: &PlanVerdict) -> Self {
+impl Verdict {
+    fn new(verdict: &PlanVerdict, loads: &PlanLoads) -> Self {
         let description = match &verdict.plan.action {
             PlanAction::Move(moves) => match moves.as_slice() {
                 [only] => {
@@ -47,6 +119,11 @@ impl From<&PlanVerdict> for Verdict {
             ledger_time_ms: verdict.ledger_time_ms,
             is_from_operator: verdict.is_from_operator,
             description,
+            routes: match &verdict.plan.action {
+                PlanAction::Move(moves) if moves.len() > 1 => group_routes(moves),
+                _ => Vec::new(),
+            },
+            load: loads.by_plan.get(&verdict.digest).copied().flatten(),
             rejection: verdict.rejection,
             reason: verdict.rejection.map(|rejection| rejection.to_string()),
         }
@@ -60,8 +137,8 @@ pub struct ControlOverview {
     is_planner_paused: bool,
     /// The shard of each bucket.
     owners: Vec<u16>,
-    /// The reported cost per second of each bucket: 3 per request and 1 per receipt.
-    loads: Vec<u32>,
+    /// The reported cost per second of each bucket: 3 per request and 1 per receipt. Null if its shard has no quorum.
+    loads: Vec<Option<u32>>,
     pinned: Vec<u16>,
     moves: Vec<Move>,
     /// Newest first.
@@ -69,7 +146,21 @@ pub struct ControlOverview {
 }
 
 impl ControlOverview {
-    pub fn new(view: &ControlView) -> Self {
+    /// `view_age` is the time since the control shard's last block, at which its ledger time stopped.
+    pub fn new(
+        network: &Network,
+        sample: &Sample,
+        view_age: Duration,
+        plan_loads: &PlanLoads,
+    ) -> Option<Self> {
+        let view = &sample.control.as_ref()?.value;
+        let view_age_ms = view_age.as_millis() as u64;
+        let report_interval_ms = network.genesis.parameters.load_report_interval_ms;
+        let are_loads_current = view_age_ms <= report_interval_ms.saturating_mul(REPORT_LIFETIME_INTERVALS);
+        let loads = view.loads.iter().zip(&view.ownership.owners).map(|(load, owner)| {
+            sample.shards.get(owner.index())?.header.as_ref()?;
+            Some(if are_loads_current { load.cost_per_s } else { 0 })
+        });
         let convert_move = |&MoveStatus { id, route, phase, started_at_ms }| Move {
             id: id.0,
             bucket: route.bucket.0,
@@ -77,17 +168,18 @@ impl ControlOverview {
             destination: route.destination.0,
             phase,
             started_at_ms,
+            age_ms: view.ledger_time_ms.saturating_sub(started_at_ms).saturating_add(view_age_ms),
             size_bytes: view.loads.get(route.bucket.index()).map_or(0, |load| load.size_bytes),
         };
-        Self {
+        Some(Self {
             epoch: view.ownership.epoch.0,
             ledger_time_ms: view.ledger_time_ms,
             is_planner_paused: view.is_planner_paused,
             owners: view.ownership.owners.iter().map(|shard| shard.0).collect(),
-            loads: view.loads.iter().map(|load| load.cost_per_s).collect(),
+            loads: loads.collect(),
             pinned: view.pinned.iter().map(|bucket| bucket.0).collect(),
             moves: view.moves.iter().map(convert_move).collect(),
-            verdicts: view.verdicts.iter().rev().map(Verdict::from).collect(),
-        }
+            verdicts: view.verdicts.iter().rev().map(|verdict| Verdict::new(verdict, plan_loads)).collect(),
+        })
     }
 }

@@ -1,102 +1,35 @@
-//! Samples the network for the dashboard, only while someone is looking.
-//!
-//! Headers and the control state come from quorum reads. Validators' reports on themselves cannot be verified.
+//! Samples the network once a second, for the dashboard and to measure the lag of the index.
 
+mod conservation;
 mod control;
+mod false_replies;
+mod probe;
+mod sample;
 mod shard;
+mod timeline;
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use mojave_client::{Client, ClientError};
-use mojave_types::{Answer, BlockHeader, ControlView, Network, Query, Totals, ValidatorStatus, Value};
+use mojave_client::Client;
+use mojave_types::{CONTROL_SHARD, Height, Network, ValidatorId};
 use serde::Serialize;
-use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::runtime::Handle;
 use utoipa::ToSchema;
 
-use self::control::ControlOverview;
+use self::conservation::Conservation;
+use self::control::{ControlOverview, PlanLoads};
+use self::false_replies::FalseReplies;
+use self::probe::SAMPLE_INTERVAL;
+use self::sample::{Sample, Sampler};
 use self::shard::ShardOverview;
-use crate::text::Decimal;
+use self::timeline::ShardTimeline;
 
-const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(900);
-/// An older sample is no basis for current rates.
-const MAX_RATE_INTERVAL: Duration = Duration::from_secs(10);
-/// A shard or validator that takes longer is shown as unreachable.
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(1500);
-
-struct ShardSample {
-    header: Option<BlockHeader>,
-    statuses: Vec<Option<ValidatorStatus>>,
-}
-
-struct Sample {
-    taken_at: Instant,
-    control: Option<ControlView>,
-    shards: Vec<ShardSample>,
-}
-
-async fn wait_for_reply<T>(
-    deadline: Instant,
-    reply: impl Future<Output = Result<T, ClientError>>,
-) -> Option<T> {
-    timeout_at(deadline, reply).await.ok()?.ok()
-}
-
-async fn take_sample(client: &Client) -> Sample {
-    let network = client.network();
-    let taken_at = Instant::now();
-    let deadline = taken_at + SAMPLE_TIMEOUT;
-    let control = client.get_control_view();
-    let headers: Vec<_> = network.shards().map(|shard| client.read_shard(shard, Query::Header)).collect();
-    let statuses: Vec<_> = network.validators().map(|id| client.get_validator_status(id)).collect();
-    let mut statuses = statuses.into_iter();
-    let mut shards = Vec::new();
-    for header in headers {
-        let header = match wait_for_reply(deadline, header).await.map(|result| result.answer) {
-            Some(Answer::Header(header)) => Some(*header),
-            _ => None,
-        };
-        let mut shard = ShardSample { header, statuses: Vec::new() };
-        for status in statuses.by_ref().take(network.committee_size.0) {
-            shard.statuses.push(wait_for_reply(deadline, status).await);
-        }
-        shards.push(shard);
-    }
-    Sample { taken_at, control: wait_for_reply(deadline, control).await, shards }
-}
-
-/// The shards are read at slightly different times, so `in_flight` is approximate. The sum is exact.
-#[derive(Clone, Serialize, ToSchema)]
-struct Balance {
-    /// The genesis supply of money, or the number of issued tickets.
-    expected: Decimal,
-    held: Decimal,
-    /// On channels, or parked during a move.
-    in_flight: Decimal,
-    is_conserved: bool,
-}
-
-impl Balance {
-    fn new(totals: &[Totals], expected: i128, select: fn(Value) -> u64) -> Self {
-        let held: i128 = totals.iter().map(|shard| i128::from(select(shard.held))).sum();
-        let in_flight = totals.iter().fold(Value::default(), |sum, shard| {
-            sum.wrapping_add(shard.parked).wrapping_add(shard.sent).wrapping_sub(shard.received)
-        });
-        let in_flight = i128::from(select(in_flight) as i64);
-        let is_conserved = held + in_flight == expected;
-        Self { expected: Decimal(expected), held: Decimal(held), in_flight: Decimal(in_flight), is_conserved }
-    }
-}
-
-#[derive(Clone, Serialize, ToSchema)]
-struct Conservation {
-    money: Balance,
-    tickets: Balance,
-}
-
-#[derive(Clone, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 pub struct Overview {
     network_name: String,
+    /// The time that each `rate_history` covers.
+    history_duration_ms: u64,
     shards: Vec<ShardOverview>,
     /// Null unless shard 0 answered.
     control: Option<ControlOverview>,
@@ -104,46 +37,80 @@ pub struct Overview {
     conservation: Option<Conservation>,
 }
 
-fn build_overview(network: &Network, sample: &Sample, previous: Option<&Sample>) -> Overview {
-    let shards = sample.shards.iter().enumerate().map(|(index, shard)| {
-        let previous =
-            previous.map(|previous| (&previous.shards[index], sample.taken_at - previous.taken_at));
-        ShardOverview::new(network.committee_size, shard, previous)
-    });
-    let totals: Option<Vec<_>> =
-        sample.shards.iter().map(|shard| Some(shard.header.as_ref()?.totals)).collect();
-    let conservation = totals.map(|totals| {
-        let issued_count = totals.iter().map(|shard| i128::from(shard.issued_tickets)).sum();
-        Conservation {
-            money: Balance::new(&totals, network.genesis.compute_supply() as i128, |value| value.money),
-            tickets: Balance::new(&totals, issued_count, |value| value.tickets),
-        }
-    });
-    Overview {
-        network_name: network.genesis.name.clone(),
-        shards: shards.collect(),
-        control: sample.control.as_ref().map(ControlOverview::new),
-        conservation,
-    }
+#[derive(Default)]
+struct History {
+    timelines: Vec<ShardTimeline>,
+    plan_loads: PlanLoads,
+    false_replies: FalseReplies,
 }
 
-#[derive(Default)]
-pub struct OverviewCache(Mutex<Option<(Sample, Overview)>>);
+pub struct Monitor {
+    network: Arc<Network>,
+    sampler: Sampler,
+    history: Mutex<History>,
+}
 
-impl OverviewCache {
-    pub async fn get_overview(&self, client: &Client) -> Overview {
-        let requested_at = Instant::now();
-        let mut cached = self.0.lock().await;
-        if let Some((sample, overview)) = &*cached
-            && requested_at < sample.taken_at + MIN_SAMPLE_INTERVAL
-        {
-            return overview.clone();
+impl Monitor {
+    /// Samples through `client` until `runtime` stops. `other_clients` contribute the false replies that they get.
+    pub fn start(runtime: &Handle, client: Client, other_clients: Vec<Client>) -> Arc<Self> {
+        let network = client.network().clone();
+        let timelines = network.shards().map(|_| ShardTimeline::default()).collect();
+        let history = Mutex::new(History { timelines, ..History::default() });
+        let monitor = Arc::new(Self { network, sampler: Sampler::start(runtime, client.clone()), history });
+        let (recorder, clients) = (monitor.clone(), [other_clients, vec![client]].concat());
+        runtime.spawn(async move {
+            loop {
+                recorder.record_sample(&recorder.sampler.take_sample().await, &clients);
+                tokio::time::sleep(SAMPLE_INTERVAL).await;
+            }
+        });
+        monitor
+    }
+
+    fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn record_sample(&self, sample: &Sample, clients: &[Client]) {
+        let mut history = self.lock_history();
+        history
+            .timelines
+            .iter_mut()
+            .zip(&sample.shards)
+            .for_each(|(timeline, shard)| timeline.record_sample(shard));
+        if let Some(control) = &sample.control {
+            history.plan_loads.record_view(&control.value, sample.shards.len());
         }
-        let sample = take_sample(client).await;
-        let previous = cached.as_ref().map(|(previous, _)| previous);
-        let previous = previous.filter(|previous| sample.taken_at - previous.taken_at < MAX_RATE_INTERVAL);
-        let overview = build_overview(client.network(), &sample, previous);
-        *cached = Some((sample, overview.clone()));
-        overview
+        history.false_replies.update_counts(clients);
+    }
+
+    /// Returns the age of the oldest known block that is above its shard's entry in `heights`.
+    pub fn measure_lag(&self, heights: &[Height]) -> Duration {
+        let history = self.lock_history();
+        let lags =
+            history.timelines.iter().zip(heights).map(|(timeline, height)| timeline.measure_lag(*height));
+        lags.max().unwrap_or_default()
+    }
+
+    pub async fn build_overview(&self) -> Overview {
+        let (network, sample) = (&self.network, self.sampler.take_sample().await);
+        let History { timelines, plan_loads, false_replies } = &mut *self.lock_history();
+        let shards =
+            network.shards().zip(&sample.shards).zip(&mut *timelines).map(|((shard, sample), timeline)| {
+                sample.header.iter().for_each(|header| timeline.record_header(header));
+                let count_false_replies = |index| false_replies.get_count(ValidatorId { shard, index });
+                ShardOverview::new(network.committee_size, sample, timeline, count_false_replies)
+            });
+        let shards = shards.collect();
+        let control_timeline = &timelines[CONTROL_SHARD.index()];
+        let view_age = control_timeline.get_block_age().unwrap_or_default();
+        Overview {
+            network_name: network.genesis.name.clone(),
+            history_duration_ms: control_timeline.get_sample_count() as u64
+                * SAMPLE_INTERVAL.as_millis() as u64,
+            shards,
+            control: ControlOverview::new(network, &sample, view_age, plan_loads),
+            conservation: Conservation::new(network, &sample),
+        }
     }
 }

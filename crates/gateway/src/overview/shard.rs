@@ -7,17 +7,22 @@ use mojave_types::{CommitteeSize, Height, ValidatorIndex, ValidatorStatus};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::ShardSample;
+use super::sample::{ShardSample, find_median};
+use super::timeline::ShardTimeline;
 
 /// A validator that has certified this many blocks fewer than its committee is lagging.
 const MAX_LAG_BLOCKS: u64 = 50;
+/// A shard with pending requests is stalled after this time without a block.
+const MIN_STALL_TIME: Duration = Duration::from_secs(5);
 
-/// The first that applies. `misbehaving`: f+1 peers got invalid or conflicting messages from it. `recovering`: it
-/// reports that it is not ready. `unreliable`: consensus does not choose it as a leader, since its vertices are late.
+/// The first that applies. `misbehaving`: f+1 peers got invalid or conflicting messages from it. `lying`: this gateway
+/// got a false reply from it in the last 10 minutes. `recovering`: it reports that it is not ready. `unreliable`: as of
+/// the shard's last block, consensus does not choose it as a leader, since its vertices are late.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Health {
     Misbehaving,
+    Lying,
     Unreachable,
     Recovering,
     Lagging,
@@ -31,23 +36,25 @@ struct ValidatorOverview {
     lag_blocks: Option<u64>,
     /// The number of peers that report it as misbehaving.
     accuser_count: usize,
+    /// Its replies that did not verify or that f+1 others contradicted. It is 0 unless one is recent.
+    false_reply_count: u64,
 }
 
 #[derive(Clone, Serialize, ToSchema)]
 pub struct ShardOverview {
     /// Null if no quorum answered.
     height: Option<u64>,
-    entries_per_s: Option<f64>,
+    /// The time since its last known block. An idle shard makes none.
+    block_age_ms: Option<u64>,
+    /// Null unless it has had pending requests and no block for 5 s.
+    stalled_for_ms: Option<u64>,
+    entries_per_s: Option<u64>,
+    /// The peak entries per second in equal intervals, oldest first.
+    rate_history: Vec<u64>,
     /// From a request's arrival at a validator to its commit there: the median of the validators' percentiles.
     commit_p50_ms: Option<u64>,
     commit_p99_ms: Option<u64>,
     validators: Vec<ValidatorOverview>,
-}
-
-fn find_median(values: impl Iterator<Item = u64>) -> Option<u64> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.get(values.len() / 2).copied()
 }
 
 /// Returns the percentile of the latencies that `status` has counted since `previous`.
@@ -69,100 +76,112 @@ impl ShardOverview {
     pub(super) fn new(
         size: CommitteeSize,
         sample: &ShardSample,
-        previous: Option<(&ShardSample, Duration)>,
+        timeline: &ShardTimeline,
+        count_false_replies: impl Fn(ValidatorIndex) -> u64,
     ) -> Self {
-        let previous_statuses = previous.iter().flat_map(|(previous, _)| &previous.statuses);
-        let pairs: Vec<_> = (sample.statuses.iter().zip(previous_statuses))
-            .filter_map(|(status, previous)| status.as_ref().zip(previous.as_ref()))
-            .collect();
-        let entry_counts =
-            pairs.iter().map(|(new, old)| new.executed_entry_count.saturating_sub(old.executed_entry_count));
         let find_latency = |percent| {
-            find_median(pairs.iter().filter_map(|(new, old)| compute_percentile(new, old, percent)))
+            let validators = sample.validators.iter().flatten();
+            find_median(validators.filter_map(|validator| {
+                compute_percentile(&validator.status, &validator.previous.as_ref()?.0, percent)
+            }))
         };
+        let convert_duration = |duration: Duration| duration.as_millis() as u64;
+        let assess = |index| assess_validator(size, sample, index, count_false_replies(index));
         Self {
             height: sample.header.as_ref().map(|header| header.height.0),
-            entries_per_s: (find_median(entry_counts).zip(previous))
-                .map(|(count, (_, interval))| (count as f64 / interval.as_secs_f64()).round()),
+            block_age_ms: timeline.get_block_age().map(convert_duration),
+            stalled_for_ms: timeline
+                .get_waiting_time()
+                .filter(|time| *time >= MIN_STALL_TIME)
+                .map(convert_duration),
+            entries_per_s: sample.compute_entries_per_s(),
+            rate_history: timeline.build_trend(),
             commit_p50_ms: find_latency(50),
             commit_p99_ms: find_latency(99),
-            validators: size.members().iter().map(|index| assess_validator(size, sample, index)).collect(),
+            validators: size.members().iter().map(assess).collect(),
         }
     }
 }
 
-fn assess_validator(size: CommitteeSize, sample: &ShardSample, index: ValidatorIndex) -> ValidatorOverview {
-    let reports = || sample.statuses.iter().flatten();
-    let status = sample.statuses[index.index()].as_ref();
-    let committee_height = find_median(reports().map(|status| status.certified_height.0)).unwrap_or(0);
+fn assess_validator(
+    size: CommitteeSize,
+    sample: &ShardSample,
+    index: ValidatorIndex,
+    false_reply_count: u64,
+) -> ValidatorOverview {
+    let status = sample.validators[index.index()].as_ref().map(|validator| &validator.status);
+    let committee_height =
+        find_median(sample.list_statuses().map(|status| status.certified_height.0)).unwrap_or(0);
     let lag_blocks = status.map(|status| committee_height.saturating_sub(status.certified_height.0));
-    let accuser_count = reports().filter(|status| status.misbehaving.contains(index)).count();
+    let accuser_count = sample.list_statuses().filter(|status| status.misbehaving.contains(index)).count();
     let is_excluded = sample
         .header
         .as_ref()
         .is_some_and(|header| header.height > Height(0) && !header.eligible.contains(index));
     let health = match status {
         _ if accuser_count >= size.weak_quorum() => Health::Misbehaving,
+        _ if false_reply_count > 0 => Health::Lying,
         None => Health::Unreachable,
         Some(status) if !status.is_ready => Health::Recovering,
         Some(_) if lag_blocks > Some(MAX_LAG_BLOCKS) => Health::Lagging,
         Some(_) if is_excluded => Health::Unreliable,
         Some(_) => Health::Healthy,
     };
-    ValidatorOverview { health, lag_blocks, accuser_count }
+    ValidatorOverview { health, lag_blocks, accuser_count, false_reply_count }
 }
 
 #[cfg(test)]
 mod tests {
-    use mojave_types::ValidatorSet;
+    use mojave_types::{Height, ValidatorSet};
 
     use super::*;
+    use crate::overview::sample::ValidatorSample;
 
-    fn build_sample(entry_count: u64, latency_counts: &[(u32, u64)]) -> ShardSample {
-        let status = ValidatorStatus {
+    fn build_status(entry_count: u64, latency_counts: &[(u32, u64)]) -> ValidatorStatus {
+        ValidatorStatus {
             is_ready: true,
             certified_height: Height(100),
             executed_entry_count: entry_count,
             commit_latency_counts: latency_counts.to_vec(),
             ..ValidatorStatus::default()
-        };
-        ShardSample { header: None, statuses: vec![Some(status); 4] }
+        }
     }
 
-    fn list_health(sample: &ShardSample) -> Vec<Health> {
-        let overview = ShardOverview::new(CommitteeSize(4), sample, None);
+    fn build_overview(statuses: Vec<Option<ValidatorStatus>>) -> ShardOverview {
+        let previous = Some((build_status(1000, &[(5, 1000)]), Duration::from_secs(2)));
+        let validators = statuses
+            .into_iter()
+            .map(|status| Some(ValidatorSample { status: status?, previous: previous.clone() }));
+        let sample = ShardSample { header: None, validators: validators.collect() };
+        ShardOverview::new(CommitteeSize(4), &sample, &ShardTimeline::default(), |_| 0)
+    }
+
+    fn list_health(overview: &ShardOverview) -> Vec<Health> {
         overview.validators.iter().map(|validator| validator.health).collect()
     }
 
     #[test]
     fn one_validator_cannot_change_figures_or_accuse_peers() {
-        let previous = build_sample(1000, &[(5, 1000)]);
-        let mut sample = build_sample(3000, &[(5, 1000), (20, 98), (70, 2)]);
-        sample.statuses[0] = Some(ValidatorStatus {
-            is_ready: true,
+        let mut statuses = vec![Some(build_status(3000, &[(5, 1000), (20, 98), (70, 2)])); 4];
+        statuses[0] = Some(ValidatorStatus {
             certified_height: Height::MAX,
-            executed_entry_count: u64::MAX,
             misbehaving: ValidatorSet(u32::MAX),
-            commit_latency_counts: vec![(9, u64::MAX), (u32::MAX, u64::MAX)],
-            ..ValidatorStatus::default()
+            ..build_status(u64::MAX, &[(9, u64::MAX), (u32::MAX, u64::MAX)])
         });
-        let overview =
-            ShardOverview::new(CommitteeSize(4), &sample, Some((&previous, Duration::from_secs(2))));
-        assert_eq!(overview.entries_per_s, Some(1000.0));
+        let overview = build_overview(statuses);
+        assert_eq!(overview.entries_per_s, Some(1000));
         assert_eq!((overview.commit_p50_ms, overview.commit_p99_ms), (Some(20), Some(70)));
-        assert_eq!(list_health(&sample), [Health::Healthy; 4]);
+        assert_eq!(list_health(&overview), [Health::Healthy; 4]);
     }
 
     #[test]
     fn faulty_validators_are_classified() {
-        let mut sample = build_sample(0, &[]);
-        sample.statuses[0].as_mut().unwrap().certified_height = Height(10);
-        sample.statuses[1] = None;
-        for accuser in [0, 3] {
-            sample.statuses[accuser].as_mut().unwrap().misbehaving = ValidatorSet(1 << 2);
-        }
+        let accuser = ValidatorStatus { misbehaving: ValidatorSet(1 << 2), ..build_status(0, &[]) };
+        let lagging_accuser = ValidatorStatus { certified_height: Height(10), ..accuser.clone() };
+        let overview =
+            build_overview(vec![Some(lagging_accuser), None, Some(build_status(0, &[])), Some(accuser)]);
         assert_eq!(
-            list_health(&sample),
+            list_health(&overview),
             [Health::Lagging, Health::Unreachable, Health::Misbehaving, Health::Healthy]
         );
     }

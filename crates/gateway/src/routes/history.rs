@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use axum::Json;
-use mojave_indexer::{Cursor, IndexError, IndexReader, IndexedEntry, list_entry_tickets};
+use mojave_indexer::{Cursor, IndexReader, IndexedEntry, list_entry_tickets};
 use mojave_types::{Operation, ReceiptBody, Step};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
+use super::parameters::WaitQuery;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
-use super::{ApiResult, Services, State};
-use crate::error::{ApiError, Code, ErrorResponses};
+use crate::error::ErrorResponses;
 use crate::extract::{Path, Query};
-use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId, require_range};
+use crate::services::{ApiResult, State};
+use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId};
 
-const MAX_WAIT_MS: u64 = 30_000;
 /// How often a waiting call checks the database, which another process may write.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -96,9 +96,13 @@ struct Entry {
     price: Option<Decimal>,
 }
 
-fn convert_entry(
-    IndexedEntry { sequence, shard, height, ledger_time_ms, entry }: IndexedEntry,
-) -> Option<Entry> {
+fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
+    let state = if indexed.is_returned() {
+        RequestState::from_rejection(indexed.return_code)
+    } else {
+        indexed.entry.status.into()
+    };
+    let IndexedEntry { sequence, shard, height, ledger_time_ms, entry, .. } = indexed;
     let (counterparty, price) = match &entry.step {
         Step::Request { operation: Operation::ListTicket { price, .. }, .. } => (None, Some(*price)),
         Step::Request { operation, .. } => (operation.get_counterparty(), None),
@@ -113,7 +117,7 @@ fn convert_entry(
         sender: AccountId(entry.key.account),
         request_id: RequestId(entry.key.id),
         kind: EntryKind::from_step(&entry.step)?,
-        state: entry.status.into(),
+        state,
         counterparty: counterparty.map(AccountId),
         balance_change: Decimal(entry.balance_change.into()),
         balance: entry.balance.into(),
@@ -141,7 +145,7 @@ impl From<mojave_indexer::EntryPage> for EntryPage {
 #[into_params(parameter_in = Query)]
 pub struct EntryPageQuery {
     /// The `next_cursor` of the previous page.
-    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{24}$")]
+    #[param(value_type = Option<String>, pattern = "^([0-9a-fA-F]{24}){1,2}$")]
     cursor: Option<TextCursor>,
     #[serde(default)]
     limit: PageLimit,
@@ -150,31 +154,6 @@ pub struct EntryPageQuery {
 impl EntryPageQuery {
     fn into_parts(self) -> (Option<Cursor>, usize) {
         (self.cursor.map(|cursor| cursor.0), self.limit.0.into())
-    }
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct WaitQuery {
-    /// How long to wait for an entry if there is none after the cursor.
-    #[serde(default)]
-    #[param(maximum = 30000, default = 0)]
-    wait_ms: u64,
-}
-
-impl Services {
-    async fn query_index<T: Send + 'static>(
-        &self,
-        query: impl FnOnce(&IndexReader) -> Result<T, IndexError> + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let index = self.index.clone().ok_or_else(|| {
-            ApiError::new(
-                Code::IndexNotConfigured,
-                "history needs `mojave indexer` and the gateway's --database",
-            )
-        })?;
-        let result = tokio::task::spawn_blocking(move || query(&index)).await;
-        Ok(result.map_err(|error| ApiError::new(Code::Internal, error))??)
     }
 }
 
@@ -190,9 +169,10 @@ pub async fn get_statement(
     Query(page): Query<EntryPageQuery>,
 ) -> ApiResult<EntryPage> {
     let (cursor, limit) = page.into_parts();
-    Ok(Json(
-        services.query_index(move |index| index.list_account_entries(account.0, cursor, limit)).await?.into(),
-    ))
+    let page =
+        services.query_index(move |index| index.list_account_entries(account.0, cursor, limit)).await?;
+    services.require_current_index(&page.shards)?;
+    Ok(Json(page.into()))
 }
 
 /// List a ticket's entries
@@ -207,12 +187,10 @@ pub async fn get_ticket_history(
     Query(page): Query<EntryPageQuery>,
 ) -> ApiResult<EntryPage> {
     let (cursor, limit) = page.into_parts();
-    Ok(Json(
-        services
-            .query_index(move |index| index.list_ticket_entries(path.into(), cursor, limit))
-            .await?
-            .into(),
-    ))
+    let page =
+        services.query_index(move |index| index.list_ticket_entries(path.into(), cursor, limit)).await?;
+    services.require_current_index(&page.shards)?;
+    Ok(Json(page.into()))
 }
 
 /// Follow all entries
@@ -225,12 +203,13 @@ pub async fn list_changes(
     Query(page): Query<EntryPageQuery>,
     Query(wait): Query<WaitQuery>,
 ) -> ApiResult<EntryPage> {
-    let wait_ms = require_range(wait.wait_ms, 0, MAX_WAIT_MS)
-        .map_err(|error| ApiError::new(Code::InvalidParameter, format!("wait_ms {error}")))?;
-    let deadline = Instant::now() + Duration::from_millis(wait_ms);
+    let deadline = Instant::now() + wait.get_duration()?;
     let (cursor, limit) = page.into_parts();
     loop {
         let page = services.query_index(move |index| index.list_changes(cursor, limit)).await?;
+        if page.entries.is_empty() {
+            services.require_current_index(&page.shards)?;
+        }
         if !page.entries.is_empty() || Instant::now() >= deadline {
             return Ok(Json(page.into()));
         }
@@ -261,6 +240,8 @@ pub struct IndexStatus {
     /// The newest indexed block of each shard.
     shards: Vec<IndexedShard>,
     gaps: Vec<Gap>,
+    /// The age of the oldest block that the gateway knows of and the index lacks.
+    lag_ms: u64,
 }
 
 /// Read the indexer's progress
@@ -282,5 +263,6 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
         end_cursor: OpaqueCursor(status.end_cursor),
         shards: shards.collect(),
         gaps: gaps.collect(),
+        lag_ms: services.measure_index_lag(&status.shards).as_millis() as u64,
     }))
 }

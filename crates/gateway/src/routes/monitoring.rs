@@ -4,9 +4,9 @@ use axum::Json;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::State;
 use crate::error::ErrorResponses;
 use crate::overview::Overview;
+use crate::services::State;
 use crate::text::{AccountId, Digest, Encoded};
 
 #[derive(Serialize, ToSchema)]
@@ -44,5 +44,5 @@ pub async fn get_network(services: State) -> Json<Network> {
 #[utoipa::path(get, path = "/v1/overview", tag = "network",
     responses((status = OK, description = "The newest sample", body = Overview), ErrorResponses))]
 pub async fn get_overview(services: State) -> Json<Overview> {
-    Json(services.overview.get_overview(&services.client).await)
+    Json(services.monitor.build_overview().await)
 }

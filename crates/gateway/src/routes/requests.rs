@@ -6,18 +6,18 @@ use std::time::Duration;
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use mojave_client::{Client, ClientError, Pending};
-use mojave_types::{Height, ShardId, SignedRequest};
+use mojave_types::{Height, RejectCode, ShardId, SignedRequest};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::{ApiResult, State};
+use super::parameters::TimeoutMs;
 use crate::error::{ApiError, Code, ErrorCode, ErrorResponses};
 use crate::extract::JsonBody;
+use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Encoded, RequestId, decode_hex, require_range};
 
 const MAX_BATCH_SIZE: u64 = 1000;
-const MAX_TIMEOUT_MS: u64 = 60_000;
 
 /// `saved`: committed and irreversible on the sender's shard. `settled`: every hop is committed.
 #[derive(Clone, Copy, Default, PartialEq, Deserialize, ToSchema)]
@@ -26,30 +26,6 @@ enum WaitFor {
     Saved,
     #[default]
     Settled,
-}
-
-/// How long to wait before answering with the error `timeout`.
-#[derive(Clone, Copy, Deserialize, ToSchema)]
-#[serde(try_from = "f64")]
-#[schema(value_type = u32, minimum = 1, maximum = 60000, default = 10000)]
-struct TimeoutMs(u64);
-
-impl Default for TimeoutMs {
-    fn default() -> Self {
-        Self(10_000)
-    }
-}
-
-/// JSON Schema counts `238.0` as an integer.
-impl TryFrom<f64> for TimeoutMs {
-    type Error = String;
-
-    fn try_from(timeout_ms: f64) -> Result<Self, String> {
-        if timeout_ms.fract() != 0.0 || timeout_ms < 0.0 {
-            return Err(format!("must be a positive integer, got {timeout_ms}"));
-        }
-        require_range(timeout_ms as u64, 1, MAX_TIMEOUT_MS).map(Self)
-    }
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -91,14 +67,18 @@ pub struct RequestState {
     rejection: Option<ErrorCode>,
 }
 
+impl RequestState {
+    pub fn from_rejection(code: Option<RejectCode>) -> Self {
+        Self { status: Status::Rejected, rejection: code.map(ErrorCode::Rejection) }
+    }
+}
+
 impl From<mojave_types::Status> for RequestState {
     fn from(status: mojave_types::Status) -> Self {
         match status {
             mojave_types::Status::Saved => Self { status: Status::Saved, rejection: None },
             mojave_types::Status::Settled => Self { status: Status::Settled, rejection: None },
-            mojave_types::Status::Rejected(code) => {
-                Self { status: Status::Rejected, rejection: Some(ErrorCode::Rejection(code)) }
-            }
+            mojave_types::Status::Rejected(code) => Self::from_rejection(Some(code)),
         }
     }
 }

@@ -5,9 +5,9 @@ use mojave_types::{self as types, Answer, MAX_PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{ApiResult, State};
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
+use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit};
 
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema, IntoParams)]
@@ -147,7 +147,7 @@ pub async fn list_tickets(
     let after = page.cursor.map(|cursor| cursor.0);
     let query = types::Query::Tickets { holder: path.account.0, after, limit: add_lookahead(page.limit) };
     let select = |answer| if let Answer::Tickets(tickets) = answer { Some(tickets) } else { None };
-    let mut tickets = services.read(query, select).await?;
+    let mut tickets = services.client.read_with(query, select).await?;
     let next_cursor = truncate_page(&mut tickets, page.limit).map(|ticket| OpaqueCursor(ticket.id));
     Ok(Json(TicketPage { items: tickets.into_iter().map(Ticket::from).collect(), next_cursor }))
 }
@@ -162,7 +162,8 @@ pub async fn get_ticket(
 ) -> ApiResult<Ticket> {
     let holder = holder.account.0;
     let select = |answer| if let Answer::Ticket(ticket) = answer { Some(ticket) } else { None };
-    let ticket = services.read(types::Query::Ticket { holder, ticket: path.into() }, select).await?;
+    let ticket =
+        services.client.read_with(types::Query::Ticket { holder, ticket: path.into() }, select).await?;
     let ticket = ticket
         .ok_or_else(|| ApiError::new(Code::NotFound, format!("account {holder} does not hold the ticket")))?;
     Ok(Json(ticket.into()))
@@ -191,9 +192,10 @@ pub struct Event {
     responses((status = OK, description = "The event", body = Event), ErrorResponses))]
 pub async fn get_event(services: State, Path(id): Path<EventId>) -> ApiResult<Event> {
     let select = |answer| if let Answer::Event(event) = answer { Some(event) } else { None };
-    let event = services.read(types::Query::Event(id.into()), select).await?.ok_or_else(|| {
-        ApiError::new(Code::NotFound, format!("account {} has no event {}", id.issuer.0, id.number))
-    })?;
+    let event =
+        services.client.read_with(types::Query::Event(id.into()), select).await?.ok_or_else(|| {
+            ApiError::new(Code::NotFound, format!("account {} has no event {}", id.issuer.0, id.number))
+        })?;
     let convert_range = |types::SeatRange { first_seat, seat_count, terms, opens_at_ms }| SeatRange {
         first_seat,
         seat_count,
@@ -235,7 +237,7 @@ pub async fn list_unsold_seats(
     let first_seat = page.cursor.map_or(0, |cursor| cursor.0);
     let query = types::Query::UnsoldSeats { event: id.into(), first_seat, limit: add_lookahead(page.limit) };
     let select = |answer| if let Answer::UnsoldSeats(seats) = answer { Some(seats) } else { None };
-    let mut items = services.read(query, select).await?;
+    let mut items = services.client.read_with(query, select).await?;
     let next_cursor =
         truncate_page(&mut items, page.limit).and_then(|seat| seat.checked_add(1)).map(OpaqueCursor);
     Ok(Json(SeatPage { items, next_cursor }))

@@ -1,86 +1,9 @@
 //! Guards and errors, on a gateway whose validators never answer.
 
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use mojave_client::ClientConfig;
+use serde_json::json;
 
-use mojave_client::{Client, ClientConfig};
-use mojave_gateway::{Gateway, GatewayConfig};
-use mojave_types::testing::{build_genesis, derive_key};
-use mojave_types::{Network, Operation, encode};
-use serde_json::{Value, json};
-
-struct Fixture {
-    gateway: Gateway,
-    client: Client,
-    _silent_validator: TcpListener,
-}
-
-struct Response {
-    status: u16,
-    head: String,
-    body: Value,
-}
-
-impl Response {
-    fn get_error(&self) -> (u16, &str, bool) {
-        let error = &self.body["error"];
-        (self.status, error["code"].as_str().unwrap(), error["is_final"].as_bool().unwrap())
-    }
-}
-
-impl Fixture {
-    fn start(config: ClientConfig) -> Self {
-        let silent_validator = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut genesis = build_genesis(1, 4);
-        for validator in &mut genesis.committees[0].validators {
-            validator.address = silent_validator.local_addr().unwrap().to_string();
-        }
-        let client = Client::connect(Arc::new(Network::new(genesis).unwrap()), config, None).unwrap();
-        let allowed_hosts = vec!["ledger.example".to_owned()];
-        let config = GatewayConfig { listen_address: "127.0.0.1:0".into(), allowed_hosts, index: None };
-        Self {
-            gateway: Gateway::start(|| Ok(client.clone()), config).unwrap(),
-            client,
-            _silent_validator: silent_validator,
-        }
-    }
-
-    fn send_call(&self, method_and_path: &str, headers: &[&str], body: &str) -> Response {
-        let mut stream = TcpStream::connect(self.gateway.get_url().trim_start_matches("http://")).unwrap();
-        let (headers, length) = (headers.join("\r\n"), body.len());
-        let call = format!(
-            "{method_and_path} HTTP/1.1\r\n{headers}\r\ncontent-length: {length}\r\nconnection: close\r\n\r\n{body}"
-        );
-        stream.write_all(call.as_bytes()).unwrap();
-        let mut text = String::new();
-        stream.read_to_string(&mut text).unwrap();
-        let (head, body) = text.split_once("\r\n\r\n").unwrap();
-        let body = serde_json::from_str(body).unwrap_or_default();
-        Response { status: head[9..12].parse().unwrap(), head: head.to_owned(), body }
-    }
-
-    fn get_path(&self, path: &str) -> Response {
-        self.send_call(&format!("GET {path}"), &["host: localhost"], "")
-    }
-
-    fn post_json(&self, path: &str, body: &Value) -> Response {
-        self.send_call(
-            &format!("POST {path}"),
-            &["host: localhost", "content-type: application/json"],
-            &body.to_string(),
-        )
-    }
-
-    fn sign_request(&self) -> String {
-        let registrar = self.client.network().genesis.registrar;
-        const_hex::encode(encode(&self.client.sign(
-            registrar,
-            &derive_key("registrar"),
-            Operation::FreezeAccount,
-        )))
-    }
-}
+use crate::fixture::Fixture;
 
 #[test]
 fn other_origins_and_unknown_host_names_are_refused() {
@@ -154,7 +77,7 @@ fn invalid_parameters_are_named_with_their_limits() {
         ),
         (
             fixture.post_json("/v1/requests", &json!({"request": "", "timeout_ms": 0})),
-            "timeout_ms: must be 1 to 60000",
+            "timeout_ms: must be 1 to 600000",
         ),
         (fixture.post_json("/v1/requests", &json!({"request": "", "wait": "saved"})), "unknown field `wait`"),
     ] {
@@ -177,4 +100,38 @@ fn manual_lists_every_route_and_error_code() {
     for name in codes.iter().map(|code| code.as_str().unwrap()).chain(paths) {
         assert!(manual.contains(&format!("{name}`")), "{name} is not documented");
     }
+}
+
+#[test]
+fn every_route_names_an_unknown_parameter_and_its_subject() {
+    let fixture = Fixture::start(ClientConfig::default());
+    for (template, methods) in fixture.get_path("/openapi.json").body["paths"].as_object().unwrap() {
+        let method = methods.as_object().unwrap().keys().next().unwrap().to_uppercase();
+        for name in ["at", "account"] {
+            let target = format!("{}?{name}=1", template.replace(['{', '}'], ""));
+            let response = fixture.send_call(&format!("{method} {target}"), &["host: localhost"], "");
+            assert_eq!(response.get_error(), (400, "invalid_parameter", true));
+            assert!(
+                response.body.to_string().contains(&format!("unknown query parameter `{name}`")),
+                "{target}"
+            );
+            assert_eq!(response.body["subject"], json!({"network_id": fixture.network.id, "target": target}));
+        }
+    }
+    let statement_path = format!("/v1/accounts/{}/statement", "00".repeat(16));
+    for (response, expected) in [
+        (fixture.get_path(&format!("{statement_path}?wait_ms=1")), "accepts cursor, limit, timeout_ms"),
+        (fixture.get_path("/v1/changes?limit=1&limit=2"), "duplicate field `limit`"),
+        (fixture.send_call("GET /v1/changes", &["host: localhost"], "{}"), "a read must have no body"),
+    ] {
+        assert!(response.status == 400 && response.body.to_string().contains(expected), "{}", response.body);
+    }
+}
+
+#[test]
+fn read_without_a_quorum_ends_at_its_timeout() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let response = fixture.get_path(&format!("/v1/accounts/{}?timeout_ms=5", "00".repeat(16)));
+    assert_eq!(response.get_error(), (504, "timeout", false));
+    assert!(response.body.to_string().contains("timeout_ms = 5"), "{}", response.body);
 }

@@ -1,6 +1,11 @@
-//! Tests that need no validators. `scripts/test-sdks` tests the gateway against a running network.
+//! Tests that need no real validators. `scripts/test-sdks` tests the gateway against a running network.
 
 #![allow(clippy::unwrap_used)]
 
+mod access;
+mod fixture;
 mod http;
+mod limits;
+mod mock_committee;
+mod overview;
 mod vectors;

@@ -1,0 +1,114 @@
+//! Who may call the gateway: its tokens, and the host names and web origins that it accepts.
+
+use std::collections::HashSet;
+use std::net::IpAddr;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use anyhow::ensure;
+use axum::http::HeaderMap;
+use axum::http::uri::Authority;
+use mojave_crypto::{Digest, hash_parts};
+
+use crate::error::{ApiError, Code};
+
+const MIN_TOKEN_LENGTH: usize = 16;
+
+#[derive(Clone, Default)]
+pub enum Authentication {
+    /// No token. The gateway starts only on a loopback address.
+    #[default]
+    LoopbackOnly,
+    Tokens(TokenSet),
+    /// No token, on any address.
+    Anonymous,
+}
+
+/// The accepted tokens, shared by all clones. It compares hashes, so the time of a look-up reveals no token.
+#[derive(Clone, Default)]
+pub struct TokenSet(Arc<RwLock<HashSet<Digest>>>);
+
+impl TokenSet {
+    /// `text` has one token per line, besides empty lines and `#` comments. An error changes nothing.
+    pub fn replace_tokens(&self, text: &str) -> anyhow::Result<()> {
+        let mut digests = HashSet::new();
+        for (line_number, token) in (1..).zip(text.lines().map(str::trim)) {
+            if !token.is_empty() && !token.starts_with('#') {
+                ensure!(
+                    token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
+                    "the token on line {line_number} must have at least {MIN_TOKEN_LENGTH} ASCII characters and no space"
+                );
+                digests.insert(hash_parts(&[token.as_bytes()]));
+            }
+        }
+        *self.0.write().unwrap_or_else(PoisonError::into_inner) = digests;
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).is_empty()
+    }
+
+    fn contains(&self, token: &str) -> bool {
+        self.0
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+            .contains(&hash_parts(&[token.trim().as_bytes()]))
+    }
+}
+
+fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+pub struct AccessPolicy {
+    pub allowed_hosts: Vec<String>,
+    pub authentication: Authentication,
+}
+
+impl AccessPolicy {
+    /// `Mojave-Token` is for callers whose proxy uses `Authorization`.
+    pub fn check_token(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let Authentication::Tokens(tokens) = &self.authentication else { return Ok(()) };
+        let authorization = get_header(headers, "authorization").and_then(|value| value.split_once(' '));
+        let bearer =
+            authorization.and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("bearer").then_some(token));
+        let message = match get_header(headers, "mojave-token").or(bearer) {
+            Some(token) if tokens.contains(token) => return Ok(()),
+            Some(_) => "the gateway does not accept this token",
+            None => {
+                "the gateway needs the header Authorization: Bearer TOKEN; the SDKs read MOJAVE_GATEWAY_TOKEN"
+            }
+        };
+        Err(ApiError::new(Code::Unauthorized, message))
+    }
+
+    /// Another site can point its own name at this address (DNS rebinding), but not an IP address or `localhost`.
+    fn is_host_allowed(&self, host: &str) -> bool {
+        let Ok(authority) = host.parse::<Authority>() else { return false };
+        let name = authority.host();
+        name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || name.eq_ignore_ascii_case("localhost")
+            || self.allowed_hosts.iter().any(|allowed| allowed.eq_ignore_ascii_case(name))
+    }
+
+    pub fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let host = get_header(headers, "host").unwrap_or_default();
+        if !self.is_host_allowed(host) {
+            let message = format!("the Host header is {host:?}; pass --allowed-host to accept that name");
+            return Err(ApiError::new(Code::ForbiddenOrigin, message));
+        }
+        let has_other_origin = get_header(headers, "origin").is_some_and(|origin| {
+            origin.split_once("://").is_none_or(|(_, rest)| !rest.eq_ignore_ascii_case(host))
+        });
+        // Images and scripts are fetched without an Origin header. A link to the dashboard stays allowed.
+        let is_embedded = matches!(get_header(headers, "sec-fetch-site"), Some("cross-site" | "same-site"))
+            && get_header(headers, "sec-fetch-dest") != Some("document");
+        if has_other_origin || is_embedded {
+            return Err(ApiError::new(
+                Code::ForbiddenOrigin,
+                "pages of other origins may not call the gateway",
+            ));
+        }
+        Ok(())
+    }
+}

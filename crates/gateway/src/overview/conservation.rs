@@ -1,0 +1,50 @@
+//! Whether the shards' books add up to the supply of money and the issued tickets.
+
+use mojave_types::{Network, Totals, Value};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::sample::Sample;
+use crate::text::Decimal;
+
+/// The shards are read at slightly different times, so `in_flight` is approximate. The sum is exact.
+#[derive(Clone, Serialize, ToSchema)]
+struct Balance {
+    /// The genesis supply of money, or the number of issued tickets.
+    expected: Decimal,
+    held: Decimal,
+    /// On channels, or parked during a move.
+    in_flight: Decimal,
+    is_conserved: bool,
+}
+
+impl Balance {
+    fn new(totals: &[Totals], expected: i128, select: fn(Value) -> u64) -> Self {
+        let held: i128 = totals.iter().map(|shard| i128::from(select(shard.held))).sum();
+        let in_flight = totals.iter().fold(Value::default(), |sum, shard| {
+            sum.wrapping_add(shard.parked).wrapping_add(shard.sent).wrapping_sub(shard.received)
+        });
+        let in_flight = i128::from(select(in_flight) as i64);
+        let is_conserved = held + in_flight == expected;
+        Self { expected: Decimal(expected), held: Decimal(held), in_flight: Decimal(in_flight), is_conserved }
+    }
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Conservation {
+    money: Balance,
+    tickets: Balance,
+}
+
+impl Conservation {
+    /// Returns `None` unless every shard has answered.
+    pub fn new(network: &Network, sample: &Sample) -> Option<Self> {
+        let totals: Vec<_> =
+            sample.shards.iter().map(|shard| Some(shard.header.as_ref()?.totals)).collect::<Option<_>>()?;
+        let issued_count = totals.iter().map(|shard| i128::from(shard.issued_tickets)).sum();
+        Some(Self {
+            money: Balance::new(&totals, network.genesis.compute_supply() as i128, |value| value.money),
+            tickets: Balance::new(&totals, issued_count, |value| value.tickets),
+        })
+    }
+}

@@ -1,0 +1,77 @@
+//! Repeats one call, and keeps its newest replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A reply is overdue after this time, or after `OVERDUE_FACTOR` times the previous latency if that is longer.
+const MIN_OVERDUE_TIME: Duration = Duration::from_secs(2);
+const OVERDUE_FACTOR: u32 = 4;
+
+pub struct Reply<T> {
+    pub value: T,
+    pub received_at: Instant,
+    latency: Duration,
+}
+
+struct ProbeState<T> {
+    /// The start of the call in progress.
+    sent_at: Option<Instant>,
+    /// Newest first. A call that failed has none.
+    replies: [Option<Arc<Reply<T>>>; 2],
+}
+
+/// An overdue call continues, so the probe works at any network delay.
+pub struct Probe<T>(watch::Receiver<ProbeState<T>>);
+
+impl<T: Send + Sync + 'static> Probe<T> {
+    pub fn start<F: Future<Output = Option<T>> + Send>(
+        runtime: &Handle,
+        start_call: impl Fn() -> F + Send + 'static,
+    ) -> Self {
+        let (sender, receiver) =
+            watch::channel(ProbeState { sent_at: Some(Instant::now()), replies: [None, None] });
+        runtime.spawn(async move {
+            while !sender.is_closed() {
+                let sent_at = Instant::now();
+                sender.send_modify(|state| state.sent_at = Some(sent_at));
+                let result = start_call().await;
+                let reply = result.map(|value| Reply {
+                    value,
+                    received_at: Instant::now(),
+                    latency: sent_at.elapsed(),
+                });
+                sender.send_modify(|state| {
+                    *state =
+                        ProbeState { sent_at: None, replies: [reply.map(Arc::new), state.replies[0].take()] };
+                });
+                sleep_until(sent_at + SAMPLE_INTERVAL).await;
+            }
+        });
+        Self(receiver)
+    }
+
+    /// Waits until the first call has ended or is overdue. `started_at` is when the probe started.
+    pub async fn wait_for_first_call(&self, started_at: Instant) {
+        let mut receiver = self.0.clone();
+        let has_ended = receiver.wait_for(|state| state.sent_at.is_none() || state.replies[0].is_some());
+        drop(tokio::time::timeout_at(started_at + MIN_OVERDUE_TIME, has_ended).await);
+    }
+
+    /// Returns the newest reply and the one before it, or neither if the next one is overdue.
+    pub fn get_replies(&self) -> [Option<Arc<Reply<T>>>; 2] {
+        let state = self.0.borrow();
+        // The lower of two, since the reply that ends an outage says nothing about the delay.
+        let latency = state.replies.iter().flatten().map(|reply| reply.latency).min().unwrap_or_default();
+        let overdue_time = MIN_OVERDUE_TIME.max(latency * OVERDUE_FACTOR);
+        if state.sent_at.is_some_and(|sent_at| sent_at.elapsed() > overdue_time) {
+            [None, None]
+        } else {
+            state.replies.clone()
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What the network says about itself at one moment.
+//!
+//! Headers and the control state come from quorum reads. Validators' reports on themselves cannot be verified.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mojave_client::Client;
+use mojave_types::{Answer, BlockHeader, ControlView, Query, ShardId, ValidatorId, ValidatorStatus};
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+use super::probe::{Probe, Reply};
+
+#[derive(Clone, Default)]
+pub struct ValidatorSample {
+    pub status: ValidatorStatus,
+    /// Its previous report, and the time between the two.
+    pub previous: Option<(ValidatorStatus, Duration)>,
+}
+
+pub struct ShardSample {
+    pub header: Option<BlockHeader>,
+    pub validators: Vec<Option<ValidatorSample>>,
+}
+
+pub struct Sample {
+    pub control: Option<Arc<Reply<ControlView>>>,
+    pub shards: Vec<ShardSample>,
+}
+
+pub fn find_median(values: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}
+
+impl ShardSample {
+    pub fn list_statuses(&self) -> impl Iterator<Item = &ValidatorStatus> {
+        self.validators.iter().flatten().map(|validator| &validator.status)
+    }
+
+    pub fn compute_entries_per_s(&self) -> Option<u64> {
+        find_median(self.validators.iter().flatten().filter_map(|ValidatorSample { status, previous }| {
+            let (previous, interval) = previous.as_ref()?;
+            let entry_count = status.executed_entry_count.saturating_sub(previous.executed_entry_count);
+            Some((entry_count as f64 / interval.as_secs_f64()).round() as u64)
+        }))
+    }
+}
+
+struct ShardProbes {
+    header: Probe<BlockHeader>,
+    statuses: Vec<Probe<ValidatorStatus>>,
+}
+
+impl ShardProbes {
+    fn start(runtime: &Handle, client: Client, shard: ShardId) -> Self {
+        let statuses = client.network().committee_size.members().iter().map(|index| {
+            let client = client.clone();
+            Probe::start(runtime, move || {
+                let call = client.get_validator_status(ValidatorId { shard, index });
+                async { call.await.ok() }
+            })
+        });
+        let statuses = statuses.collect();
+        let header = Probe::start(runtime, move || {
+            let call = client.read_shard(shard, Query::Header);
+            async { if let Answer::Header(header) = call.await.ok()?.answer { Some(*header) } else { None } }
+        });
+        Self { header, statuses }
+    }
+
+    fn get_sample(&self) -> ShardSample {
+        let validators = self.statuses.iter().map(|probe| {
+            let [Some(newest), previous] = probe.get_replies() else { return None };
+            let previous =
+                previous.map(|reply| (reply.value.clone(), newest.received_at - reply.received_at));
+            Some(ValidatorSample { status: newest.value.clone(), previous })
+        });
+        let [header, _] = self.header.get_replies();
+        ShardSample { header: header.map(|reply| reply.value.clone()), validators: validators.collect() }
+    }
+}
+
+pub struct Sampler {
+    started_at: Instant,
+    control: Probe<ControlView>,
+    shards: Vec<ShardProbes>,
+}
+
+impl Sampler {
+    pub fn start(runtime: &Handle, client: Client) -> Self {
+        let shards = client
+            .network()
+            .shards()
+            .map(|shard| ShardProbes::start(runtime, client.clone(), shard))
+            .collect();
+        let control = Probe::start(runtime, move || {
+            let call = client.get_control_view();
+            async { call.await.ok() }
+        });
+        Self { started_at: Instant::now(), control, shards }
+    }
+
+    /// Waits only in the gateway's first seconds, so that a pending first reply does not look like an outage.
+    pub async fn take_sample(&self) -> Sample {
+        self.control.wait_for_first_call(self.started_at).await;
+        for shard in &self.shards {
+            shard.header.wait_for_first_call(self.started_at).await;
+        }
+        let [control, _] = self.control.get_replies();
+        Sample { control, shards: self.shards.iter().map(ShardProbes::get_sample).collect() }
+    }
+}

@@ -1,0 +1,88 @@
+//! The clients, the index and the monitor that the routes use.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::Json;
+use mojave_client::Client;
+use mojave_indexer::{IndexError, IndexReader, ShardProgress};
+use tokio::sync::Semaphore;
+
+use crate::error::{ApiError, Code};
+use crate::overview::Monitor;
+
+/// The most index queries at a time, and so the most database connections.
+const MAX_INDEX_QUERIES: usize = 16;
+
+pub type State = axum::extract::State<Arc<Services>>;
+pub type ApiResult<T> = Result<Json<T>, ApiError>;
+
+pub struct Services {
+    /// Serves everything but batches.
+    pub client: Client,
+    pub monitor: Arc<Monitor>,
+    batch_clients: Vec<Client>,
+    batch_count: AtomicUsize,
+    index: Option<Arc<IndexReader>>,
+    index_slots: Arc<Semaphore>,
+    max_index_lag: Duration,
+}
+
+impl Services {
+    /// `clients` must not be empty.
+    pub fn new(
+        clients: Vec<Client>,
+        monitor: Arc<Monitor>,
+        index: Option<IndexReader>,
+        max_index_lag: Duration,
+    ) -> Self {
+        Self {
+            client: clients[0].clone(),
+            monitor,
+            batch_clients: clients,
+            batch_count: AtomicUsize::new(0),
+            index: index.map(Arc::new),
+            index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
+            max_index_lag,
+        }
+    }
+
+    pub fn select_batch_client(&self) -> &Client {
+        &self.batch_clients[self.batch_count.fetch_add(1, Ordering::Relaxed) % self.batch_clients.len()]
+    }
+
+    /// A call that ends while it waits for a slot leaves no work queued.
+    pub async fn query_index<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&IndexReader) -> Result<T, IndexError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let index = self.index.clone().ok_or_else(|| {
+            ApiError::new(
+                Code::IndexNotConfigured,
+                "history needs `mojave indexer` and the gateway's --database",
+            )
+        })?;
+        let slot = self.index_slots.clone().acquire_owned().await;
+        let result = tokio::task::spawn_blocking(move || {
+            let _slot = slot;
+            query(&index)
+        });
+        Ok(result.await.map_err(|error| ApiError::new(Code::Internal, error))??)
+    }
+
+    /// Returns the age of the oldest block that an index at `shards` lacks.
+    pub fn measure_index_lag(&self, shards: &[ShardProgress]) -> Duration {
+        self.monitor.measure_lag(&shards.iter().map(|shard| shard.height).collect::<Vec<_>>())
+    }
+
+    pub fn require_current_index(&self, shards: &[ShardProgress]) -> Result<(), ApiError> {
+        let (lag, limit) = (self.measure_index_lag(shards), self.max_index_lag);
+        if lag <= limit {
+            return Ok(());
+        }
+        let message =
+            format!("the index is {lag:.1?} behind the ledger, and --max-index-lag-s allows {limit:?}");
+        Err(ApiError::new(Code::Unavailable, message))
+    }
+}

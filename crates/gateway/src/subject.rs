@@ -1,0 +1,44 @@
+//! Every response of the API names its network and its call, so that a caller can detect a misdirected one.
+
+use axum::http::Uri;
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa::openapi::path::Operation;
+use utoipa::openapi::{AllOfBuilder, ObjectBuilder, Ref, RefOr};
+
+use crate::text::Digest;
+
+/// What a response is about. Discard the response unless both fields are as you expect.
+#[derive(Serialize, ToSchema)]
+pub struct Subject {
+    network_id: Digest,
+    /// The path and query of the call.
+    target: String,
+}
+
+impl Subject {
+    pub fn for_api_call(network_id: mojave_crypto::Digest, uri: &Uri) -> Option<Self> {
+        let target = uri.path_and_query().filter(|target| target.path().starts_with("/v1/"))?;
+        Some(Self { network_id: Digest(network_id), target: target.to_string() })
+    }
+
+    /// Returns `json` with the member `subject`, if it is an object with members.
+    pub fn add_to_object(&self, json: &[u8]) -> Option<Vec<u8>> {
+        let members = json.strip_prefix(b"{").filter(|members| members.starts_with(b"\""))?;
+        Some([b"{\"subject\":", &serde_json::to_vec(self).ok()?[..], b",", members].concat())
+    }
+
+    pub fn add_to_response_schemas(operation: &mut Operation) {
+        for response in operation.responses.responses.values_mut() {
+            let RefOr::T(response) = response else { continue };
+            for content in response.content.values_mut() {
+                let RefOr::T(content) = content else { continue };
+                let member = ObjectBuilder::new()
+                    .property("subject", Ref::from_schema_name("Subject"))
+                    .required("subject");
+                content.schema =
+                    content.schema.take().map(|schema| AllOfBuilder::new().item(member).item(schema).into());
+            }
+        }
+    }
+}

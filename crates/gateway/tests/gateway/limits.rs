@@ -1,0 +1,105 @@
+//! Callers that are slow, that never read, or that come in bursts.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use mojave_gateway::{ConnectionLimits, GatewayConfig};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+
+use crate::fixture::{Fixture, wait_until};
+
+const CHUNKED_HEAD: &str = "POST /v1/requests HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+    transfer-encoding: chunked\r\n\r\n";
+
+/// Only the limit under test can close a connection.
+const LIMITS: ConnectionLimits = ConnectionLimits {
+    max_connections: 8192,
+    max_buffered_bytes: 1 << 20,
+    stall_timeout: Duration::from_secs(3600),
+};
+
+fn start_gateway(limits: ConnectionLimits) -> Fixture {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    Fixture::try_start(Default::default(), GatewayConfig { limits, ..Default::default() }).unwrap()
+}
+
+fn open_stream(fixture: &Fixture, text: &str) -> TcpStream {
+    let mut stream = fixture.connect_stream();
+    stream.write_all(text.as_bytes()).unwrap();
+    stream
+}
+
+fn wait_until_closed(mut stream: &TcpStream) -> String {
+    let mut bytes = Vec::new();
+    let result = stream.read_to_end(&mut bytes);
+    assert!(
+        !result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock),
+        "the connection stayed open"
+    );
+    String::from_utf8_lossy(&bytes).into_owned()
+}
+
+/// The validators are silent, so an admitted write ends with `timeout`.
+fn assert_write_is_admitted(fixture: &Fixture) {
+    let response =
+        fixture.post_json("/v1/requests", &json!({"request": fixture.sign_request(), "timeout_ms": 1}));
+    assert_eq!(response.get_error(), (504, "timeout", false));
+}
+
+#[test]
+fn heads_without_bodies_block_no_write() {
+    let fixture = start_gateway(ConnectionLimits::default());
+    let sized_head = CHUNKED_HEAD.replace("transfer-encoding: chunked", "content-length: 1048576");
+    for head in [CHUNKED_HEAD, &sized_head] {
+        let _streams: Vec<_> = (0..300).map(|_| open_stream(&fixture, head)).collect();
+        assert_write_is_admitted(&fixture);
+    }
+}
+
+#[test]
+fn partial_body_is_evicted_by_a_newer_call() {
+    let fixture = start_gateway(LIMITS);
+    let stream = open_stream(&fixture, &format!("{CHUNKED_HEAD}100000\r\n{}", " ".repeat((1 << 20) - 1)));
+    stream.set_nonblocking(true).unwrap();
+    wait_until(|| {
+        assert_write_is_admitted(&fixture);
+        !stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    });
+}
+
+#[test]
+fn idle_connection_is_replaced_by_a_new_one() {
+    for text in ["", "GET / HT", CHUNKED_HEAD] {
+        let fixture = start_gateway(ConnectionLimits { max_connections: 1, ..LIMITS });
+        let stream = open_stream(&fixture, text);
+        assert_write_is_admitted(&fixture);
+        assert_eq!(wait_until_closed(&stream), "");
+    }
+}
+
+#[test]
+fn stalled_body_and_unread_responses_time_out() {
+    let fixture = start_gateway(ConnectionLimits { stall_timeout: Duration::from_secs(2), ..LIMITS });
+    let writer = open_stream(&fixture, CHUNKED_HEAD);
+    // The responses exceed the kernel's buffers. The next write after the timeout is answered with a reset.
+    let mut reader =
+        open_stream(&fixture, &"GET /openapi.json HTTP/1.1\r\nhost: localhost\r\n\r\n".repeat(1000));
+    wait_until(|| reader.write_all(b"\r\n").is_err());
+    assert!(wait_until_closed(&writer).contains("no part of the body arrived for 2s"));
+}
+
+#[test]
+fn error_is_small_whatever_the_input() {
+    let fixture = start_gateway(ConnectionLimits::default());
+    let text = "\u{7f}é".repeat(300_000);
+    for body in [json!({"requests": text}), json!({&text: 1}), json!({"requests": [], "wait_for": text})] {
+        let response = fixture.post_json("/v1/batches", &body);
+        assert_eq!(response.get_error(), (400, "invalid_parameter", true));
+        assert!(response.body.to_string().len() < 1500 && response.body.to_string().contains("expected"));
+    }
+    let response = fixture.post_json("/v1/batches", &json!("0".repeat((1 << 20) - 1)));
+    assert_eq!(response.get_error(), (413, "body_too_large", true));
+}

@@ -1,0 +1,62 @@
+//! The dashboard's data, from validators whose answers the test controls.
+
+use mojave_client::ClientConfig;
+use mojave_gateway::GatewayConfig;
+use mojave_types::*;
+use serde_json::{Value as Json, json};
+
+use crate::fixture::{Fixture, wait_until};
+use crate::mock_committee::start_committee;
+
+fn wait_for_field(fixture: &Fixture, pointer: &str, expected: Json) -> Json {
+    wait_until(|| fixture.get_path("/v1/overview").body.pointer(pointer) == Some(&expected));
+    fixture.get_path("/v1/overview").body
+}
+
+#[test]
+fn missing_money_and_extra_tickets_are_not_conserved() {
+    let (network, state) = start_committee();
+    let supply = network.genesis.compute_supply();
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    wait_for_field(&fixture, "/conservation/money/is_conserved", json!(true));
+
+    state.lock().unwrap().header.totals.held.money -= 5;
+    let conservation =
+        &wait_for_field(&fixture, "/conservation/money/is_conserved", json!(false))["conservation"];
+    assert_eq!(conservation["money"]["held"], (supply - 5).to_string());
+    assert_eq!(conservation["money"]["expected"], supply.to_string());
+    assert_eq!(conservation["tickets"]["is_conserved"], true);
+
+    state.lock().unwrap().header.totals.sent = Value { money: 5, tickets: 1 };
+    let overview = wait_for_field(&fixture, "/conservation/tickets/is_conserved", json!(false));
+    assert_eq!(overview["conservation"]["money"]["is_conserved"], true);
+}
+
+#[test]
+fn validator_that_lies_only_to_the_gateway_is_not_healthy() {
+    let (network, state) = start_committee();
+    state.lock().unwrap().liar = Some(ValidatorIndex(2));
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    let overview = wait_for_field(&fixture, "/shards/0/validators/2/health", json!("lying"));
+    for index in [0, 1, 3] {
+        assert_eq!(overview["shards"][0]["validators"][index]["false_reply_count"], 0);
+    }
+}
+
+#[test]
+fn idle_shard_has_no_load_and_its_moves_age() {
+    let (network, state) = start_committee();
+    let route = BucketMove { bucket: BucketId(7), source: ShardId(0), destination: ShardId(0) };
+    let status = MoveStatus { id: MoveId(0), route, phase: MovePhase::Copying, started_at_ms: 0 };
+    state.lock().unwrap().control.moves.push(status);
+    state.lock().unwrap().control.loads[7].cost_per_s = 900;
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    let get_move_age_ms = |overview: Json| overview["control"]["moves"][0]["age_ms"].as_u64();
+    assert!(get_move_age_ms(wait_for_field(&fixture, "/control/loads/7", json!(0))) > Some(3_600_000));
+
+    wait_until(|| {
+        state.lock().unwrap().header.height += 1;
+        fixture.get_path("/v1/overview").body["control"]["loads"][7] == 900
+    });
+    assert!(get_move_age_ms(wait_for_field(&fixture, "/control/loads/7", json!(0))) >= Some(4000));
+}
