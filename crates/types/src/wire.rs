@@ -9,8 +9,11 @@ use crate::{
     SignedPlan, SignedRequest, ValidatorSet,
 };
 
-/// A validator forgets a watch or an unanswered read after this time. The client sends it again.
+/// A validator forgets a watch or an unanswered read after this time and [`SUBSCRIPTION_LIFETIME_BLOCKS`]. The client
+/// sends it again.
 pub const SUBSCRIPTION_LIFETIME_MS: u64 = 10_000;
+/// It does not apply to a connection that has reached its limit of watches or reads.
+pub const SUBSCRIPTION_LIFETIME_BLOCKS: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
@@ -43,6 +46,15 @@ pub enum ClientMessage {
     },
     GetStatus {
         id: u64,
+    },
+    /// Asks for one [`ServerMessage::AnswersAt`] at each of `height_count` consecutive heights, as they are certified.
+    /// They start at `min_height` or the certified height, whichever is higher. It serves a client that is so distant
+    /// that the height of its probe is no longer readable when its `Read` arrives.
+    ReadFrom {
+        id: u64,
+        min_height: Height,
+        height_count: u32,
+        queries: Vec<Query>,
     },
 }
 
@@ -95,6 +107,12 @@ pub enum ServerMessage {
     },
     /// A frame from the client did not decode.
     Malformed,
+    /// One answer per query of a `ReadFrom`, at the certified `height`.
+    AnswersAt {
+        id: u64,
+        answers: Vec<Answer>,
+        height: Height,
+    },
 }
 
 /// One validator's unverifiable report on itself, for monitoring only. Counters start at 0 in each process.

@@ -1,5 +1,6 @@
 //! Certified blocks: the newest ones in memory for proofs, and all of them in the archive.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use borsh::BorshDeserialize;
@@ -7,6 +8,8 @@ use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_execution::EntryList;
 use mojave_types::storage::BlockArchive;
 use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode, encode_into};
+
+use crate::cost::{self, Cost};
 
 /// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
 const MAX_RECENT_BLOCKS: usize = 64;
@@ -49,11 +52,13 @@ pub(crate) struct Chain {
     /// `None` at genesis.
     pub tip: Option<CertifiedTip>,
     recent: VecDeque<RecentBlock>,
+    /// The cost of the reads of `archive` during `measure_reads`.
+    read_cost: Cell<Cost>,
 }
 
 impl Chain {
     pub fn new(archive: Box<dyn BlockArchive>, archives_entries: bool) -> Self {
-        Self { archive, archives_entries, tip: None, recent: VecDeque::new() }
+        Self { archive, archives_entries, tip: None, recent: VecDeque::new(), read_cost: Cell::new(0) }
     }
 
     pub fn get_height(&self) -> Height {
@@ -90,9 +95,21 @@ impl Chain {
         self.recent.get(usize::try_from(offset).ok()?)
     }
 
+    fn read_archive(&self, height: Height) -> Option<Vec<u8>> {
+        let block = self.archive.read(height)?;
+        self.read_cost.update(|total| total + cost::FILE_READ + cost::estimate_bytes(block.len()));
+        Some(block)
+    }
+
+    /// Returns the result of `read`, and the cost of its reads of the archive.
+    pub fn measure_reads<T>(&self, read: impl FnOnce(&Self) -> T) -> (T, Cost) {
+        self.read_cost.set(0);
+        (read(self), self.read_cost.get())
+    }
+
     /// Returns an encoded `CertifiedBlock`, unless the archive lacks it or has only its certificate.
     pub fn read_block(&self, height: Height) -> Option<Vec<u8>> {
-        let block = self.archive.read(height)?;
+        let block = self.read_archive(height)?;
         let mut contents = block.as_slice();
         let has_contents = Certificate::deserialize(&mut contents).is_ok() && !contents.is_empty();
         has_contents.then_some(block)
@@ -104,9 +121,11 @@ impl Chain {
     }
 
     pub fn read_certificate(&self, height: Height) -> Option<Certificate> {
-        match self.get_recent(height) {
-            Some(block) => Some(block.certificate.clone()),
-            None => Certificate::deserialize(&mut self.archive.read(height)?.as_slice()).ok(),
+        let recent = self.get_recent(height).map(|block| &block.certificate);
+        let tip = self.tip.as_ref().map(|tip| &tip.certificate).filter(|tip| tip.header.height == height);
+        match recent.or(tip) {
+            Some(certificate) => Some(certificate.clone()),
+            None => Certificate::deserialize(&mut self.read_archive(height)?.as_slice()).ok(),
         }
     }
 }

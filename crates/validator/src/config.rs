@@ -9,6 +9,8 @@ use mojave_sync::StateStore;
 use mojave_types::storage::{BlockArchive, DiskCondition, Log};
 use mojave_types::{Micros, Network, ShardId, ValidatorId};
 
+use crate::verified_item::ItemVerifier;
+
 #[derive(Clone)]
 pub struct Config {
     pub network: Arc<Network>,
@@ -21,6 +23,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn get_item_verifier(&self) -> ItemVerifier<'_> {
+        ItemVerifier { network: &self.network, shard: self.id.shard }
+    }
+
     pub(crate) fn list_other_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         let own_shard = self.id.shard;
         self.network.shards().filter(move |shard| *shard != own_shard)

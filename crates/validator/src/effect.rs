@@ -1,8 +1,9 @@
 //! What a validator asks its shell to do.
 
+use mojave_consensus::Batch;
 use mojave_execution::Prefetched;
 use mojave_types::storage::Job;
-use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorSet};
+use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
 
 use crate::message::PeerMessage;
 use crate::prepared_batch::PreparedBatch;
@@ -44,7 +45,11 @@ pub struct Completion(pub(crate) JobResult);
 
 pub(crate) enum JobResult {
     Submissions(CheckedSubmissions),
-    Batch(PreparedBatch),
+    Batch {
+        author: ValidatorIndex,
+        batch: Batch,
+        prepared: PreparedBatch,
+    },
     /// `generation` counts the executors that this process has opened.
     Prefetch {
         generation: u64,

@@ -1,33 +1,33 @@
-//! A batch that is decoded, and perhaps verified.
+//! A batch that is decoded, and perhaps verified. Nothing here depends on the protocol version.
 
 use std::sync::Arc;
 
 use mojave_consensus::Batch;
-use mojave_crypto::Digest;
-use mojave_execution::VerifiedItem;
 use mojave_types::{Item, decode};
 use rand_chacha::ChaCha20Rng;
 
-use crate::config::Config;
-use crate::item_check::{attach_digest, check_items, retain_valid};
+use crate::verified_item::{ItemVerifier, UnverifiedItems, VerifiedItems};
 
 /// A batch with more items is invalid. This bounds its decoded size, since an item can be a single byte.
 pub(crate) const MAX_ITEMS_PER_BATCH: usize = 4096;
 
-pub(crate) type SharedItems = Arc<Vec<VerifiedItem>>;
-
+/// How far to prepare a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    Unchecked,
-    AllValid,
-    /// The invalid items were removed.
-    SomeInvalid,
+pub(crate) enum Preparation {
+    Decode,
+    Verify,
+    /// Remove the invalid items.
+    Filter,
 }
 
-pub(crate) struct PreparedBatch {
-    pub digest: Digest,
-    pub items: SharedItems,
-    pub verdict: Verdict,
+pub(crate) enum PreparedBatch {
+    Undecodable,
+    Unverified(UnverifiedItems),
+    Valid(VerifiedItems),
+    /// At least one item is invalid.
+    Invalid,
+    /// The valid items of an invalid batch.
+    Filtered(VerifiedItems),
 }
 
 /// Returns the item count that `batch` declares.
@@ -36,33 +36,32 @@ pub(crate) fn count_items(batch: &Batch) -> usize {
 }
 
 impl PreparedBatch {
-    /// A batch that does not decode has no items.
-    pub fn decode(batch: &Batch) -> Self {
-        let digest = batch.digest();
-        match (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode::<Vec<Item>>(batch.bytes())) {
-            Some(Ok(items)) => Self {
-                digest,
-                items: Arc::new(items.into_iter().map(attach_digest).collect()),
-                verdict: Verdict::Unchecked,
-            },
-            _ => Self { digest, items: Arc::default(), verdict: Verdict::SomeInvalid },
+    pub fn new(
+        batch: &Batch,
+        preparation: Preparation,
+        verifier: ItemVerifier<'_>,
+        rng: &mut ChaCha20Rng,
+    ) -> Self {
+        let items = (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode::<Vec<Item>>(batch.bytes()));
+        let Some(Ok(items)) = items else { return Self::Undecodable };
+        match preparation {
+            Preparation::Decode => Self::Unverified(UnverifiedItems::new(items)),
+            Preparation::Verify => {
+                let lists = verifier.verify_all(&[UnverifiedItems::new(items)], rng);
+                lists.and_then(|mut lists| lists.pop()).map_or(Self::Invalid, Self::Valid)
+            }
+            Preparation::Filter => {
+                Self::Filtered(Arc::new(verifier.verify_each(items, rng).flatten().collect()))
+            }
         }
     }
-}
 
-/// Gives each of `batches` a verdict. All their signatures form one batch verification.
-pub(crate) fn verify_batches(batches: &mut [PreparedBatch], config: &Config, rng: &mut ChaCha20Rng) {
-    let items = batches.iter().flat_map(|batch| batch.items.iter());
-    let validity = check_items(&config.network, config.id.shard, items, rng);
-    let mut remaining = validity.as_slice();
-    for batch in batches {
-        let validity;
-        (validity, remaining) = remaining.split_at(batch.items.len());
-        if validity.contains(&false) {
-            retain_valid(Arc::make_mut(&mut batch.items), validity);
-            batch.verdict = Verdict::SomeInvalid;
-        } else if batch.verdict == Verdict::Unchecked {
-            batch.verdict = Verdict::AllValid;
+    /// Returns the items, unless the batch is known to be invalid.
+    pub fn get_items(&self) -> Option<UnverifiedItems> {
+        match self {
+            Self::Unverified(items) => Some(items.clone()),
+            Self::Valid(items) => Some(items.clone().into()),
+            Self::Undecodable | Self::Invalid | Self::Filtered(_) => None,
         }
     }
 }

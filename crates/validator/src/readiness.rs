@@ -2,7 +2,7 @@
 
 use mojave_consensus::Status;
 use mojave_sync::SyncService;
-use mojave_types::{Height, Micros};
+use mojave_types::{Height, Micros, compute_backoff};
 
 use crate::pipeline::Pipeline;
 
@@ -42,6 +42,9 @@ impl Readiness {
 pub(crate) struct StallTimer {
     /// While commits wait: the executed height, and when the timer expires if it is still the same.
     stall: Option<(Height, Micros)>,
+    /// The last height at which the timer expired, and the number of such heights since execution last had no backlog.
+    /// Each doubles the timeout, so that a slow validator does not abandon every replay for a newer snapshot.
+    expiries: Option<(Height, u32)>,
 }
 
 impl StallTimer {
@@ -52,8 +55,18 @@ impl StallTimer {
             status.pending_commit_count > 0 || status.lacks_commits || pipeline.certification.is_full();
         self.stall.take_if(|(stalled_height, _)| !has_work || *stalled_height != height);
         let has_expired = self.stall.take_if(|(_, due_at)| *due_at <= now).is_some();
+        let mut expiry_count = self.expiries.map_or(0, |(_, count)| count);
+        if has_expired && self.expiries.is_none_or(|(last_height, _)| last_height != height) {
+            expiry_count += 1;
+            self.expiries = Some((height, expiry_count));
+        }
         if has_work {
-            self.stall.get_or_insert((height, now.saturating_add(timeout.max(1))));
+            self.stall.get_or_insert((
+                height,
+                now.saturating_add(compute_backoff(timeout, expiry_count, Micros::MAX)),
+            ));
+        } else {
+            self.expiries = None;
         }
         has_expired
     }

@@ -1,11 +1,10 @@
 //! A client's request between its arrival and its commit.
 
 use mojave_execution::VerifiedItem;
-use mojave_types::{AccountId, ClientId, Micros};
+use mojave_types::{AccountId, ClientId, Item, Micros};
 use rand_chacha::ChaCha20Rng;
 
 use crate::config::Config;
-use crate::item_check::check_items;
 
 /// Who sent a pending request, and when.
 #[derive(Clone, Copy)]
@@ -15,19 +14,13 @@ pub(crate) struct Origin {
     pub arrived_at: Micros,
 }
 
-pub(crate) type Submission = (Origin, VerifiedItem);
-
-pub(crate) struct CheckedSubmissions {
-    pub submissions: Vec<Submission>,
-    pub validity: Vec<bool>,
-}
+/// Each request with its origin. An error is a request with a bad signature.
+pub(crate) type CheckedSubmissions = Vec<(Origin, Result<VerifiedItem, Box<Item>>)>;
 
 pub(crate) fn check_submissions(
-    submissions: Vec<Submission>,
+    (origins, items): (Vec<Origin>, Vec<Item>),
     config: &Config,
     rng: &mut ChaCha20Rng,
 ) -> CheckedSubmissions {
-    let validity =
-        check_items(&config.network, config.id.shard, submissions.iter().map(|(_, item)| item), rng);
-    CheckedSubmissions { submissions, validity }
+    origins.into_iter().zip(config.get_item_verifier().verify_each(items, rng)).collect()
 }

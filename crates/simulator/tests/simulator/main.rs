@@ -5,6 +5,8 @@ mod congestion;
 mod decoders;
 #[allow(dead_code)]
 mod faulty_author;
+mod faulty_relayers;
+mod invalid_batches;
 mod limits;
 mod moves;
 #[cfg(feature = "planted-bugs")]

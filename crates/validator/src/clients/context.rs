@@ -3,6 +3,7 @@
 use mojave_execution::Executor;
 use mojave_types::Micros;
 
+use super::subscription::ChainTime;
 use crate::chain::Chain;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
@@ -17,4 +18,10 @@ pub(crate) struct ClientContext<'a> {
     /// False while a state sync replaces the store under `executor`.
     pub can_read_state: bool,
     pub now: Micros,
+}
+
+impl ClientContext<'_> {
+    pub(super) fn get_chain_time(&self) -> ChainTime {
+        ChainTime { time: self.now, height: self.chain.get_height() }
+    }
 }

@@ -1,7 +1,9 @@
 //! How a validator answers clients.
 
 mod context;
+mod queries;
 mod query_queue;
+mod subscription;
 mod watches;
 
 use std::collections::BTreeSet;
@@ -9,22 +11,29 @@ use std::sync::Arc;
 
 use mojave_execution::RefusedItem;
 use mojave_types::{
-    Answer, BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, MAX_READ_WEIGHT, Micros, Query,
+    BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, Query,
     RateLimiters, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, SignedRequest, ValidatorStatus,
 };
+use rand_chacha::ChaCha20Rng;
 
 pub(crate) use self::context::ClientContext;
+use self::queries::{prove_status, read_answers, read_blocks};
 use self::query_queue::{ClientQuery, QueryQueue};
-use self::watches::{Watch, Watches, is_on_route};
-use crate::chain::{Chain, RecentBlock};
+use self::subscription::ChainTime;
+use self::watches::{Watch, Watches};
+use crate::chain::RecentBlock;
 use crate::config::Config;
+use crate::cost::{self, Cost};
 use crate::mempool::OVERLOADED;
 use crate::outbox::Outbox;
 
-/// A reply to `GetBlocks` takes no further block above this size.
-const TARGET_BLOCKS_REPLY_BYTES: usize = 1 << 20;
-const MAX_BLOCKS_PER_REPLY: usize = 256;
+/// Per client.
 const MAX_PLANS_PER_S: u64 = 50;
+/// Per client. Every validator of the shard executes each ordered proof.
+const MAX_PROOFS_PER_S: u64 = 2000;
+const PROOF_BURST: u64 = 256;
+/// A client's turn takes no further query after this much work.
+const TURN_COST: Cost = 100_000;
 
 /// A `ClientMessage::GetStatus` whose turn has come.
 pub(crate) struct StatusRequest {
@@ -40,19 +49,23 @@ impl StatusRequest {
 
 pub(crate) struct ClientService {
     config: Arc<Config>,
+    rng: ChaCha20Rng,
     watches: Watches,
     queries: QueryQueue,
     plan_limiters: RateLimiters<ClientId>,
+    proof_limiters: RateLimiters<ClientId>,
     overloaded_refusal_count: u64,
 }
 
 impl ClientService {
-    pub fn new(config: Arc<Config>) -> Self {
+    pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         Self {
             config,
+            rng,
             watches: Watches::default(),
-            queries: QueryQueue::default(),
+            queries: QueryQueue::new(),
             plan_limiters: RateLimiters::new(MAX_PLANS_PER_S, MAX_PLANS_PER_S / 2),
+            proof_limiters: RateLimiters::new(MAX_PROOFS_PER_S, PROOF_BURST),
             overloaded_refusal_count: 0,
         }
     }
@@ -77,12 +90,15 @@ impl ClientService {
                 }
             }
             ClientMessage::Watch { key, account } => {
-                if !context.readiness.is_ready || !self.watches.has_capacity(client) {
-                    return context.outbox.refuse(client, key, account, OVERLOADED);
+                if !context.readiness.is_ready {
+                    return context.outbox.refuse(client, key, account, OVERLOADED /*NotReady*/);
                 }
-                let awaits_final = account == key.account;
-                let watch = Watch { client, account, awaits_final, signature: None, created_at: now };
-                self.start_watch(key, watch, context);
+                let (awaits_final, created_at) = (account == key.account, context.get_chain_time());
+                self.queue_watch(
+                    key,
+                    Watch { client, account, awaits_final, signature: None, created_at },
+                    context,
+                );
             }
             ClientMessage::ProbeHeight { id } => {
                 if context.readiness.can_report_height {
@@ -90,21 +106,33 @@ impl ClientService {
                     context.outbox.reply(client, ServerMessage::Height { id, executed });
                 }
             }
+            ClientMessage::Read { queries, .. } | ClientMessage::ReadFrom { queries, .. }
+                if queries.iter().map(Query::get_weight).sum::<usize>() > MAX_READ_WEIGHT =>
+            {
+                context.outbox.reply(client, ServerMessage::Malformed)
+            }
             ClientMessage::Read { id, height, queries } => {
-                if queries.iter().map(Query::get_weight).sum::<usize>() > MAX_READ_WEIGHT {
-                    context.outbox.reply(client, ServerMessage::Malformed);
-                } else if !self.queries.push(client, ClientQuery::Read { id, height, queries }, now) {
-                    context.outbox.reply(client, ServerMessage::ReadUnavailable { id });
-                }
+                self.queue_read(client, id, ClientQuery::Read { id, height, queries }, context)
+            }
+            ClientMessage::ReadFrom { id, min_height, height_count, queries } => {
+                let query = ClientQuery::ReadFrom {
+                    id,
+                    height: min_height.max(context.chain.get_height()),
+                    height_count,
+                    queries,
+                };
+                self.queue_read(client, id, query, context)
             }
             ClientMessage::SubmitPlan(plan) => {
                 if self.plan_limiters.try_spend(client, 1, now) && self.is_authorized(&plan) {
-                    context.mempool.protocol_queue.push_plan(*plan);
+                    let results =
+                        self.config.get_item_verifier().verify_each(vec![Item::Plan(plan)], &mut self.rng);
+                    results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
                 }
             }
             // A client whose queue is full gets no reply to these two, and retries after its timeout.
             ClientMessage::GetBlocks { id, first_height } => {
-                self.queries.push(client, ClientQuery::Blocks { id, first_height }, now);
+                self.queries.push(client, ClientQuery::Blocks { id, height: first_height }, now);
             }
             ClientMessage::GetStatus { id } => {
                 self.queries.push(client, ClientQuery::Status { id }, now);
@@ -133,7 +161,13 @@ impl ClientService {
         let (key, awaits_final) = (request.request.key, request.request.operation.is_round_trip());
         let signature = Some(request.signature);
         context.mempool.admission.submit(client, request, context.now)?;
-        let watch = Watch { client, account: key.account, awaits_final, signature, created_at: context.now };
+        let watch = Watch {
+            client,
+            account: key.account,
+            awaits_final,
+            signature,
+            created_at: context.get_chain_time(),
+        };
         self.watches.insert(key, watch);
         Ok(())
     }
@@ -142,49 +176,64 @@ impl ClientService {
         let network = &self.config.network;
         self.config.id.shard == CONTROL_SHARD
             && [network.genesis.planner_key, network.genesis.operator_key].contains(&signed.public_key)
-            && signed.public_key.verify(
-                &network.plan_domain,
-                &signed.plan.compute_digest(),
-                &signed.signature,
-            )
     }
 
-    /// Registers `watch`, and proves the record that it asks for if that exists already.
-    fn start_watch(&mut self, key: RequestKey, watch: Watch, context: &mut ClientContext<'_>) {
-        let Watch { client, account, .. } = watch;
-        if !context.can_read_state {
-            return context.outbox.refuse(client, key, account, OVERLOADED);
+    fn queue_read(&mut self, client: ClientId, id: u64, query: ClientQuery, context: &mut ClientContext<'_>) {
+        if !self.queries.push(client, query, context.now) {
+            context.outbox.reply(client, ServerMessage::ReadUnavailable { id });
         }
-        let record = match context.executor.get_record(key, account) {
-            Ok(record) => record,
+    }
+
+    fn queue_watch(&mut self, key: RequestKey, watch: Watch, context: &mut ClientContext<'_>) {
+        if !self.queries.push(watch.client, ClientQuery::Watch(key, watch), context.now) {
+            context.outbox.refuse(watch.client, key, watch.account, OVERLOADED /*ConnectionLimit*/);
+        }
+    }
+
+    /// Returns the proof that `watch` asks for if a recent block has it, and adds the search to `work`. Otherwise it
+    /// registers the watch, and orders a proof if the record exists already.
+    fn start_watch(
+        &mut self,
+        key: RequestKey,
+        watch: Watch,
+        work: &mut Cost,
+        context: &mut ClientContext<'_>,
+    ) -> Result<Option<ServerMessage>, Refusal> {
+        if !context.can_read_state {
+            return Err(OVERLOADED /*NotReady*/);
+        }
+        if !self.watches.has_capacity(watch.client) {
+            return Err(OVERLOADED /*ConnectionLimit*/);
+        }
+        let record = match context.executor.get_record(key, watch.account) {
             // The watch starts again when the bucket is activated.
             Err(Refusal::Migrating { .. }) => None,
-            Err(refusal) => return context.outbox.refuse(client, key, account, refusal),
+            result => result?,
         };
         if let Some(record) = record.filter(|record| record.status.is_final() || !watch.awaits_final) {
-            let recent = context.chain.get_recent(record.height).and_then(|block| {
-                let mut indexes =
-                    (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
-                let index = indexes.find(|index| {
-                    let entry = block.entries.get(*index);
-                    entry.status == record.status && is_on_route(&entry)
-                })?;
-                Some(block.prove_entries(vec![index as u32]))
-            });
-            if let Some(message) = recent {
-                return context.outbox.reply(client, message);
+            if let Some(block) = context.chain.get_recent(record.height) {
+                let (proof, search_cost) = prove_status(block, key, record.status);
+                *work += search_cost;
+                if proof.is_some() {
+                    return Ok(proof);
+                }
             }
-            if !context.mempool.protocol_queue.push_proof(key, account) {
-                return context.outbox.refuse(client, key, account, OVERLOADED);
+            if !self.proof_limiters.try_spend(watch.client, 1, context.now) {
+                return Err(OVERLOADED /*ConnectionLimit*/);
+            }
+            if !context.mempool.protocol_queue.push_proof(key, watch.account) {
+                return Err(OVERLOADED /*PendingRequests*/);
             }
         }
         self.watches.insert(key, watch);
+        Ok(None)
     }
 
     /// Sends the entries of a newly certified block, and the refusals of its execution, to those who watch them.
     pub fn notify_watchers(&mut self, block: &RecentBlock, refusals: Vec<RefusedItem>, outbox: &mut Outbox) {
         self.watches.notify(block, outbox);
-        refusals.into_iter().for_each(|refused| self.watches.refuse(refused, outbox));
+        let height = block.certificate.header.height;
+        refusals.into_iter().for_each(|refused| self.watches.refuse(refused, height, outbox));
     }
 
     /// Redirects the watches on buckets that have left, and looks up those on buckets that have arrived.
@@ -204,58 +253,87 @@ impl ClientService {
         }
         if !buckets.is_empty() {
             for (key, watch) in self.watches.take_buckets(|bucket| buckets.contains(&bucket)) {
-                self.start_watch(key, watch, context);
+                self.queue_watch(key, watch, context);
             }
         }
     }
 
     pub fn set_certified_height(&mut self, height: Height, now: Micros) {
-        self.queries.set_certified_height(height, now);
+        self.queries.advance(ChainTime { time: now, height });
     }
 
-    /// Serves this turn's queries. It returns the status requests among them, which need the whole validator.
+    /// Serves the queries that the budget allows. It returns the status requests among them, which need the whole
+    /// validator.
     pub fn poll(&mut self, context: &mut ClientContext<'_>) -> Vec<StatusRequest> {
-        self.watches.sweep(context.now);
+        self.watches.sweep(context.get_chain_time());
         let mut status_requests = Vec::new();
-        for (client, query) in self.queries.take_turn() {
-            match query {
-                ClientQuery::Read { id, height, queries } => {
-                    let read = |query| {
-                        context.can_read_state.then(|| context.executor.read(height, query)).flatten()
-                    };
-                    let reply = match queries.iter().map(read).collect::<Option<Vec<Answer>>>() {
-                        Some(answers) => ServerMessage::Answers { id, answers },
-                        None => ServerMessage::ReadUnavailable { id },
-                    };
+        while let Some(client) = self.queries.get_next_client(context.now) {
+            let mut work = 0;
+            while work < TURN_COST
+                && let Some(query) = self.queries.pop(client)
+            {
+                if let Some(reply) = self.serve_query(client, query, &mut work, &mut status_requests, context)
+                {
+                    work += cost::estimate_message(&reply);
                     context.outbox.reply(client, reply);
                 }
-                ClientQuery::Blocks { id, first_height } => {
-                    context.outbox.reply(client, read_blocks(context.chain, id, first_height))
-                }
-                ClientQuery::Status { id } => status_requests.push(StatusRequest { client, id }),
+                work += cost::ROW;
             }
+            self.queries.end_turn(client, work, context.now);
         }
         status_requests
     }
 
-    pub fn next_deadline(&self, now: Micros) -> Option<Micros> {
-        self.queries.has_ready().then_some(now)
-    }
-}
-
-fn read_blocks(chain: &Chain, id: u64, first_height: Height) -> ServerMessage {
-    let mut blocks = Vec::new();
-    let mut size_bytes = 0;
-    for height in (first_height.0..=chain.get_height().0).take(MAX_BLOCKS_PER_REPLY) {
-        let Some(block) = chain.read_block(Height(height)) else { break };
-        size_bytes += block.len();
-        blocks.push(block);
-        if size_bytes >= TARGET_BLOCKS_REPLY_BYTES {
-            break;
+    /// Returns the reply to `query`, and adds to `work` whatever it took besides rows of the state.
+    fn serve_query(
+        &mut self,
+        client: ClientId,
+        query: ClientQuery,
+        work: &mut Cost,
+        status_requests: &mut Vec<StatusRequest>,
+        context: &mut ClientContext<'_>,
+    ) -> Option<ServerMessage> {
+        match query {
+            ClientQuery::Watch(key, watch) => {
+                self.start_watch(key, watch, work, context).unwrap_or_else(|refusal| {
+                    Some(ServerMessage::Refused { key, account: watch.account, signature: None, refusal })
+                })
+            }
+            ClientQuery::Read { id, height, queries } => {
+                Some(match read_answers(height, &queries, context) {
+                    Some(answers) => ServerMessage::Answers { id, answers },
+                    None => ServerMessage::ReadUnavailable { id },
+                })
+            }
+            ClientQuery::ReadFrom { id, height, height_count, queries } => {
+                let answers = read_answers(height, &queries, context);
+                if height_count > 1 {
+                    // If this height is no longer readable, the next few are not either.
+                    let floor = if answers.is_some() { height } else { context.chain.get_height() };
+                    let (height, height_count) = (floor.max(height + 1), height_count - 1);
+                    self.queue_read(
+                        client,
+                        id,
+                        ClientQuery::ReadFrom { id, height, height_count, queries },
+                        context,
+                    );
+                }
+                answers.map(|answers| ServerMessage::AnswersAt { id, height, answers })
+            }
+            ClientQuery::Blocks { id, height } => {
+                let (reply, read_cost) = context.chain.measure_reads(|chain| read_blocks(chain, id, height));
+                *work += read_cost;
+                Some(reply)
+            }
+            ClientQuery::Status { id } => {
+                *work += cost::STATUS;
+                status_requests.push(StatusRequest { client, id });
+                None
+            }
         }
     }
-    if blocks.is_empty() {
-        return ServerMessage::BlocksUnavailable { id, next_height: chain.find_next_block(first_height) };
+
+    pub fn next_deadline(&self) -> Option<Micros> {
+        self.queries.next_deadline()
     }
-    ServerMessage::Blocks { id, blocks }
 }

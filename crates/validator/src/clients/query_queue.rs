@@ -1,138 +1,215 @@
-//! Queues reads, block requests and status requests, and serves them within a budget per turn, client by client.
-//! A flood of them therefore delays neither payments nor another client's queries by much.
+//! Queues all work for clients except submissions, and shares a fixed part of the protocol thread among them.
+//!
+//! A query is charged after it is served, for the work that it caused. The next turn goes to the client that was
+//! charged least (start-time fair queueing), so a flood delays neither payments nor another client by much.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use mojave_types::{ClientId, Height, Micros, Query, SUBSCRIPTION_LIFETIME_MS};
+use mojave_types::{ClientId, Height, Micros, Query, RateLimiter, RequestKey};
 
-/// The cost of a point read is 1, about 3 microseconds.
-const TURN_BUDGET: usize = 1024;
-const SCAN_COST: usize = 256;
-const MAX_QUEUED_COST_PER_CLIENT: usize = 1 << 15;
-const MAX_QUEUED_COST: usize = 1 << 20;
+use super::subscription::ChainTime;
+use super::watches::Watch;
+use crate::cost::Cost;
 
-pub(crate) enum ClientQuery {
+/// Queries take at most half of the protocol thread, and 3 ms of it at a time.
+const COST_PER_S: Cost = 500_000_000;
+const BURST_COST: Cost = 3_000_000;
+/// The weight of a point read or a watch is 1.
+const MAX_WEIGHT_PER_CLIENT: usize = 1 << 15;
+const MAX_WEIGHT: usize = 1 << 20;
+const MESSAGE_WEIGHT: usize = 16;
+const SCAN_WEIGHT: usize = 256;
+const SWEEP_INTERVAL: Micros = 1_000_000;
+
+pub(super) enum ClientQuery {
+    Watch(RequestKey, Watch),
     Read { id: u64, height: Height, queries: Vec<Query> },
-    Blocks { id: u64, first_height: Height },
+    ReadFrom { id: u64, height: Height, height_count: u32, queries: Vec<Query> },
+    Blocks { id: u64, height: Height },
     Status { id: u64 },
 }
 
+/// Reads and block requests are numbered independently.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum QueryId {
+    Read(u64),
+    Blocks(Height, u64),
+}
+
 impl ClientQuery {
-    fn get_cost(&self) -> usize {
-        let get_query_cost = |query: &Query| if query.get_weight() == 1 { 1 } else { SCAN_COST };
+    /// Returns its share of the capacity of the queue.
+    fn get_weight(&self) -> usize {
         match self {
-            Self::Read { queries, .. } => 1 + queries.iter().map(get_query_cost).sum::<usize>(),
-            Self::Blocks { .. } => SCAN_COST,
-            Self::Status { .. } => 16,
+            Self::Watch(..) => 1,
+            Self::Read { queries, .. } | Self::ReadFrom { queries, .. } => {
+                let weights =
+                    queries.iter().map(|query| if query.get_weight() == 1 { 1 } else { SCAN_WEIGHT });
+                MESSAGE_WEIGHT + weights.sum::<usize>()
+            }
+            Self::Blocks { .. } => SCAN_WEIGHT,
+            Self::Status { .. } => MESSAGE_WEIGHT,
         }
     }
 
-    /// Returns the height that must be certified before the query is served.
-    fn get_required_height(&self) -> Height {
-        match self {
-            Self::Read { height, .. } | Self::Blocks { first_height: height, .. } => *height,
-            Self::Status { .. } => Height(0),
+    /// Returns its id and the height that must be certified before it is served, if there is one.
+    fn get_precondition(&self) -> Option<(QueryId, Height)> {
+        match *self {
+            Self::Read { id, height, .. } | Self::ReadFrom { id, height, .. } => {
+                Some((QueryId::Read(id), height))
+            }
+            Self::Blocks { id, height } => Some((QueryId::Blocks(height, id), height)),
+            Self::Watch(..) | Self::Status { .. } => None,
         }
     }
+}
+
+struct WaitingQuery {
+    query: ClientQuery,
+    height: Height,
+    since: ChainTime,
 }
 
 #[derive(Default)]
 struct ClientQueue {
     ready: VecDeque<ClientQuery>,
-    /// Queries above the certified height, with their arrival times.
-    waiting: Vec<(Micros, ClientQuery)>,
-    cost: usize,
+    /// Queries above the certified height.
+    waiting: BTreeMap<QueryId, WaitingQuery>,
+    weight: usize,
+    /// The virtual time at which its last turn ended.
+    virtual_time: Cost,
 }
 
-#[derive(Default)]
-pub(crate) struct QueryQueue {
+impl ClientQueue {
+    /// Returns the weight of the queries that `waiting` replaces: one with its id, and old polls for the same block.
+    fn insert_waiting(&mut self, id: QueryId, waiting: WaitingQuery) -> usize {
+        let now = waiting.since;
+        let mut replaced = Vec::from_iter(self.waiting.insert(id, waiting));
+        if let QueryId::Blocks(height, _) = id {
+            let polls = QueryId::Blocks(height, 0)..=QueryId::Blocks(height, u64::MAX);
+            let expired = self.waiting.extract_if(polls, |_, old| old.since.has_expired(now, true));
+            replaced.extend(expired.map(|(_, old)| old));
+        }
+        replaced.iter().map(|old| old.query.get_weight()).sum()
+    }
+}
+
+fn has_capacity(client_weight: usize, total_weight: usize) -> bool {
+    // The last part of the capacity is kept for clients that have little queued.
+    let limit = if client_weight <= SCAN_WEIGHT { MAX_WEIGHT } else { MAX_WEIGHT / 2 };
+    client_weight <= MAX_WEIGHT_PER_CLIENT && total_weight <= limit
+}
+
+pub(super) struct QueryQueue {
     clients: BTreeMap<ClientId, ClientQueue>,
-    /// The clients with ready queries, in the order of their turns.
-    turns: VecDeque<ClientId>,
-    cost: usize,
-    certified_height: Height,
-    swept_at: Micros,
+    /// The clients with ready queries, by the virtual time of their next turn.
+    turns: BTreeSet<(Cost, ClientId)>,
+    /// The virtual time at which the newest turn started.
+    virtual_time: Cost,
+    limiter: RateLimiter,
+    weight: usize,
+    swept_at: ChainTime,
 }
 
 impl QueryQueue {
+    pub fn new() -> Self {
+        Self {
+            clients: BTreeMap::new(),
+            turns: BTreeSet::new(),
+            virtual_time: 0,
+            limiter: RateLimiter::new(COST_PER_S, BURST_COST),
+            weight: 0,
+            swept_at: ChainTime::default(),
+        }
+    }
+
     /// Returns false if the client's queue or the whole queue is full.
     pub fn push(&mut self, client: ClientId, query: ClientQuery, now: Micros) -> bool {
-        let cost = query.get_cost();
-        let client_cost = self.clients.get(&client).map_or(0, |queue| queue.cost);
-        // The last part of the capacity is kept for clients that have nothing queued.
-        let limit = if client_cost == 0 { MAX_QUEUED_COST } else { MAX_QUEUED_COST / 2 };
-        if client_cost > MAX_QUEUED_COST_PER_CLIENT || self.cost > limit {
+        let now = ChainTime { time: now, ..self.swept_at };
+        let queue = self.clients.entry(client).or_default();
+        if !has_capacity(queue.weight, self.weight) {
             // An idle shard certifies no block, so nothing else would drop its expired queries.
-            if now >= self.swept_at.saturating_add(1_000_000) {
-                self.set_certified_height(self.certified_height, now);
+            if now.time >= self.swept_at.time.saturating_add(SWEEP_INTERVAL) {
+                self.advance(now);
             }
             return false;
         }
-        let queue = self.clients.entry(client).or_default();
-        queue.cost += cost;
-        self.cost += cost;
-        if query.get_required_height() > self.certified_height {
-            queue.waiting.push((now, query));
+        let (weight, mut replaced_weight) = (query.get_weight(), 0);
+        if let Some((id, height)) = query.get_precondition().filter(|(_, height)| *height > now.height) {
+            replaced_weight = queue.insert_waiting(id, WaitingQuery { query, height, since: now });
         } else {
             if queue.ready.is_empty() {
-                self.turns.push_back(client);
+                queue.virtual_time = queue.virtual_time.max(self.virtual_time);
+                self.turns.insert((queue.virtual_time, client));
             }
             queue.ready.push_back(query);
         }
+        queue.weight = queue.weight + weight - replaced_weight;
+        self.weight = self.weight + weight - replaced_weight;
         true
     }
 
-    /// Makes the queries up to `height` ready, and drops those that have waited too long.
-    pub fn set_certified_height(&mut self, height: Height, now: Micros) {
-        (self.certified_height, self.swept_at) = (height, now);
+    /// Makes the queries up to the certified height ready, and drops those that have expired.
+    pub fn advance(&mut self, now: ChainTime) {
+        self.swept_at = now;
+        let total_weight = self.weight;
         self.clients.retain(|client, queue| {
             let had_turn = !queue.ready.is_empty();
-            let ready = queue.waiting.extract_if(.., |(_, query)| query.get_required_height() <= height);
-            queue.ready.extend(ready.map(|(_, query)| query));
-            if !had_turn && !queue.ready.is_empty() {
-                self.turns.push_back(*client);
+            let is_full = !has_capacity(queue.weight, total_weight);
+            let is_finished = |_: &QueryId, waiting: &mut WaitingQuery| {
+                waiting.height <= now.height || waiting.since.has_expired(now, is_full)
+            };
+            for (_, WaitingQuery { query, height, .. }) in queue.waiting.extract_if(.., is_finished) {
+                if height <= now.height {
+                    queue.ready.push_back(query);
+                } else {
+                    queue.weight -= query.get_weight();
+                    self.weight -= query.get_weight();
+                }
             }
-            let is_expired =
-                |(since, _): &mut (Micros, _)| now.saturating_sub(*since) > SUBSCRIPTION_LIFETIME_MS * 1000;
-            let expired_cost: usize =
-                queue.waiting.extract_if(.., is_expired).map(|(_, query)| query.get_cost()).sum();
-            queue.cost -= expired_cost;
-            self.cost -= expired_cost;
-            queue.cost > 0
+            if !had_turn && !queue.ready.is_empty() {
+                queue.virtual_time = queue.virtual_time.max(self.virtual_time);
+                self.turns.insert((queue.virtual_time, *client));
+            }
+            queue.weight > 0 || queue.virtual_time > self.virtual_time
         });
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
         if let Some(queue) = self.clients.remove(&client) {
-            self.cost -= queue.cost;
-            self.turns.retain(|waiting| *waiting != client);
+            self.weight -= queue.weight;
+            self.turns.remove(&(queue.virtual_time, client));
         }
     }
 
-    pub fn has_ready(&self) -> bool {
-        !self.turns.is_empty()
+    /// Returns the client to serve next, if the budget allows any.
+    pub fn get_next_client(&self, now: Micros) -> Option<ClientId> {
+        self.turns.first().filter(|_| self.limiter.has_credit(now)).map(|(_, client)| *client)
     }
 
-    /// Returns the queries to serve in this turn.
-    pub fn take_turn(&mut self) -> Vec<(ClientId, ClientQuery)> {
-        let mut served = Vec::new();
-        let mut spent = 0;
-        while spent < TURN_BUDGET
-            && let Some(client) = self.turns.pop_front()
-            && let Some(queue) = self.clients.get_mut(&client)
-            && let Some(query) = queue.ready.pop_front()
-        {
-            let cost = query.get_cost();
-            spent += cost;
-            queue.cost -= cost;
-            self.cost -= cost;
-            if !queue.ready.is_empty() {
-                self.turns.push_back(client);
-            } else if queue.cost == 0 {
-                self.clients.remove(&client);
-            }
-            served.push((client, query));
+    /// Returns the next ready query of the result of [`Self::get_next_client`]. [`Self::end_turn`] must follow.
+    pub fn pop(&mut self, client: ClientId) -> Option<ClientQuery> {
+        let queue = self.clients.get_mut(&client)?;
+        let query = queue.ready.pop_front()?;
+        queue.weight -= query.get_weight();
+        self.weight -= query.get_weight();
+        Some(query)
+    }
+
+    /// Charges `client` for the queries that were served in its turn.
+    pub fn end_turn(&mut self, client: ClientId, cost: Cost, now: Micros) {
+        self.limiter.spend(cost, now);
+        let Some(queue) = self.clients.get_mut(&client) else { return };
+        self.turns.remove(&(queue.virtual_time, client));
+        self.virtual_time = queue.virtual_time;
+        queue.virtual_time += cost;
+        if queue.ready.is_empty() {
+            queue.ready.shrink_to(SCAN_WEIGHT);
+        } else {
+            self.turns.insert((queue.virtual_time, client));
         }
-        served
+    }
+
+    pub fn next_deadline(&self) -> Option<Micros> {
+        (!self.turns.is_empty()).then(|| self.limiter.get_credit_time())
     }
 }

@@ -6,89 +6,131 @@ use hashbrown::HashMap;
 use mojave_crypto::Signature;
 use mojave_execution::RefusedItem;
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, ReceiptBody, RequestKey, SUBSCRIPTION_LIFETIME_MS,
-    ServerMessage, Step,
+    AccountId, BucketId, ClientId, Entry, Height, Micros, ReceiptBody, RequestKey, ServerMessage, Step,
 };
 
+use super::subscription::ChainTime;
 use crate::chain::RecentBlock;
 use crate::outbox::Outbox;
 
-/// Above this, only light clients get further watches.
-const MAX_WATCHES: usize = 1 << 19;
+/// The limits count weights. A watch has the weight 1, or `CROWDED_WEIGHT` if its key has many other watches, since one
+/// entry then causes a reply to each of their clients in a single turn.
 const MAX_WATCHES_PER_CLIENT: usize = 1 << 17;
+/// From this total, a client may have `LIGHT_CLIENT_WATCHES`. From twice this total, it may have one.
+const MAX_WATCHES: usize = 1 << 19;
 const LIGHT_CLIENT_WATCHES: usize = 256;
-const LIFETIME: Micros = SUBSCRIPTION_LIFETIME_MS * 1000;
+const MAX_UNCROWDED_WATCHES: usize = 4;
+const CROWDED_WEIGHT: usize = 32;
+const SWEEP_INTERVAL: Micros = 1_000_000;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Watch {
+pub(super) struct Watch {
     pub client: ClientId,
     pub account: AccountId,
     /// Whether it outlasts entries that are not final.
     pub awaits_final: bool,
     /// The signature of the submitted request, if the watch came with one.
     pub signature: Option<Signature>,
-    pub created_at: Micros,
+    pub created_at: ChainTime,
 }
 
 /// Returns whether `entry` says anything about the outcome of its request.
-pub(crate) fn is_on_route(entry: &Entry) -> bool {
+pub(super) fn is_on_route(entry: &Entry) -> bool {
     !matches!(entry.step, Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }))
 }
 
+struct RegisteredWatch {
+    watch: Watch,
+    /// The newest blocks for which it was sent an entry, and a refusal.
+    notified_height: Height,
+    refused_height: Height,
+}
+
+/// Returns the weight of a watch whose key has `other_count` other watches.
+fn get_weight(other_count: usize) -> usize {
+    if other_count < MAX_UNCROWDED_WATCHES { 1 } else { CROWDED_WEIGHT }
+}
+
+/// The weights of the watches that were added since the last sweep, or that it kept.
 #[derive(Default)]
-pub(crate) struct Watches {
-    by_key: HashMap<RequestKey, Vec<(Watch, Height)>>,
-    /// The watches that each client has added since the last sweep, or had at it.
-    client_counts: HashMap<ClientId, usize>,
+struct Weights {
+    by_client: HashMap<ClientId, usize>,
+    total: usize,
+}
+
+impl Weights {
+    fn add(&mut self, client: ClientId, weight: usize) {
+        *self.by_client.entry(client).or_default() += weight;
+        self.total += weight;
+    }
+
+    fn get_client_limit(&self) -> usize {
+        match self.total / MAX_WATCHES {
+            0 => MAX_WATCHES_PER_CLIENT,
+            1 => LIGHT_CLIENT_WATCHES,
+            _ => 1,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Watches {
+    /// Sorted by client, and then by whether the watch is on the sender.
+    by_key: HashMap<RequestKey, Vec<RegisteredWatch>>,
+    weights: Weights,
     next_sweep_at: Micros,
 }
 
 impl Watches {
     pub fn has_capacity(&self, client: ClientId) -> bool {
-        let limit =
-            if self.by_key.len() < MAX_WATCHES { MAX_WATCHES_PER_CLIENT } else { LIGHT_CLIENT_WATCHES };
-        self.client_counts.get(&client).is_none_or(|count| *count < limit)
+        self.weights.by_client.get(&client).is_none_or(|weight| *weight < self.weights.get_client_limit())
     }
 
     pub fn insert(&mut self, key: RequestKey, watch: Watch) {
         let watches = self.by_key.entry(key).or_insert_with(|| Vec::with_capacity(1));
         // A client has at most two watches per key: on the sender and on the counterparty.
-        let is_on_sender = watch.account == key.account;
-        match watches
-            .iter_mut()
-            .find(|(old, _)| old.client == watch.client && (old.account == key.account) == is_on_sender)
-        {
-            Some((old, _)) => {
+        let get_sort_key = |watch: &Watch| (watch.client, watch.account == key.account);
+        match watches.binary_search_by_key(&get_sort_key(&watch), |other| get_sort_key(&other.watch)) {
+            Ok(index) => {
+                let old = &mut watches[index].watch;
                 *old = Watch {
                     awaits_final: old.awaits_final || watch.awaits_final,
                     signature: watch.signature.or(old.signature),
                     ..watch
                 }
             }
-            None => {
-                watches.push((watch, Height(0)));
-                *self.client_counts.entry(watch.client).or_default() += 1;
+            Err(index) => {
+                self.weights.add(watch.client, get_weight(watches.len()));
+                watches.insert(
+                    index,
+                    RegisteredWatch { watch, notified_height: Height(0), refused_height: Height(0) },
+                );
             }
         }
     }
 
     /// The next sweep drops the watches of `client`.
     pub fn remove_client(&mut self, client: ClientId) {
-        self.client_counts.remove(&client);
+        self.weights.by_client.remove(&client);
     }
 
-    /// Drops the watches that have expired or lost their client, and recounts the others, once per second.
-    pub fn sweep(&mut self, now: Micros) {
-        if now < self.next_sweep_at {
+    /// Drops the watches that have expired or lost their client, and recounts the others, once per `SWEEP_INTERVAL`.
+    pub fn sweep(&mut self, now: ChainTime) {
+        if now.time < self.next_sweep_at {
             return;
         }
-        self.next_sweep_at = now.saturating_add(1_000_000);
-        let connected = std::mem::take(&mut self.client_counts);
+        self.next_sweep_at = now.time.saturating_add(SWEEP_INTERVAL);
+        let previous = std::mem::take(&mut self.weights);
+        let limit = previous.get_client_limit();
         self.by_key.retain(|_, watches| {
-            watches.retain(|(watch, _)| {
-                now.saturating_sub(watch.created_at) < LIFETIME && connected.contains_key(&watch.client)
+            watches.retain(|RegisteredWatch { watch, .. }| {
+                let weight = previous.by_client.get(&watch.client);
+                weight.is_some_and(|weight| !watch.created_at.has_expired(now, *weight >= limit))
             });
-            watches.iter().for_each(|(watch, _)| *self.client_counts.entry(watch.client).or_default() += 1);
+            watches.shrink_to(2 * watches.len());
+            for (index, registered) in watches.iter().enumerate() {
+                self.weights.add(registered.watch.client, get_weight(index));
+            }
             !watches.is_empty()
         });
     }
@@ -104,7 +146,7 @@ impl Watches {
             if !is_on_route(&entry) {
                 continue;
             }
-            watches.retain_mut(|(watch, notified_height)| {
+            watches.retain_mut(|RegisteredWatch { watch, notified_height, .. }| {
                 let is_final = entry.status.is_final();
                 if !is_final && (watch.account != entry.account || *notified_height == height) {
                     return true;
@@ -125,14 +167,16 @@ impl Watches {
     }
 
     /// Passes on a refusal by execution. Anyone can have a request refused under another's key, so only those who
-    /// sent the very same request hear of it.
-    pub fn refuse(&self, refused: RefusedItem, outbox: &mut Outbox) {
+    /// sent the very same request hear of it, once per block.
+    pub fn refuse(&mut self, refused: RefusedItem, height: Height, outbox: &mut Outbox) {
         let RefusedItem { key, account, signature, refusal } = refused;
-        let watches = self.by_key.get(&key).into_iter().flatten();
-        for (watch, _) in
-            watches.filter(|(watch, _)| watch.account == account && watch.signature == signature)
-        {
-            outbox.reply(watch.client, ServerMessage::Refused { key, account, signature, refusal });
+        for RegisteredWatch { watch, refused_height, .. } in self.by_key.get_mut(&key).into_iter().flatten() {
+            if watch.account == account
+                && watch.signature == signature
+                && std::mem::replace(refused_height, height) != height
+            {
+                outbox.reply(watch.client, ServerMessage::Refused { key, account, signature, refusal });
+            }
         }
     }
 
@@ -142,8 +186,8 @@ impl Watches {
         self.by_key.retain(|key, watches| {
             taken.extend(
                 watches
-                    .extract_if(.., |(watch, _)| is_selected(watch.account.bucket()))
-                    .map(|(watch, _)| (*key, watch)),
+                    .extract_if(.., |registered| is_selected(registered.watch.account.bucket()))
+                    .map(|registered| (*key, registered.watch)),
             );
             !watches.is_empty()
         });

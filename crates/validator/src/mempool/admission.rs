@@ -9,15 +9,15 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use mojave_crypto::Digest;
 
+use mojave_execution::VerifiedItem;
 use mojave_types::{AccountId, ClientId, Item, Micros, RateLimiters, Refusal, SignedRequest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
-use crate::item_check::attach_digest;
 use crate::outbox::Outbox;
-use crate::submission::{CheckedSubmissions, Origin, Submission, check_submissions};
+use crate::submission::{CheckedSubmissions, Origin, check_submissions};
 
 const MAX_PENDING_REQUESTS: usize = 32_768;
 /// Fewer pending requests are never a sign of overload, however long they wait.
@@ -55,10 +55,10 @@ fn decrement<K: Eq + std::hash::Hash>(counts: &mut HashMap<K, u32>, key: K) {
 pub(crate) struct Admission {
     config: Arc<Config>,
     rng: ChaCha20Rng,
-    unverified: VecDeque<Submission>,
+    unverified: VecDeque<(Origin, Item)>,
     /// The arrival time of the oldest request in the job in flight.
     job_started_with: Option<Micros>,
-    verified: VecDeque<Submission>,
+    verified: VecDeque<(Origin, VerifiedItem)>,
     proposed: VecDeque<ProposedBatch>,
     pending_count: usize,
     client_counts: HashMap<ClientId, u32>,
@@ -90,8 +90,8 @@ impl Admission {
     /// over, since that is no sign of overload.
     fn find_oldest_arrival(&self) -> Option<Micros> {
         let proposed = self.proposed.iter().filter_map(|batch| batch.origins.first()).nth(1);
-        let queued =
-            [self.verified.front(), self.unverified.front()].into_iter().flatten().map(|(origin, _)| origin);
+        let verified = self.verified.front().map(|(origin, _)| origin);
+        let queued = verified.into_iter().chain(self.unverified.front().map(|(origin, _)| origin));
         queued.chain(proposed).map(|origin| origin.arrived_at).chain(self.job_started_with).min()
     }
 
@@ -136,8 +136,7 @@ impl Admission {
         self.pending_count += 1;
         *self.client_counts.entry(client).or_default() += 1;
         *self.account_counts.entry(account).or_default() += 1;
-        self.unverified
-            .push_back((Origin { client, account, arrived_at: now }, attach_digest(Item::Request(request))));
+        self.unverified.push_back((Origin { client, account, arrived_at: now }, Item::Request(request)));
         Ok(())
     }
 
@@ -158,9 +157,9 @@ impl Admission {
             self.verify_remainder(outbox, now);
         }
         if self.job_started_with.is_none() && self.has_enough_for_job() {
-            let submissions: Vec<_> =
+            let submissions: (Vec<Origin>, _) =
                 self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
-            self.job_started_with = submissions.first().map(|(origin, _)| origin.arrived_at);
+            self.job_started_with = submissions.0.first().map(|origin| origin.arrived_at);
             let (config, mut rng) = (self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
             outbox.run(JobQueue::Compute, move || {
                 JobResult::Submissions(check_submissions(submissions, &config, &mut rng))
@@ -182,13 +181,21 @@ impl Admission {
     }
 
     fn accept_checked(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
-        for ((origin, item), is_valid) in checked.submissions.into_iter().zip(checked.validity) {
-            if is_valid {
-                self.verified.push_back((origin, item));
-            } else if let Item::Request(signed) = &item.item {
-                self.release(&origin);
-                self.bad_signatures.spend(origin.client, 1, now);
-                outbox.refuse(origin.client, signed.request.key, origin.account, Refusal::BadSignature);
+        for (origin, result) in checked {
+            match result {
+                Ok(item) => self.verified.push_back((origin, item)),
+                Err(item) => {
+                    self.release(&origin);
+                    self.bad_signatures.spend(origin.client, 1, now);
+                    if let Item::Request(signed) = *item {
+                        outbox.refuse(
+                            origin.client,
+                            signed.request.key,
+                            origin.account,
+                            Refusal::BadSignature,
+                        );
+                    }
+                }
             }
         }
     }
@@ -210,7 +217,7 @@ impl Admission {
         }
     }
 
-    pub fn pop_verified(&mut self) -> Option<Submission> {
+    pub fn pop_verified(&mut self) -> Option<(Origin, VerifiedItem)> {
         self.verified.pop_front()
     }
 

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
+use mojave_crypto::PublicKey;
 use mojave_execution::VerifiedItem;
-use mojave_types::{AccountId, Attestation, Item, RequestKey, SignedPlan};
+use mojave_types::{AccountId, Attestation, Item, RequestKey};
 
-use crate::item_check::attach_digest;
+use crate::verified_item::accept_unsigned;
 
 const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
 /// It also bounds the proofs in one vertex, so that status queries cannot displace payments.
@@ -16,31 +17,36 @@ const MAX_QUEUED_PROOFS: usize = 512;
 pub(crate) struct ProtocolQueue {
     /// Attestations, ticks, and bundles that did not fit the last proposal.
     items: VecDeque<VerifiedItem>,
-    plans: Vec<SignedPlan>,
+    /// Each with its signer, and its number and expiry.
+    plans: Vec<(PublicKey, (u64, u64), VerifiedItem)>,
     proofs: Vec<(RequestKey, AccountId)>,
+}
+
+fn create_unsigned(item: Item) -> VerifiedItem {
+    accept_unsigned(item).expect("the item has no signature")
 }
 
 impl ProtocolQueue {
     pub fn push_attestation(&mut self, attestation: Attestation) {
-        self.items.push_back(attach_digest(Item::Attestation(attestation)));
+        self.items.push_back(create_unsigned(Item::Attestation(attestation)));
     }
 
     pub fn push_tick(&mut self) {
         if self.items.is_empty() {
-            self.items.push_back(attach_digest(Item::Tick));
+            self.items.push_back(create_unsigned(Item::Tick));
         }
     }
 
-    /// Queues a plan with a valid signature. A full queue keeps the newest plan numbers, which replays do not have.
-    pub fn push_plan(&mut self, plan: SignedPlan) {
-        let key = plan.public_key;
-        if !self.plans.contains(&plan) {
-            self.plans.push(plan);
+    /// Queues an `Item::Plan`. A full queue keeps the newest plan numbers, which replays do not have.
+    pub fn push_plan(&mut self, item: VerifiedItem) {
+        let Item::Plan(signed) = &item.item else { return };
+        let (key, rank) = (signed.public_key, (signed.plan.number, signed.plan.expires_at_ms));
+        if !self.plans.iter().any(|(.., queued)| queued.item == item.item) {
+            self.plans.push((key, rank, item));
         }
-        let of_key = self.plans.iter().enumerate().filter(|(_, signed)| signed.public_key == key);
+        let of_key = self.plans.iter().enumerate().filter(|(_, (signer, ..))| *signer == key);
         if of_key.clone().count() > MAX_QUEUED_PLANS_PER_KEY
-            && let Some((index, _)) =
-                of_key.min_by_key(|(_, signed)| (signed.plan.number, signed.plan.expires_at_ms))
+            && let Some((index, _)) = of_key.min_by_key(|(_, (_, rank, _))| *rank)
         {
             self.plans.remove(index);
         }
@@ -60,9 +66,9 @@ impl ProtocolQueue {
     pub fn take_items(&mut self, take_bundles: impl FnOnce() -> Vec<VerifiedItem>) -> VecDeque<VerifiedItem> {
         if self.items.len() < MAX_QUEUED_PROOFS {
             self.items.extend(take_bundles());
-            self.items.extend(self.plans.drain(..).map(|plan| attach_digest(Item::Plan(Box::new(plan)))));
+            self.items.extend(self.plans.drain(..).map(|(.., item)| item));
             self.items.extend(
-                self.proofs.drain(..).map(|(key, account)| attach_digest(Item::Prove { key, account })),
+                self.proofs.drain(..).map(|(key, account)| create_unsigned(Item::Prove { key, account })),
             );
         }
         std::mem::take(&mut self.items)

@@ -5,15 +5,19 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mojave_crypto::{BatchVerifier, Digest};
+use mojave_crypto::Digest;
 use mojave_execution::ExecutedBlock;
 use mojave_types::storage::{Log, LogPosition, StateChanges};
-use mojave_types::{Certificate, Height, Micros, RateLimiters, ValidatorIndex, ValidatorSet};
+use mojave_types::{
+    Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, ValidatorIndex, ValidatorSet, compute_backoff,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use super::block_signatures::BlockSignatures;
 use crate::chain::Chain;
 use crate::config::Config;
+use crate::cost::{self, Cost};
 use crate::message::{BlockSignature, PeerMessage};
 use crate::outbox::Outbox;
 
@@ -22,8 +26,20 @@ const MAX_UNCERTIFIED_BLOCKS: usize = 64;
 /// Signatures further above the certified height are dropped.
 const MAX_SIGNATURE_LEAD: u64 = 512;
 
-/// Per peer.
-const MAX_REQUESTS_PER_S: u64 = 200;
+/// The timeout doubles after this many requests, up to `MAX_TIMEOUT_FACTOR` times the first.
+const REQUESTS_PER_DOUBLING: u32 = 4;
+const MAX_TIMEOUT_FACTOR: u64 = 8;
+
+/// Returns the highest block whose signatures may certify the one after `certified_height`. Since every validator
+/// obeys it, a peer's certificate of that next block is always acceptable.
+fn get_highest_signed_height(certified_height: Height) -> Height {
+    certified_height.saturating_add(1 + MAX_CERTIFICATE_DESCENDANTS as u64)
+}
+
+fn is_within_reach(certificate: &Certificate, certified_height: Height) -> bool {
+    certificate.header.height.saturating_add(certificate.descendants.len() as u64)
+        <= get_highest_signed_height(certified_height)
+}
 
 /// State to flush once its block is certified.
 pub(crate) struct PendingSnapshot {
@@ -46,15 +62,14 @@ pub(crate) struct Certification {
     /// The blocks from `certified_height + 1`, with their hashes.
     pending: VecDeque<(Digest, PendingBlock)>,
     signed_height: Height,
-    signatures: BTreeMap<Height, BTreeMap<ValidatorIndex, BlockSignature>>,
+    signatures: BTreeMap<Height, BlockSignatures>,
     /// Whether a signature or block was added since the last search for a quorum.
     has_changed: bool,
     /// Since when a block has been pending without a new certificate.
     waiting_since: Option<Micros>,
     last_request_at: Micros,
-    request_count: usize,
+    request_count: u32,
     certified: Vec<(Certificate, PendingBlock)>,
-    request_limiters: RateLimiters<ValidatorIndex>,
     pub misbehaving: ValidatorSet,
 }
 
@@ -72,7 +87,6 @@ impl Certification {
             last_request_at: 0,
             request_count: 0,
             certified: Vec::new(),
-            request_limiters: RateLimiters::new(MAX_REQUESTS_PER_S, MAX_REQUESTS_PER_S / 2),
             misbehaving: ValidatorSet::default(),
         }
     }
@@ -90,8 +104,10 @@ impl Certification {
         self.pending.len() >= MAX_UNCERTIFIED_BLOCKS
     }
 
-    fn get_executed_height(&self) -> Height {
-        self.certified_height + self.pending.len() as u64
+    /// Returns the newest executed block that the next certificate may be signed for.
+    fn get_certifiable_height(&self) -> Height {
+        (self.certified_height + self.pending.len() as u64)
+            .min(get_highest_signed_height(self.certified_height))
     }
 
     fn get_pending(&self, height: Height) -> Option<&(Digest, PendingBlock)> {
@@ -106,56 +122,62 @@ impl Certification {
 
     pub fn handle_signature(&mut self, from: ValidatorIndex, signature: BlockSignature) {
         if (1..=MAX_SIGNATURE_LEAD).contains(&signature.height.count_since(self.certified_height)) {
-            self.signatures.entry(signature.height).or_default().insert(from, signature);
-            self.has_changed = true;
+            self.has_changed |= self.signatures.entry(signature.height).or_default().insert(from, signature);
         }
     }
 
     fn get_own_signature(&self, height: Height) -> Option<BlockSignature> {
-        self.signatures.get(&height)?.get(&self.config.id.index).copied()
+        self.signatures.get(&height)?.get(self.config.id.index)
     }
 
+    /// Answers a `PeerMessage::GetCertificate`.
     pub fn handle_request(
-        &mut self,
+        &self,
         from: ValidatorIndex,
         (certified, executed): (Height, Height),
         chain: &Chain,
         outbox: &mut Outbox,
-        now: Micros,
-    ) {
-        if !self.request_limiters.try_spend(from, 1, now) {
-            return;
-        }
-        if let Some(signature) = self.get_own_signature(executed.min(self.signed_height)) {
-            outbox.send_to_member(from, PeerMessage::BlockSignature(signature));
-        }
+    ) -> Cost {
+        let signature =
+            self.get_own_signature(executed.min(self.signed_height)).map(PeerMessage::BlockSignature);
         let height = executed.min(chain.get_height());
-        if height > certified
-            && let Some(certificate) = chain
-                .read_certificate(height)
-                .or_else(|| chain.tip.as_ref().map(|tip| tip.certificate.clone()))
-        {
-            outbox.send_to_member(from, PeerMessage::Certificate(Box::new(certificate)));
+        let (certificate, mut total_cost) = chain.measure_reads(|chain| {
+            let heights = (height > certified).then(|| [height, certified + 1])?;
+            let mut certificates = heights.into_iter().filter_map(|height| chain.read_certificate(height));
+            certificates.find(|certificate| is_within_reach(certificate, certified))
+        });
+        for reply in signature.into_iter().chain(certificate.map(Box::new).map(PeerMessage::Certificate)) {
+            total_cost += cost::estimate_message(&reply);
+            outbox.send_to_member(from, reply);
         }
+        total_cost
     }
 
     pub fn handle_certificate(
         &mut self,
         from: ValidatorIndex,
-        certificate: Certificate,
+        mut certificate: Certificate,
         outbox: &mut Outbox,
         now: Micros,
-    ) {
-        if certificate.header.height <= self.certified_height || self.pending.is_empty() {
-            return;
+    ) -> Cost {
+        let height = certificate.header.height;
+        if self.get_pending(height).is_none() || !is_within_reach(&certificate, self.certified_height) {
+            return 0;
         }
+        let verification_cost = cost::estimate_verification(&certificate);
         if certificate.header.shard != self.config.id.shard
             || certificate.verify(&self.config.network, &mut self.rng).is_err()
         {
             self.misbehaving.insert(from);
-        } else {
-            self.apply_certificate(certificate, outbox, now);
+            return verification_cost;
         }
+        // It also certifies the descendants that are executed.
+        let executed_count =
+            certificate.descendants.len().min((self.get_certifiable_height() - height) as usize);
+        certificate.header =
+            certificate.descendants.drain(..executed_count).next_back().unwrap_or(certificate.header);
+        self.apply_certificate(certificate, outbox, now);
+        verification_cost
     }
 
     /// Certifies the pending blocks up to the one in the valid `certificate`.
@@ -189,6 +211,7 @@ impl Certification {
     fn sign_durable_blocks(&mut self, durable_end: LogPosition, outbox: &mut Outbox) {
         while let Some((header_hash, pending)) = self.get_pending(self.signed_height + 1)
             && pending.durable_after <= durable_end
+            && self.signed_height < self.get_certifiable_height()
         {
             let signature = self.config.secret_key.sign(&self.config.network.block_domain, header_hash);
             let signature =
@@ -199,65 +222,26 @@ impl Certification {
         }
     }
 
-    /// Returns a certificate if 2f+1 valid signatures match the block at `height`. Drops invalid ones.
+    /// Returns a certificate if 2f+1 valid signatures match the pending block at `height`.
     fn assemble_certificate(&mut self, height: Height, outbox: &mut Outbox) -> Option<Certificate> {
-        let network = self.config.network.clone();
-        let quorum = network.committee_size.quorum();
-        let committee = network.get_committee(self.config.id.shard)?;
-        loop {
-            let received = self.signatures.get(&height).filter(|received| received.len() >= quorum)?;
-            let (hash, pending) = self.get_pending(height)?;
-            let (mut matching, differing): (Vec<_>, Vec<_>) = received
-                .iter()
-                .map(|(signer, signature)| (*signer, *signature))
-                .partition(|(_, signature)| signature.header_hash == *hash);
-            if differing.len() >= quorum {
-                outbox.halt(format!(
-                    "{quorum} validators signed another header than {:?}",
-                    pending.block.header
-                ));
-            }
-            if matching.len() < quorum {
-                return None;
-            }
-            let header = pending.block.header.clone();
-            self.misbehaving.0 |= differing.iter().map(|(signer, _)| *signer).collect::<ValidatorSet>().0;
-            // The own signature needs no verification, so it is always among the chosen.
-            matching.sort_by_key(|(signer, _)| *signer != self.config.id.index);
-            matching.truncate(quorum);
-            let unverified: Vec<_> =
-                matching.iter().filter(|(signer, _)| *signer != self.config.id.index).collect();
-            let mut verifier = BatchVerifier::default();
-            for (signer, BlockSignature { header_hash, signature, .. }) in &unverified {
-                verifier.push(
-                    &committee.validators[signer.index()].public_key,
-                    &network.block_domain,
-                    *header_hash,
-                    signature,
-                );
-            }
-            let invalid = verifier.find_invalid(&mut self.rng);
-            for index in &invalid {
-                self.misbehaving.insert(unverified[*index].0);
-                self.signatures.get_mut(&height)?.remove(&unverified[*index].0);
-            }
-            if invalid.is_empty() {
-                matching.sort_by_key(|(signer, _)| *signer);
-                let signers = matching.iter().map(|(signer, _)| *signer).collect();
-                let signatures = matching.iter().map(|(_, signature)| signature.signature).collect();
-                return Some(Certificate { header, descendants: Vec::new(), signers, signatures });
-            }
+        let (hash, pending) = self.pending.get((height - self.certified_height - 1) as usize)?;
+        let (header, signatures) = (&pending.block.header, self.signatures.get_mut(&height)?);
+        let quorum = self.config.network.committee_size.quorum();
+        if signatures.list_dissenters(hash).len() >= quorum {
+            outbox.halt(format!("{quorum} validators signed another header than {header:?}"));
         }
+        signatures.assemble_certificate((hash, header), &mut self.misbehaving, &self.config, &mut self.rng)
     }
 
     /// Asks two peers in turn, since any of them may be silent, and repeats the newest own signature.
     fn request_certificate(&mut self, outbox: &mut Outbox, now: Micros) {
         let request = PeerMessage::GetCertificate {
             certified: self.certified_height,
-            executed: self.get_executed_height(),
+            executed: self.get_certifiable_height(),
         };
-        let first =
-            self.config.id.index.index() + self.certified_height.0 as usize % 64 + 2 * self.request_count;
+        let first = self.config.id.index.index()
+            + self.certified_height.0 as usize % 64
+            + 2 * self.request_count as usize;
         for peer in outbox.peers.iter().cycle().skip(first % outbox.peers.len()).take(2) {
             outbox.send_to_member(peer, request.clone());
         }
@@ -280,7 +264,7 @@ impl Certification {
         }
         self.sign_durable_blocks(log.get_durable_end(), outbox);
         if std::mem::take(&mut self.has_changed) {
-            for height in (self.certified_height + 1).iter_through(self.get_executed_height()) {
+            for height in (self.certified_height + 1).iter_through(self.get_certifiable_height()) {
                 if let Some(certificate) = self.assemble_certificate(height, outbox) {
                     self.apply_certificate(certificate, outbox, now);
                 }
@@ -296,7 +280,13 @@ impl Certification {
         let since = self.waiting_since?;
         // A validator that catches up has missed its peers' signatures, and execution is waiting.
         let is_urgent = self.is_full() && self.request_count == 0;
-        let timeout = if is_urgent { 0 } else { self.config.tuning.certificate_timeout.max(1) };
+        let first = self.config.tuning.certificate_timeout.max(1);
+        let backoff = compute_backoff(
+            first,
+            self.request_count / REQUESTS_PER_DOUBLING,
+            first.saturating_mul(MAX_TIMEOUT_FACTOR),
+        );
+        let timeout = if is_urgent { 0 } else { backoff };
         Some(since.max(self.last_request_at).saturating_add(timeout))
     }
 }

@@ -1,5 +1,6 @@
 //! The stages of a commit: verification, execution, certification, and the chain of certified blocks.
 
+mod block_signatures;
 mod certification;
 mod executed_state;
 
@@ -19,8 +20,8 @@ use self::executed_state::ExecutedState;
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::outbox::Outbox;
-use crate::prepared_batch::SharedItems;
 use crate::verification::Verification;
+use crate::verified_item::VerifiedItems;
 
 /// One turn starts no further commit after this many items, so that a validator that catches up keeps voting.
 const MAX_ITEMS_PER_TURN: usize = 4096;
@@ -70,10 +71,10 @@ impl Pipeline {
     }
 
     /// Drops all work in progress, and resumes from the snapshot that has replaced the store.
-    pub fn reopen(&mut self) {
+    pub fn reopen(&mut self, now: Micros) {
         self.state.reopen();
         if let Some(commit) = self.commit.take() {
-            self.verification.release_batches(&commit.batches);
+            self.verification.release_batches(&commit.batches, now);
         }
         self.certification.restart(self.executor().get_height());
     }
@@ -120,12 +121,14 @@ impl Pipeline {
         is_replaying: bool,
         outbox: &mut Outbox,
         now: Micros,
-    ) -> Option<Vec<SharedItems>> {
+    ) -> Option<Vec<VerifiedItems>> {
         if self.turn_item_count >= MAX_ITEMS_PER_TURN {
             self.execute_at = Some(now);
             return None;
         }
-        let batches = self.verification.get_valid_items(&self.commit.as_ref()?.batches, outbox, now);
+        let protocol = self.config.network.genesis.protocol_version.get_config();
+        let batches =
+            self.verification.get_valid_items(&self.commit.as_ref()?.batches, protocol, outbox, now);
         let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
         let commit = self.commit.take()?;
 
@@ -148,7 +151,7 @@ impl Pipeline {
                 self.certification.apply_certificate(certificate, outbox, now);
             }
         }
-        self.verification.release_batches(&commit.batches);
+        self.verification.release_batches(&commit.batches, now);
         Some(batches)
     }
 
@@ -176,6 +179,6 @@ impl Pipeline {
         let resume_at = self
             .postponed_until
             .or_else(|| self.execute_at.into_iter().chain(self.certification.next_deadline()).min());
-        resume_at.into_iter().chain(self.verification.next_deadline()).min()
+        resume_at.into_iter().chain(self.verification.verdicts.next_deadline()).min()
     }
 }

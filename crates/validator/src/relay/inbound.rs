@@ -11,12 +11,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor, VerifiedItem};
-use mojave_types::{Bundle, Item, Micros, RateLimiters, ShardId, ValidatorId};
+use mojave_types::{Bundle, Item, Micros, RateLimiters, SegmentRun, ShardId, ValidatorId};
 use rand_chacha::ChaCha20Rng;
 
 use crate::commit_time::CommitTime;
 use crate::config::Config;
-use crate::item_check::{attach_digest, check_items, retain_valid};
 use crate::message::BundlePurpose;
 
 const MAX_HELD_BUNDLES_PER_SENDER: usize = 64;
@@ -146,18 +145,15 @@ impl InboundRelay {
         purpose != BundlePurpose::Backup && !self.is_proposed(bundle, purpose, executor)
     }
 
-    pub fn handle_bundle(
+    pub fn hold_bundle(
         &mut self,
         from: ValidatorId,
-        bundle: Box<Bundle>,
+        (bundle, size_bytes): (Box<Bundle>, usize),
         purpose: BundlePurpose,
         executor: &Executor,
         now: Micros,
     ) {
-        let size_bytes = borsh::object_length(&bundle).unwrap_or(usize::MAX);
-        if bundle.source() != from.shard
-            || !self.invalid_bundles.has_credit(&from, now)
-            || size_bytes > mojave_consensus::MAX_BATCH_BYTES
+        if !self.invalid_bundles.has_credit(&from, now)
             || !is_useful(&bundle, &executor.get_channel_progress(from.shard))
         {
             return;
@@ -218,20 +214,32 @@ impl InboundRelay {
         self.find_due_time().is_some_and(|due_at| due_at <= now)
     }
 
-    /// A repair answers a pull that may be old, so it loses the segments that were executed since. If it repeats
-    /// a proposal, it keeps only the first gap. Whole copies made their vertices too slow to be committed.
-    fn trim_repair(&self, held: &mut HeldBundle, executor: &Executor) {
-        if held.purpose == BundlePurpose::Repair {
-            let progress = executor.get_channel_progress(held.bundle.source());
+    /// Removes the segments that are executed or that this validator has just proposed, so that a sender cannot pad
+    /// its vertices. A repair that repeats a proposal keeps only the first gap: whole copies made their vertices too
+    /// slow to be committed.
+    fn trim_bundle(&self, held: &mut HeldBundle, executor: &Executor, now: Micros) {
+        let progress = executor.get_channel_progress(held.bundle.source());
+        let own = &self.proposals[held.bundle.source().index()].own;
+        let is_new =
+            |sequence: &u64| own.get(sequence).is_none_or(|until| until.has_passed(now, self.vertex_count));
+        let mut needed = get_needed_sequences(&held.bundle, &progress);
+        let start = needed.find(is_new).unwrap_or(u64::MAX);
+        let end = if held.purpose != BundlePurpose::Repair {
+            needed.find(|sequence| !is_new(sequence))
+        } else {
             let is_repeated = self.is_proposed(&held.bundle, held.purpose, executor);
-            let end = if is_repeated && held.bundle.run.first_sequence < progress.gap_end {
-                progress.gap_end
-            } else {
-                progress.window_end
+            (is_repeated && held.bundle.run.first_sequence < progress.gap_end).then_some(progress.gap_end)
+        };
+        let Bundle { run, state, .. } = &mut *held.bundle;
+        run.retain_segments(start..end.unwrap_or(progress.window_end));
+        if run.segments.is_empty() {
+            *run = SegmentRun {
+                first_sequence: state.sent_count,
+                previous_head: state.head,
+                ..SegmentRun::default()
             };
-            held.bundle.run.retain_segments(progress.next_missing..end);
-            held.size_bytes = borsh::object_length(&held.bundle).unwrap_or(held.size_bytes);
         }
+        held.size_bytes = borsh::object_length(&held.bundle).unwrap_or(held.size_bytes);
     }
 
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
@@ -239,32 +247,32 @@ impl InboundRelay {
     pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
         self.vertex_count += 1;
         let mut items = Vec::new();
-        let mut senders = Vec::new();
         let mut size_bytes = 0;
         while size_bytes < MAX_PROPOSED_BYTES {
             let due = self.held.iter_mut().filter_map(|(sender, held)| {
                 let index = held.iter().position(|held| held.deadline.has_passed(now, self.vertex_count))?;
-                senders.push(*sender);
-                held.remove(index)
+                Some((*sender, held.remove(index)?))
             });
-            let mut due: Vec<_> = due.collect();
+            let (senders, mut due): (Vec<_>, Vec<_>) = due.unzip();
             if due.is_empty() {
                 break;
             }
-            due.iter_mut().for_each(|held| self.trim_repair(held, executor));
+            due.iter_mut().for_each(|held| self.trim_bundle(held, executor, now));
             size_bytes += due.iter().map(|held| held.size_bytes).sum::<usize>();
-            items.extend(due.into_iter().map(|held| attach_digest(Item::Bundle(held.bundle))));
+            let bundles = due.into_iter().map(|held| Item::Bundle(held.bundle)).collect();
+            let results = self.config.get_item_verifier().verify_each(bundles, &mut self.rng);
+            for (sender, result) in senders.into_iter().zip(results) {
+                let Ok(item) = result else {
+                    self.held.remove(&sender);
+                    self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY_S, now);
+                    continue;
+                };
+                if matches!(&item.item, Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)) {
+                    items.push(item);
+                }
+            }
         }
         self.held.retain(|_, held| !held.is_empty());
-        let validity = check_items(&self.config.network, self.config.id.shard, items.iter(), &mut self.rng);
-        for (sender, _) in senders.into_iter().zip(&validity).filter(|(_, is_valid)| !**is_valid) {
-            self.held.remove(&sender);
-            self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY_S, now);
-        }
-        retain_valid(&mut items, &validity);
-        items.retain(
-            |item| matches!(&item.item, Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)),
-        );
         items
     }
 

@@ -2,11 +2,15 @@
 
 mod inbound;
 mod outbound;
+mod pulls;
 
 use std::sync::Arc;
 
+use mojave_consensus::MAX_BATCH_BYTES;
 use mojave_execution::{Executor, VerifiedItem};
-use mojave_types::{Bundle, Item, Micros, Round, SegmentRun, ShardId, ValidatorId};
+use mojave_types::{
+    Bundle, Item, MAX_CERTIFICATE_DESCENDANTS, Micros, Round, SegmentRun, ShardId, ValidatorId,
+};
 use rand_chacha::ChaCha20Rng;
 
 use self::inbound::InboundRelay;
@@ -14,6 +18,7 @@ use self::outbound::OutboundRelay;
 use crate::chain::CertifiedTip;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
+use crate::cost::{self, Cost};
 use crate::message::{BundlePurpose, ChannelPull};
 use crate::outbox::Outbox;
 
@@ -54,11 +59,27 @@ impl Relay {
         executor: &Executor,
         outbox: &mut Outbox,
         now: Micros,
-    ) {
+    ) -> Cost {
+        let size_bytes = borsh::object_length(&bundle).unwrap_or(0);
+        // Honest validators push only to their own index. Otherwise one sender could have all n propose a segment.
+        let is_expected = match purpose {
+            BundlePurpose::Primary | BundlePurpose::Backup => from.index == self.config.id.index,
+            BundlePurpose::Repair => self.outbound.claim_reply(from),
+        };
+        if !is_expected
+            || bundle.source() != from.shard
+            || size_bytes > MAX_BATCH_BYTES
+            || bundle.certificate.descendants.len() > MAX_CERTIFICATE_DESCENDANTS
+        {
+            return cost::estimate_bytes(size_bytes);
+        }
+        let verification_cost = cost::estimate_verification(&bundle.certificate)
+            + cost::DIGEST * (2 * bundle.run.segments.len() + bundle.run.later_digests.len()) as Cost;
         if self.inbound.is_proposed_at_once(&bundle, purpose, executor) {
             self.outbound.continue_pull(from, &bundle, executor, outbox);
         }
-        self.inbound.handle_bundle(from, bundle, purpose, executor, now);
+        self.inbound.hold_bundle(from, (bundle, size_bytes), purpose, executor, now);
+        cost::estimate_bytes(size_bytes) + verification_cost
     }
 
     pub fn handle_pull(
@@ -68,9 +89,8 @@ impl Relay {
         tip: Option<&CertifiedTip>,
         executor: &mut Executor,
         outbox: &mut Outbox,
-        now: Micros,
-    ) {
-        self.outbound.handle_pull(from, pull, tip, executor, outbox, now);
+    ) -> Cost {
+        self.outbound.handle_pull(from, pull, tip, executor, outbox)
     }
 
     /// Notes the bundles in an unverified batch of this committee.

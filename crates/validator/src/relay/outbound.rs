@@ -3,64 +3,32 @@
 //! Two validators push each new segment, each to the validator with its own index on the destination. Pushes only
 //! make the common case fast. Liveness comes from pulls: while a channel has a gap or unacknowledged segments,
 //! every validator in turn exchanges its progress with every validator of the other shard in turn.
-//!
-//! A busy shard asks for segments only after some rounds without a new one. If its rounds are slow, the segments are
-//! probably waiting on a full link or in a vertex, and copies would slow it further. See `journal/congestion.md`.
 
 use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor};
-use mojave_types::{
-    Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, RateLimiters, Round, ShardId, ValidatorId, ValidatorIndex,
-    ValidatorSet,
-};
+use mojave_types::{Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, Round, ShardId, ValidatorId, ValidatorSet};
 
+use super::pulls::Pulls;
 use crate::chain::CertifiedTip;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
+use crate::cost::{self, Cost};
 use crate::message::{BundlePurpose, ChannelPull, PeerMessage};
 use crate::outbox::Outbox;
 
 /// The most bundles that one block pushes to one shard. The destination pulls the rest.
 const MAX_PUSHED_BUNDLES: usize = 6;
-/// The rounds without a new segment after which the first validator in turn may ask for segments.
-const MIN_STALLED_ROUNDS: u64 = 4;
-/// Per peer.
-const MAX_PULLS_PER_S: u64 = 200;
-/// As `ChannelPull::first_sequence`, it asks for an acknowledgement alone.
-const NO_SEGMENTS: u64 = u64::MAX;
+/// A pull for segments that its sender was given before is charged this many times its cost. An honest validator
+/// repeats one only after a timeout.
+const REPEATED_PULL_FACTOR: Cost = 32;
 
-/// A counter that should advance, and the pull that is due if it does not.
-#[derive(Clone, Copy)]
-struct Stall {
-    count: u64,
-    pull_at: Micros,
-}
-
-#[derive(Clone)]
 struct Channel {
     /// The other shard's reliable validators, from its newest executed bundle.
     eligible: ValidatorSet,
-    unacknowledged: Option<Stall>,
-    gap: Option<Stall>,
-    /// The pulls since either counter last advanced.
-    attempt_count: usize,
-    /// A validator that has more segments, and the first of them, to pull once the window has room.
-    continuation: Option<(ValidatorIndex, u64)>,
-    /// The first missing segment, and the round from which this validator may ask for it.
-    next_request: (u64, Round),
-}
-
-impl Channel {
-    /// Returns whether a pull may ask for segments now, and then leaves the next rounds to the other validators.
-    fn claim_request(&mut self, active_round: Option<Round>, committee_size: usize) -> bool {
-        let Some(round) = active_round else { return true };
-        let is_allowed = round >= self.next_request.1;
-        if is_allowed {
-            self.next_request.1 = round + committee_size as u64;
-        }
-        is_allowed
-    }
+    pulls: Pulls,
+    /// For each validator of the other shard, the end of the segments that it has pulled.
+    served_ends: Vec<u64>,
 }
 
 pub(crate) struct OutboundRelay {
@@ -70,7 +38,6 @@ pub(crate) struct OutboundRelay {
     active_round: Option<Round>,
     /// Indexed by shard.
     channels: Vec<Channel>,
-    pull_limiters: RateLimiters<ValidatorId>,
 }
 
 fn build_bundle(
@@ -86,30 +53,16 @@ fn build_bundle(
     Some(Box::new(Bundle { certificate: tip.certificate.clone(), state, path, run }))
 }
 
-fn build_pull(progress: &ChannelProgress, first_sequence: u64, is_reply: bool) -> PeerMessage {
-    let ChannelProgress { sent_count, acknowledged_count, .. } = *progress;
-    PeerMessage::ChannelPull(ChannelPull { first_sequence, sent_count, acknowledged_count, is_reply })
-}
-
 impl OutboundRelay {
     pub fn new(config: Arc<Config>) -> Self {
-        let eligible = config.network.committee_size.members();
-        let channel = Channel {
-            eligible,
-            unacknowledged: None,
-            gap: None,
-            attempt_count: 0,
-            continuation: None,
-            next_request: (0, Round(0)),
+        let size = config.network.committee_size;
+        let create_channel = |peer| Channel {
+            eligible: size.members(),
+            pulls: Pulls::new(peer, size),
+            served_ends: vec![0; size.0],
         };
-        let channels = vec![channel; config.network.shard_count()];
-        Self {
-            commit_time: CommitTime::new(&config.tuning),
-            config,
-            active_round: None,
-            channels,
-            pull_limiters: RateLimiters::new(MAX_PULLS_PER_S, MAX_PULLS_PER_S / 2),
-        }
+        let channels = config.network.shards().map(create_channel).collect();
+        Self { commit_time: CommitTime::new(&config.tuning), config, active_round: None, channels }
     }
 
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
@@ -181,27 +134,34 @@ impl OutboundRelay {
         tip: Option<&CertifiedTip>,
         executor: &mut Executor,
         outbox: &mut Outbox,
-        now: Micros,
-    ) {
-        if !self.pull_limiters.try_spend(from, 1, now) {
-            return;
-        }
+    ) -> Cost {
+        let channel = &mut self.channels[from.shard.index()];
+        let (mut work, mut is_repeated) = (cost::MESSAGE, true);
         if let Some(bundle) = tip.and_then(|tip| build_bundle(tip, from.shard, pull.first_sequence, executor))
             && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
         {
-            outbox.send(from, PeerMessage::Bundle { bundle, purpose: BundlePurpose::Repair });
+            if !bundle.run.segments.is_empty() {
+                let served_end = &mut channel.served_ends[from.index.index()];
+                is_repeated = bundle.run.first_sequence < *served_end;
+                *served_end = bundle.run.end_sequence().max(*served_end);
+            }
+            let reply = PeerMessage::Bundle { bundle, purpose: BundlePurpose::Repair };
+            work += cost::estimate_message(&reply);
+            outbox.send(from, reply);
         }
         let progress = executor.get_channel_progress(from.shard);
-        if !pull.is_reply
-            && pull.sent_count > progress.next_missing
-            && self.channels[from.shard.index()]
-                .claim_request(self.active_round, self.config.network.committee_size.0)
-        {
-            outbox.send(from, build_pull(&progress, progress.next_missing, true));
+        if !pull.is_reply && pull.sent_count > progress.next_missing {
+            channel.pulls.request_offered(from.index, &progress, self.active_round, outbox);
         }
+        if is_repeated { REPEATED_PULL_FACTOR * work } else { work }
     }
 
-    /// Continues with the sender of `bundle` if it answered a pull and has more segments.
+    /// Returns whether `from` owes a reply to a pull, and counts that reply as received.
+    pub fn claim_reply(&mut self, from: ValidatorId) -> bool {
+        self.channels[from.shard.index()].pulls.claim_reply(from.index)
+    }
+
+    /// Continues with the sender of `bundle` if it has more segments than it pushes.
     pub fn continue_pull(
         &mut self,
         from: ValidatorId,
@@ -209,26 +169,14 @@ impl OutboundRelay {
         executor: &Executor,
         outbox: &mut Outbox,
     ) {
-        let channel = &mut self.channels[from.shard.index()];
-        let has_more = !bundle.run.segments.is_empty() && !bundle.run.later_digests.is_empty();
-        if has_more && bundle.run.later_digests.len() > MAX_PUSHED_BUNDLES {
-            channel.continuation = Some((from.index, bundle.run.end_sequence()));
-            self.send_continuation(from.shard, &executor.get_channel_progress(from.shard), outbox);
+        if !bundle.run.segments.is_empty() && bundle.run.later_digests.len() > MAX_PUSHED_BUNDLES {
+            let progress = executor.get_channel_progress(from.shard);
+            let pulls = &mut self.channels[from.shard.index()].pulls;
+            pulls.continue_from(from.index, bundle.run.end_sequence(), &progress, outbox);
         }
     }
 
-    fn send_continuation(&mut self, peer: ShardId, progress: &ChannelProgress, outbox: &mut Outbox) {
-        let continuation = &mut self.channels[peer.index()].continuation;
-        if let Some((index, sequence)) = continuation.take_if(|(_, sequence)| *sequence < progress.window_end)
-        {
-            outbox.send(
-                ValidatorId { shard: peer, index },
-                build_pull(progress, sequence.max(progress.next_missing), true),
-            );
-        }
-    }
-
-    /// Restarts or cancels the pull timers of `peer` after execution changed its progress.
+    /// Continues, restarts or cancels the pulls from `peer` after execution changed its progress.
     pub fn update_progress(
         &mut self,
         peer: ShardId,
@@ -237,38 +185,10 @@ impl OutboundRelay {
         outbox: &mut Outbox,
         now: Micros,
     ) {
-        self.send_continuation(peer, progress, outbox);
         let rank = self.get_rank(peer, eligible, progress.received_count) as u64;
-        let turn_delay = self.commit_time.get_turn_delay().saturating_mul(rank);
-        let channel = &mut self.channels[peer.index()];
-        if channel.next_request.0 != progress.next_missing {
-            let round = self.active_round.map_or(Round(0), |round| round + MIN_STALLED_ROUNDS + rank);
-            channel.next_request = (progress.next_missing, round);
-        }
-        let timers = [
-            (
-                &mut channel.unacknowledged,
-                progress.acknowledged_count < progress.sent_count,
-                progress.acknowledged_count,
-                self.commit_time.get_acknowledgement_timeout(),
-            ),
-            (
-                &mut channel.gap,
-                progress.has_gap,
-                progress.next_missing,
-                self.commit_time.get_execution_timeout(),
-            ),
-        ];
-        for (stall, is_waiting, count, timeout) in timers {
-            if stall.is_some_and(|stall| stall.count != count || !is_waiting) {
-                *stall = None;
-                channel.attempt_count = 0;
-            }
-            if is_waiting && stall.is_none() {
-                *stall =
-                    Some(Stall { count, pull_at: now.saturating_add(timeout).saturating_add(turn_delay) });
-            }
-        }
+        let pulls = &mut self.channels[peer.index()].pulls;
+        pulls.send_continuations(progress, outbox);
+        pulls.update_timers(progress, rank, self.commit_time, self.active_round, now);
     }
 
     pub fn poll(&mut self, executor: &Executor, outbox: &mut Outbox, now: Micros) {
@@ -277,23 +197,18 @@ impl OutboundRelay {
         let retry_at =
             now.saturating_add(self.commit_time.get_turn_delay().saturating_mul(size as u64).max(1));
         for (peer, channel) in self.config.network.shards().zip(&mut self.channels) {
-            let stalls = [&mut channel.unacknowledged, &mut channel.gap].into_iter().flatten();
-            let due_count =
-                stalls.filter(|stall| stall.pull_at <= now).map(|stall| stall.pull_at = retry_at).count();
-            if due_count > 0 {
-                let index =
-                    ValidatorIndex(((self.config.id.index.index() + channel.attempt_count) % size) as u8);
-                channel.attempt_count += 1;
-                let progress = executor.get_channel_progress(peer);
-                let may_request = channel.claim_request(self.active_round, size);
-                let first_sequence = if may_request { progress.next_missing } else { NO_SEGMENTS };
-                outbox.send(ValidatorId { shard: peer, index }, build_pull(&progress, first_sequence, false));
-            }
+            let get_progress = || executor.get_channel_progress(peer);
+            channel.pulls.poll(
+                self.config.id.index,
+                get_progress,
+                self.active_round,
+                outbox,
+                (now, retry_at),
+            );
         }
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        let stalls = self.channels.iter().flat_map(|channel| [channel.unacknowledged, channel.gap]);
-        stalls.flatten().map(|stall| stall.pull_at).min()
+        self.channels.iter().filter_map(|channel| channel.pulls.next_deadline()).min()
     }
 }

@@ -21,7 +21,7 @@ impl Validator {
 
     /// Reopens the executor after a state sync has replaced the store.
     pub(super) fn handle_state_replaced(&mut self, now: Micros) {
-        self.pipeline.reopen();
+        self.pipeline.reopen(now);
         let executor = self.pipeline.executor();
         tracing::info!(height = executor.get_height().0, "installed a snapshot from peers");
         if let Some(position) = executor.get_position() {
@@ -34,9 +34,8 @@ impl Validator {
     /// Tells the relay which segments are proposed, and loads the accounts of large batches ahead of their commit.
     pub(super) fn inspect_decoded_batches(&mut self) {
         for items in self.pipeline.verification.take_decoded() {
-            let items = items.iter().map(|item| &item.item);
-            self.relay.observe_proposed(items.clone(), self.pipeline.executor());
-            self.pipeline.state.prefetch_accounts(items, &self.sync, &mut self.outbox);
+            self.relay.observe_proposed(items.iter(), self.pipeline.executor());
+            self.pipeline.state.prefetch_accounts(items.iter(), &self.sync, &mut self.outbox);
         }
     }
 

@@ -17,10 +17,12 @@ use rand_chacha::ChaCha20Rng;
 use crate::clients::{ClientContext, ClientService};
 use crate::commit_time::CommitTime;
 use crate::config::{Config, Storage};
+use crate::cost::{self, Cost};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
+use crate::peer_budgets::{BudgetKind, PeerBudgets};
 use crate::pipeline::Pipeline;
 use crate::readiness::{Readiness, StallTimer};
 use crate::relay::Relay;
@@ -40,6 +42,7 @@ pub struct Validator {
     relay: Relay,
     clients: ClientService,
 
+    peer_budgets: PeerBudgets,
     readiness: Readiness,
     stall_timer: StallTimer,
     commit_time: CommitTime,
@@ -76,7 +79,8 @@ impl Validator {
             consensus: Consensus::open(consensus_config, position, condition, &mut *log, now),
             mempool: Mempool::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
-            clients: ClientService::new(config.clone()),
+            clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
+            peer_budgets: PeerBudgets::new(),
             readiness: Readiness::default(),
             stall_timer: StallTimer::default(),
             commit_time: CommitTime::new(&config.tuning),
@@ -94,45 +98,51 @@ impl Validator {
 
     /// Handles a message from the validator `from`, which the transport has authenticated.
     pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
-        if from == self.config.id
-            || self.config.network.get_validator(from).is_none()
-            || !message.is_allowed(from.shard == self.config.id.shard)
+        let budget_kind = BudgetKind::for_message(&message);
+        if from != self.config.id
+            && self.config.network.get_validator(from).is_some()
+            && message.is_allowed(from.shard == self.config.id.shard)
+            && budget_kind.is_none_or(|kind| self.peer_budgets.has_credit(from, kind, now))
         {
-            return;
+            let work = self.dispatch_peer_message(from, message, now);
+            if let Some(kind) = budget_kind {
+                self.peer_budgets.charge_message(from, kind, work, now);
+            }
         }
-        let Self { pipeline, outbox, .. } = self;
+    }
+
+    /// Returns the work to charge to the budget of `from`.
+    fn dispatch_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) -> Cost {
+        let Self { pipeline: Pipeline { verification, state, certification, chain, .. }, outbox, .. } = self;
         match message {
-            PeerMessage::Sync(message) => self.sync.handle_message(from, message, now),
+            PeerMessage::Sync(message) => {
+                self.sync.handle_message(from, message, now);
+                0
+            }
             PeerMessage::Consensus(message) => {
-                self.consensus.handle_message(from.index, message, &mut *self.log, now)
+                self.consensus.handle_message(from.index, message, &mut *self.log, now);
+                0
             }
             PeerMessage::BatchesVerified(digests) => {
-                pipeline.verification.handle_verdicts(from.index, &digests)
+                verification.verdicts.handle_verdicts(from.index, &digests)
             }
             PeerMessage::BlockSignature(signature) => {
-                pipeline.certification.handle_signature(from.index, signature)
+                certification.handle_signature(from.index, signature);
+                cost::TABLE_ENTRY
             }
-            PeerMessage::GetCertificate { certified, executed } => pipeline.certification.handle_request(
-                from.index,
-                (certified, executed),
-                &pipeline.chain,
-                outbox,
-                now,
-            ),
+            PeerMessage::GetCertificate { certified, executed } => {
+                certification.handle_request(from.index, (certified, executed), chain, outbox)
+            }
             PeerMessage::Certificate(certificate) => {
-                pipeline.certification.handle_certificate(from.index, *certificate, outbox, now)
+                certification.handle_certificate(from.index, *certificate, outbox, now)
             }
-            PeerMessage::Bundle { bundle, purpose } => {
-                if self.readiness.is_ready {
-                    self.relay.handle_bundle(from, bundle, purpose, pipeline.executor(), outbox, now);
-                }
+            PeerMessage::Bundle { bundle, purpose } if self.readiness.is_ready => {
+                self.relay.handle_bundle(from, bundle, purpose, &state.executor, outbox, now)
             }
-            PeerMessage::ChannelPull(pull) => {
-                if !self.sync.is_replacing_store() {
-                    let (tip, executor) = (pipeline.chain.tip.as_ref(), &mut pipeline.state.executor);
-                    self.relay.handle_pull(from, pull, tip, executor, outbox, now);
-                }
+            PeerMessage::ChannelPull(pull) if !self.sync.is_replacing_store() => {
+                self.relay.handle_pull(from, pull, chain.tip.as_ref(), &mut state.executor, outbox)
             }
+            PeerMessage::Bundle { .. } | PeerMessage::ChannelPull(_) => 0,
         }
     }
 
@@ -150,7 +160,9 @@ impl Validator {
             JobResult::Submissions(checked) => {
                 self.mempool.admission.handle_job_result(checked, &mut self.outbox, now)
             }
-            JobResult::Batch(prepared) => self.pipeline.verification.handle_job_result(prepared, now),
+            JobResult::Batch { author, batch, prepared } => {
+                self.pipeline.verification.handle_job_result(author, &batch, prepared, now)
+            }
             JobResult::Prefetch { generation, rows } => {
                 self.pipeline.state.handle_job_result(generation, rows, &self.sync)
             }

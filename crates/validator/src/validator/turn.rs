@@ -12,7 +12,7 @@ impl Validator {
         self.last_polled_at = now;
         if self.outbox.release_durable(&mut *self.log) {
             // Effects leave only after the turn, so any further work in this one would lengthen the round.
-            self.pipeline.verification.send_verdicts(&mut self.outbox, now);
+            self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
             self.has_more_work = true;
             return;
         }
@@ -40,7 +40,7 @@ impl Validator {
         }
         self.serve_clients(now);
         self.outbox.release_durable(&mut *self.log);
-        self.pipeline.verification.send_verdicts(&mut self.outbox, now);
+        self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
         let is_waiting = self.mempool.admission.count_pending() > 0 && self.readiness.is_ready;
         self.statistics.record_progress(has_certified, is_waiting, now);
         let has_new_payload = was_behind && !self.readiness.is_behind
@@ -60,7 +60,7 @@ impl Validator {
             self.mempool.next_deadline(self.readiness.is_ready),
             self.pipeline.next_deadline(),
             self.relay.next_deadline(self.readiness.is_ready, now),
-            self.clients.next_deadline(now),
+            self.clients.next_deadline().map(|deadline| deadline.max(now)),
             self.stall_timer.next_deadline(),
         ]
         .into_iter()
@@ -115,7 +115,7 @@ impl Validator {
                     self.outbox.send_when_durable(to, PeerMessage::Consensus(message), after);
                 }
                 mojave_consensus::Output::BatchReceived { author, batch } => {
-                    self.pipeline.verification.push_received(author, batch)
+                    self.pipeline.verification.push_received(author, batch, now)
                 }
                 mojave_consensus::Output::SnapshotNeeded => {
                     self.sync.start_state_sync(self.pipeline.executor().get_height(), now)

@@ -2,37 +2,33 @@
 //!
 //! An honest author proposes only valid items, and the f eligible validators after it verify each of its batches
 //! and send their verdict. With the author they are f+1, so one is honest, and the others skip the signatures. Without
-//! enough verdicts a validator verifies the batch itself. Either way it executes exactly the valid items.
+//! enough verdicts a validator verifies the batch itself. Either way all validators execute the same items.
 
-mod peer_verdicts;
+mod early_batches;
+mod verdicts;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
 use mojave_consensus::Batch;
 use mojave_crypto::Digest;
 use mojave_execution::VerifiedItem;
-use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{Item, Micros, ProtocolConfig, ValidatorIndex, ValidatorSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use self::peer_verdicts::PeerVerdicts;
+use self::early_batches::EarlyBatches;
+use self::verdicts::Verdicts;
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
-use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::prepared_batch::{
-    MAX_ITEMS_PER_BATCH, PreparedBatch, SharedItems, Verdict, count_items, verify_batches,
-};
+use crate::prepared_batch::{Preparation, PreparedBatch, count_items};
+use crate::verified_item::{UnverifiedItems, VerifiedItems};
 
-/// The memory of one author's batches that are prepared ahead of their commit.
-const MAX_PREPARED_BYTES_PER_AUTHOR: usize = 24 << 20;
-const MAX_PREPARED_BATCHES_PER_AUTHOR: usize = 256;
-/// Relayed bundles of this size take about as long to verify as one request.
+/// Relayed bundles of this size take about as long to decode and hash as one request takes to verify.
 const BYTES_PER_ITEM_OF_WORK: usize = 1024;
-/// The most jobs in flight that no commit is waiting for.
-const MAX_EARLY_JOBS: usize = 64;
+/// The signatures of one commit that the protocol thread verifies itself. Jobs take the others.
+const MAX_INLINE_SIGNATURES: usize = 1024;
 /// How much longer a large batch waits for verdicts while jobs are in flight.
 const BUSY_TIMEOUT_FACTOR: u64 = 6;
 /// How much shorter a small batch waits. Over a wide-area network its commit takes longer than that anyway.
@@ -44,243 +40,315 @@ struct Slot {
     prepared: Option<PreparedBatch>,
 }
 
-impl Slot {
-    fn is_unchecked(&self) -> bool {
-        self.prepared.as_ref().is_some_and(|prepared| prepared.verdict == Verdict::Unchecked)
-    }
-}
-
 pub(crate) struct Verification {
     config: Arc<Config>,
     rng: ChaCha20Rng,
     slots: HashMap<Digest, Slot>,
-    /// The digests and sizes of each author's early batches, oldest first.
-    early_batches: Vec<VecDeque<(Digest, usize)>>,
-    /// Peers' batches that are not decoded yet.
-    received: Vec<(ValidatorIndex, Batch)>,
-    peer_verdicts: PeerVerdicts,
-    unsent_verdicts: Vec<Digest>,
-    verdict_deadline: Option<Micros>,
-    job_count: usize,
+    /// Indexed by author.
+    early_batches: Vec<EarlyBatches>,
+    pub verdicts: Verdicts,
     /// Batches decoded since the last `take_decoded`.
-    decoded: Vec<SharedItems>,
+    decoded: Vec<UnverifiedItems>,
+    /// The validators that consensus finds reliable, among which the verifiers of each author are designated.
+    eligible: ValidatorSet,
+    /// The authors of batches with an invalid item.
+    pub misbehaving: ValidatorSet,
+}
+
+/// Returns the work that `batch` takes at least, in items.
+fn estimate_work(batch: &Batch) -> usize {
+    count_items(batch).max(batch.bytes().len() / BYTES_PER_ITEM_OF_WORK)
+}
+
+fn count_signatures(items: &UnverifiedItems) -> usize {
+    items
+        .iter()
+        .map(|item| if let Item::Bundle(bundle) = item { bundle.certificate.signatures.len() } else { 1 })
+        .sum()
 }
 
 impl Verification {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
-        let size = config.network.committee_size.0;
+        let size = config.network.committee_size;
         Self {
-            peer_verdicts: PeerVerdicts::new(config.network.committee_size),
             config,
             rng,
             slots: HashMap::new(),
-            early_batches: vec![VecDeque::new(); size],
-            received: Vec::new(),
-            unsent_verdicts: Vec::new(),
-            verdict_deadline: None,
-            job_count: 0,
+            early_batches: (0..size.0).map(|_| EarlyBatches::new()).collect(),
+            verdicts: Verdicts::new(size),
             decoded: Vec::new(),
+            eligible: size.members(),
+            misbehaving: ValidatorSet::default(),
         }
     }
 
-    fn is_designated(&self, author: ValidatorIndex, eligible: ValidatorSet) -> bool {
-        let after = eligible.iter().filter(|index| *index > author);
-        let before = eligible.iter().filter(|index| *index < author);
+    fn is_designated(&self, author: ValidatorIndex) -> bool {
+        let after = self.eligible.iter().filter(|index| *index > author);
+        let before = self.eligible.iter().filter(|index| *index < author);
         let count = self.config.network.committee_size.max_faulty();
         after.chain(before).take(count).any(|index| index == self.config.id.index)
     }
 
-    fn is_large(&self, batch: &Batch) -> bool {
-        count_items(batch).max(batch.bytes().len() / BYTES_PER_ITEM_OF_WORK)
-            >= self.config.tuning.min_offloaded_item_count
+    fn is_large(&self, item_count: usize) -> bool {
+        item_count >= self.config.tuning.min_offloaded_item_count
     }
 
-    fn has_verdicts(&self, author: ValidatorIndex, digest: &Digest) -> bool {
-        self.peer_verdicts.get_verifiers(author, digest).len()
-            >= self.config.network.committee_size.weak_quorum()
-    }
-
-    /// Makes room among the early batches of `author`, and notes `batch` as the newest.
-    fn track_early_batch(&mut self, author: ValidatorIndex, batch: &Batch) {
-        let batches = &mut self.early_batches[author.index()];
-        let item_bytes = count_items(batch).min(MAX_ITEMS_PER_BATCH) * size_of::<VerifiedItem>();
-        batches.push_back((batch.digest(), batch.bytes().len() + item_bytes));
-        let mut size_bytes: usize = batches.iter().map(|(_, size)| size).sum();
-        while (size_bytes > MAX_PREPARED_BYTES_PER_AUTHOR || batches.len() > MAX_PREPARED_BATCHES_PER_AUTHOR)
-            && let Some((digest, size)) = batches.pop_front()
-        {
-            size_bytes -= size;
-            self.slots.remove(&digest);
+    /// Returns the items and the arrival time of a batch that is decoded, not verified and in no job.
+    fn find_unverified(&self, batch: &Batch) -> Option<(UnverifiedItems, Micros)> {
+        match self.slots.get(&batch.digest())? {
+            Slot { prepared: Some(PreparedBatch::Unverified(items)), received_at } => {
+                Some((items.clone(), *received_at))
+            }
+            _ => None,
         }
     }
 
-    /// Notes a batch of this validator, whose items admission has verified.
+    /// Keeps the slot of `batch` until its commit, or until newer batches of `author` displace it.
+    fn retain_slot(&mut self, author: ValidatorIndex, batch: &Batch, now: Micros) {
+        self.early_batches[author.index()].push_prepared(batch, now, |digest| _ = self.slots.remove(digest));
+    }
+
+    /// Notes a batch of this validator.
     pub fn insert_own(&mut self, batch: &Batch, items: Vec<VerifiedItem>, now: Micros) {
-        let prepared =
-            PreparedBatch { digest: batch.digest(), items: Arc::new(items), verdict: Verdict::AllValid };
-        self.decoded.push(prepared.items.clone());
-        self.track_early_batch(self.config.id.index, batch);
+        let prepared = PreparedBatch::Valid(Arc::new(items));
+        self.decoded.extend(prepared.get_items());
+        self.retain_slot(self.config.id.index, batch, now);
         self.slots.insert(batch.digest(), Slot { received_at: now, prepared: Some(prepared) });
     }
 
-    pub fn push_received(&mut self, author: ValidatorIndex, batch: Batch) {
-        self.received.push((author, batch));
+    pub fn push_received(&mut self, author: ValidatorIndex, batch: Batch, now: Micros) {
+        self.early_batches[author.index()].push_received(batch, now);
     }
 
+    /// Returns whether [`Self::prepare_received`] has work.
     pub fn has_received(&self) -> bool {
-        !self.received.is_empty()
+        self.early_batches.iter().any(EarlyBatches::can_prepare)
     }
 
+    /// Prepares received batches: of each author, about as much as is worth a job.
     pub fn prepare_received(&mut self, eligible: ValidatorSet, outbox: &mut Outbox, now: Micros) {
-        for (author, batch) in std::mem::take(&mut self.received) {
-            self.prepare_batch(author, &batch, eligible, outbox, now);
+        self.eligible = eligible;
+        for author in self.config.network.committee_size.members().iter() {
+            let mut item_count = 0;
+            while item_count <= self.config.tuning.min_offloaded_item_count
+                && let Some(batch) = self.early_batches[author.index()].pop_received(now)
+            {
+                if !self.slots.contains_key(&batch.digest()) {
+                    self.retain_slot(author, &batch, now);
+                }
+                item_count += estimate_work(&batch).max(self.prepare_batch(author, &batch, outbox, now));
+            }
         }
     }
 
+    /// Decodes a batch that has just arrived, and verifies it if this validator is designated to. Returns the number
+    /// of signatures that it has verified on this thread.
     fn prepare_batch(
         &mut self,
         author: ValidatorIndex,
         batch: &Batch,
-        eligible: ValidatorSet,
         outbox: &mut Outbox,
         now: Micros,
+    ) -> usize {
+        let is_designated = self.is_designated(author);
+        self.create_slot(author, batch, is_designated, now, outbox);
+        let Some((items, _)) = self.find_unverified(batch).filter(|_| is_designated) else { return 0 };
+        let signature_count = count_signatures(&items);
+        if self.is_large(signature_count) {
+            self.start_job(author, batch, Preparation::Verify, outbox);
+            return 0;
+        }
+        self.verify_inline(&[(author, batch.digest())], &[items], now);
+        signature_count
+    }
+
+    /// Decodes `batch` unless it has a slot. If that takes a job, then with `should_verify` the job also verifies it.
+    fn create_slot(
+        &mut self,
+        author: ValidatorIndex,
+        batch: &Batch,
+        should_verify: bool,
+        received_at: Micros,
+        outbox: &mut Outbox,
     ) {
-        if self.job_count >= MAX_EARLY_JOBS || self.slots.contains_key(&batch.digest()) {
+        if self.slots.contains_key(&batch.digest()) {
             return;
         }
-        self.track_early_batch(author, batch);
-        let is_designated = self.is_designated(author, eligible);
-        if self.is_large(batch) {
-            return self.start_job(batch, is_designated, outbox, now);
-        }
-        self.decode_batch(batch, now);
-        if is_designated {
-            self.verify_inline(&[batch.digest()], now);
+        let is_large = self.is_large(estimate_work(batch));
+        let prepared = (!is_large).then(|| {
+            PreparedBatch::new(batch, Preparation::Decode, self.config.get_item_verifier(), &mut self.rng)
+        });
+        self.decoded.extend(prepared.as_ref().and_then(PreparedBatch::get_items));
+        self.slots.insert(batch.digest(), Slot { received_at, prepared });
+        if is_large {
+            self.start_job(
+                author,
+                batch,
+                if should_verify { Preparation::Verify } else { Preparation::Decode },
+                outbox,
+            );
         }
     }
 
-    fn decode_batch(&mut self, batch: &Batch, received_at: Micros) {
-        let prepared = PreparedBatch::decode(batch);
-        self.decoded.push(prepared.items.clone());
-        self.slots.insert(batch.digest(), Slot { received_at, prepared: Some(prepared) });
-    }
-
-    fn start_job(&mut self, batch: &Batch, should_verify: bool, outbox: &mut Outbox, now: Micros) {
-        self.slots.insert(batch.digest(), Slot { received_at: now, prepared: None });
-        self.job_count += 1;
+    fn start_job(
+        &mut self,
+        author: ValidatorIndex,
+        batch: &Batch,
+        preparation: Preparation,
+        outbox: &mut Outbox,
+    ) {
+        self.slots.entry(batch.digest()).and_modify(|slot| slot.prepared = None);
+        self.early_batches[author.index()].job_bytes += batch.bytes().len();
         let (batch, config, mut rng) =
             (batch.clone(), self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
         outbox.run(JobQueue::Compute, move || {
-            let mut prepared = PreparedBatch::decode(&batch);
-            if should_verify {
-                verify_batches(std::slice::from_mut(&mut prepared), &config, &mut rng);
-            }
-            JobResult::Batch(prepared)
+            let prepared = PreparedBatch::new(&batch, preparation, config.get_item_verifier(), &mut rng);
+            JobResult::Batch { author, batch, prepared }
         });
     }
 
-    pub fn handle_job_result(&mut self, prepared: PreparedBatch, now: Micros) {
-        self.job_count -= 1;
-        self.decoded.push(prepared.items.clone());
-        self.store_prepared(prepared, now);
+    pub fn handle_job_result(
+        &mut self,
+        author: ValidatorIndex,
+        batch: &Batch,
+        prepared: PreparedBatch,
+        now: Micros,
+    ) {
+        self.early_batches[author.index()].job_bytes -= batch.bytes().len();
+        self.decoded.extend(prepared.get_items());
+        self.store_prepared(author, batch.digest(), prepared, now);
     }
 
-    /// Verifies small batches on this thread, all together.
-    fn verify_inline(&mut self, digests: &[Digest], now: Micros) {
-        let is_unchecked = |prepared: &mut PreparedBatch| prepared.verdict == Verdict::Unchecked;
-        let mut batches: Vec<_> = digests
-            .iter()
-            .filter_map(|digest| self.slots.get_mut(digest)?.prepared.take_if(is_unchecked))
-            .collect();
-        verify_batches(&mut batches, &self.config, &mut self.rng);
-        batches.into_iter().for_each(|prepared| self.store_prepared(prepared, now));
-    }
-
-    fn store_prepared(&mut self, prepared: PreparedBatch, now: Micros) {
-        if prepared.verdict == Verdict::AllValid {
-            self.unsent_verdicts.push(prepared.digest);
-            self.verdict_deadline.get_or_insert(now.saturating_add(self.config.tuning.attestation_delay));
+    /// Verifies the `lists` of small `batches` on this thread: all together, and each alone if that fails.
+    fn verify_inline(
+        &mut self,
+        batches: &[(ValidatorIndex, Digest)],
+        lists: &[UnverifiedItems],
+        now: Micros,
+    ) {
+        if let Some(lists) = self.config.get_item_verifier().verify_all(lists, &mut self.rng) {
+            for ((author, digest), items) in batches.iter().zip(lists) {
+                self.store_prepared(*author, *digest, PreparedBatch::Valid(items), now);
+            }
+        } else if let [(author, digest)] = *batches {
+            self.store_prepared(author, digest, PreparedBatch::Invalid, now);
+        } else {
+            batches
+                .chunks(1)
+                .zip(lists.chunks(1))
+                .for_each(|(batch, list)| self.verify_inline(batch, list, now));
         }
-        if let Some(slot) = self.slots.get_mut(&prepared.digest) {
-            slot.prepared = Some(prepared);
+    }
+
+    fn store_prepared(
+        &mut self,
+        author: ValidatorIndex,
+        digest: Digest,
+        prepared: PreparedBatch,
+        now: Micros,
+    ) {
+        if let PreparedBatch::Valid(_) = prepared {
+            self.verdicts.push_own(digest, now.saturating_add(self.config.tuning.attestation_delay));
+        } else if let PreparedBatch::Invalid = prepared {
+            self.misbehaving.insert(author);
+            self.early_batches[author.index()].charge_invalid_batch(now);
+        }
+        self.slots.entry(digest).and_modify(|slot| slot.prepared = Some(prepared));
+    }
+
+    /// Verifying at once would make a busy committee busier: each late verdict would add 2f verifiers. While this
+    /// validator's own jobs are queued, those of the designated verifiers probably are too.
+    fn get_verdict_timeout(&self, batch: &Batch) -> Micros {
+        let timeout = self.config.tuning.attestation_timeout;
+        if !self.is_large(estimate_work(batch)) {
+            timeout / SMALL_BATCH_TIMEOUT_DIVISOR
+        } else if self.early_batches.iter().any(|batches| batches.job_bytes > 0) {
+            timeout.saturating_mul(BUSY_TIMEOUT_FACTOR)
+        } else {
+            timeout
         }
     }
 
-    pub fn handle_verdicts(&mut self, from: ValidatorIndex, digests: &[Digest]) {
-        self.peer_verdicts.insert(from, digests);
-    }
-
-    /// Returns the valid items of each committed batch, or starts the work on all that lack them. The error
-    /// is the time to try again even if no job finishes and no verdict arrives.
+    /// Returns the items to execute of each committed batch under `protocol`, or starts the work on all that lack
+    /// them. The error is the time to try again even if no job finishes and no verdict arrives.
     pub fn get_valid_items(
         &mut self,
         batches: &[(ValidatorIndex, Batch)],
+        protocol: &ProtocolConfig,
         outbox: &mut Outbox,
         now: Micros,
-    ) -> Result<Vec<SharedItems>, Option<Micros>> {
+    ) -> Result<Vec<VerifiedItems>, Option<Micros>> {
         let mut retry_at = None;
-        let mut unverified = Vec::new();
-        for (author, batch) in batches {
-            let (digest, is_large) = (batch.digest(), self.is_large(batch));
-            let has_verdicts = self.has_verdicts(*author, &digest);
-            match self.slots.get(&digest) {
-                None if is_large => self.start_job(batch, !has_verdicts, outbox, now),
-                // Verdicts of a batch that is replayed or fetched late will not come.
-                None => self.decode_batch(batch, 0),
-                Some(_) => {}
+        let (mut inline_batches, mut inline_lists, mut inline_count) = (Vec::new(), Vec::new(), 0);
+        for &(author, ref batch) in batches {
+            if self.early_batches[author.index()].remove_committed(batch) {
+                inline_count += self.prepare_batch(author, batch, outbox, now);
             }
-            let Some(slot) = self.slots.get(&digest).filter(|slot| !has_verdicts && slot.is_unchecked())
-            else {
+            let lacks_verdicts = self.verdicts.find_quorum(author, &batch.digest()).is_none();
+            // Verdicts on a batch that is replayed or fetched late will not come.
+            self.create_slot(author, batch, lacks_verdicts, 0, outbox);
+            if !protocol.voids_invalid_batches
+                && let Some(PreparedBatch::Invalid) = self.slots[&batch.digest()].prepared
+            {
+                self.start_job(author, batch, Preparation::Filter, outbox);
+            }
+            let Some((items, received_at)) = self.find_unverified(batch).filter(|_| lacks_verdicts) else {
                 continue;
             };
-            // Verifying at once would make a busy committee busier: each late verdict would add 2f verifiers.
-            // While this validator's own jobs are queued, the verifiers' probably are too.
-            let timeout = self.config.tuning.attestation_timeout;
-            let timeout = match (is_large, self.job_count) {
-                (false, _) => timeout / SMALL_BATCH_TIMEOUT_DIVISOR,
-                (true, 0) => timeout,
-                (true, _) => timeout.saturating_mul(BUSY_TIMEOUT_FACTOR),
-            };
-            let until = slot.received_at.saturating_add(timeout);
-            if now < until {
-                retry_at = Some(retry_at.map_or(until, |earlier: Micros| earlier.min(until)));
-            } else if is_large {
-                self.start_job(batch, true, outbox, now);
+            let (until, signature_count) =
+                (received_at.saturating_add(self.get_verdict_timeout(batch)), count_signatures(&items));
+            if now < until && !self.misbehaving.contains(author) {
+                retry_at = retry_at.into_iter().chain([until]).min();
+            } else if self.is_large(signature_count.max(estimate_work(batch)))
+                || inline_count >= MAX_INLINE_SIGNATURES
+            {
+                self.start_job(author, batch, Preparation::Verify, outbox);
             } else {
-                unverified.push(digest);
+                inline_count += signature_count;
+                inline_batches.push((author, batch.digest()));
+                inline_lists.push(items);
             }
         }
-        self.verify_inline(&unverified, now);
-        let get_items = |(author, batch): &(ValidatorIndex, Batch)| {
-            let prepared = self.slots.get(&batch.digest())?.prepared.as_ref()?;
-            let is_valid =
-                prepared.verdict != Verdict::Unchecked || self.has_verdicts(*author, &prepared.digest);
-            is_valid.then(|| prepared.items.clone())
-        };
-        batches.iter().map(get_items).collect::<Option<_>>().ok_or(retry_at)
+        self.verify_inline(&inline_batches, &inline_lists, now);
+        let items =
+            batches.iter().map(|(author, batch)| self.find_valid_items(*author, &batch.digest(), protocol));
+        items.collect::<Option<_>>().ok_or(retry_at)
     }
 
-    /// Forgets the batches of a commit that was executed or skipped.
-    pub fn release_batches(&mut self, batches: &[(ValidatorIndex, Batch)]) {
+    fn find_valid_items(
+        &self,
+        author: ValidatorIndex,
+        digest: &Digest,
+        protocol: &ProtocolConfig,
+    ) -> Option<VerifiedItems> {
+        match self.slots.get(digest)?.prepared.as_ref()? {
+            PreparedBatch::Valid(items) => Some(items.clone()),
+            PreparedBatch::Unverified(items) => {
+                Some(items.accept(self.verdicts.find_quorum(author, digest)?))
+            }
+            PreparedBatch::Filtered(items) if !protocol.voids_invalid_batches => Some(items.clone()),
+            PreparedBatch::Invalid if !protocol.voids_invalid_batches => None,
+            PreparedBatch::Undecodable | PreparedBatch::Invalid | PreparedBatch::Filtered(_) => {
+                Some(Arc::default())
+            }
+        }
+    }
+
+    /// Forgets the batches of a commit that was executed or skipped. It keeps the result for invalid ones, since
+    /// their author may name them again and no peer sends a verdict on them.
+    pub fn release_batches(&mut self, batches: &[(ValidatorIndex, Batch)], now: Micros) {
         for (author, batch) in batches {
-            self.slots.remove(&batch.digest());
-            self.early_batches[author.index()].retain(|(digest, _)| *digest != batch.digest());
+            match self.slots.get(&batch.digest()).and_then(|slot| slot.prepared.as_ref()) {
+                Some(PreparedBatch::Invalid | PreparedBatch::Filtered(_)) => {
+                    self.early_batches[author.index()].remove_committed(batch);
+                    self.retain_slot(*author, batch, now)
+                }
+                _ => _ = self.slots.remove(&batch.digest()),
+            }
         }
     }
 
-    pub fn take_decoded(&mut self) -> Vec<SharedItems> {
+    pub fn take_decoded(&mut self) -> Vec<UnverifiedItems> {
         std::mem::take(&mut self.decoded)
-    }
-
-    /// Sends the verdicts, if possible together with another message.
-    pub fn send_verdicts(&mut self, outbox: &mut Outbox, now: Micros) {
-        if self.verdict_deadline.is_some_and(|deadline| now >= deadline || outbox.has_broadcast()) {
-            self.verdict_deadline = None;
-            outbox.broadcast(PeerMessage::BatchesVerified(std::mem::take(&mut self.unsent_verdicts)));
-        }
-    }
-
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.verdict_deadline
     }
 }

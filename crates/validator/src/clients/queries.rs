@@ -1,0 +1,54 @@
+//! The replies to queries.
+
+use mojave_types::{Answer, Height, Query, RequestKey, ServerMessage, Status};
+
+use super::context::ClientContext;
+use super::watches::is_on_route;
+use crate::chain::{Chain, RecentBlock};
+use crate::cost::{self, Cost};
+
+/// A reply to `GetBlocks` takes no further block above this size.
+const TARGET_BLOCKS_REPLY_BYTES: usize = 1 << 20;
+const MAX_BLOCKS_PER_REPLY: usize = 256;
+
+/// Returns `None` if the state at `height` cannot be read.
+pub(super) fn read_answers(
+    height: Height,
+    queries: &[Query],
+    context: &mut ClientContext<'_>,
+) -> Option<Vec<Answer>> {
+    let executor = context.can_read_state.then_some(&mut *context.executor)?;
+    queries.iter().map(|query| executor.read(height, query)).collect()
+}
+
+pub(super) fn read_blocks(chain: &Chain, id: u64, first_height: Height) -> ServerMessage {
+    let mut blocks = Vec::new();
+    let mut size_bytes = 0;
+    for height in first_height.iter_through(chain.get_height()).take(MAX_BLOCKS_PER_REPLY) {
+        let Some(block) = chain.read_block(height) else { break };
+        size_bytes += block.len();
+        blocks.push(block);
+        if size_bytes >= TARGET_BLOCKS_REPLY_BYTES {
+            break;
+        }
+    }
+    if blocks.is_empty() {
+        return ServerMessage::BlocksUnavailable { id, next_height: chain.find_next_block(first_height) };
+    }
+    ServerMessage::Blocks { id, blocks }
+}
+
+/// Returns the proof of the entry of `block` that gave the request `key` its `status`, and the cost of the search.
+pub(super) fn prove_status(
+    block: &RecentBlock,
+    key: RequestKey,
+    status: Status,
+) -> (Option<ServerMessage>, Cost) {
+    let mut indexes = (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
+    let index = indexes.find(|index| {
+        let entry = block.entries.get(*index);
+        entry.status == status && is_on_route(&entry)
+    });
+    let scanned_count = block.entries.len() - index.unwrap_or(0);
+    (index.map(|index| block.prove_entries(vec![index as u32])), cost::SCANNED_ENTRY * scanned_count as Cost)
+}

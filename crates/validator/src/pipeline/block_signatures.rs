@@ -1,0 +1,84 @@
+//! The signatures that a validator has received on one height, and the certificate that it assembles from them.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use mojave_crypto::{BatchVerifier, Digest};
+use mojave_types::{BlockHeader, Certificate, ValidatorIndex, ValidatorSet};
+use rand_chacha::ChaCha20Rng;
+
+use crate::config::Config;
+use crate::message::BlockSignature;
+
+/// Only the first signature of each validator counts, and none is verified twice. That bounds the work per block.
+#[derive(Default)]
+pub(super) struct BlockSignatures {
+    by_signer: BTreeMap<ValidatorIndex, BlockSignature>,
+    valid: ValidatorSet,
+    invalid: ValidatorSet,
+}
+
+impl BlockSignatures {
+    /// Returns whether it is the first signature of `signer`.
+    pub fn insert(&mut self, signer: ValidatorIndex, signature: BlockSignature) -> bool {
+        let Entry::Vacant(entry) = self.by_signer.entry(signer) else { return false };
+        entry.insert(signature);
+        true
+    }
+
+    pub fn get(&self, signer: ValidatorIndex) -> Option<BlockSignature> {
+        self.by_signer.get(&signer).copied()
+    }
+
+    /// Returns the validators that have signed another header than the one with `hash`.
+    pub fn list_dissenters(&self, hash: &Digest) -> ValidatorSet {
+        let differing = self.by_signer.iter().filter(|(_, signature)| signature.header_hash != *hash);
+        differing.map(|(signer, _)| *signer).collect()
+    }
+
+    /// Returns a certificate if 2f+1 valid signatures match `header`, whose hash is `hash`. It adds those who sent
+    /// anything else to `misbehaving`, and tries the signatures of that set last.
+    pub fn assemble_certificate(
+        &mut self,
+        (hash, header): (&Digest, &BlockHeader),
+        misbehaving: &mut ValidatorSet,
+        config: &Config,
+        rng: &mut ChaCha20Rng,
+    ) -> Option<Certificate> {
+        let network = &config.network;
+        let (quorum, committee) = (network.committee_size.quorum(), network.get_committee(config.id.shard)?);
+        // The own signature needs no verification.
+        self.valid.insert(config.id.index);
+        while self.by_signer.len() >= quorum {
+            let is_usable = |(signer, signature): &(&ValidatorIndex, &BlockSignature)| {
+                signature.header_hash == *hash && !self.invalid.contains(**signer)
+            };
+            let mut signers: Vec<_> =
+                self.by_signer.iter().filter(is_usable).map(|(signer, _)| *signer).collect();
+            signers.sort_by_key(|signer| (!self.valid.contains(*signer), misbehaving.contains(*signer)));
+            let signers: ValidatorSet = signers.get(..quorum)?.iter().copied().collect();
+
+            let unverified: Vec<_> = signers.iter().filter(|signer| !self.valid.contains(*signer)).collect();
+            let mut verifier = BatchVerifier::default();
+            for signer in &unverified {
+                let public_key = &committee.validators[signer.index()].public_key;
+                verifier.push(public_key, &network.block_domain, *hash, &self.by_signer[signer].signature);
+            }
+            let invalid: ValidatorSet =
+                verifier.find_invalid(rng).into_iter().map(|index| unverified[index]).collect();
+            self.invalid.0 |= invalid.0;
+            self.valid.0 |= signers.0 & !invalid.0;
+            misbehaving.0 |= invalid.0 | self.list_dissenters(hash).0;
+            if invalid.is_empty() {
+                let signatures = signers.iter().map(|signer| self.by_signer[&signer].signature).collect();
+                return Some(Certificate {
+                    header: header.clone(),
+                    descendants: Vec::new(),
+                    signers,
+                    signatures,
+                });
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,128 @@
+//! The validity of an item. It depends on genesis and the item alone, so all validators agree on it.
+//!
+//! A [`VerifiedItem`] comes only from this module: by verifying, or on the word of a [`VerifierQuorum`].
+
+use std::sync::Arc;
+
+use mojave_crypto::{BatchVerifier, Digest};
+use mojave_execution::VerifiedItem;
+use mojave_types::{CommitteeSize, Item, Network, ShardId, ValidatorSet};
+use rand::CryptoRng;
+
+pub type VerifiedItems = Arc<Vec<VerifiedItem>>;
+
+fn attach_digest(item: Item) -> VerifiedItem {
+    let digest =
+        if let Item::Request(signed) = &item { signed.request.compute_digest() } else { Digest::default() };
+    VerifiedItem { item, digest }
+}
+
+/// Returns `None` if `item` has a signature or a proof, and so needs an [`ItemVerifier`].
+pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
+    match item {
+        Item::Request(_) | Item::Plan(_) | Item::Bundle(_) => None,
+        Item::Prove { .. } | Item::Attestation(_) | Item::Tick => Some(attach_digest(item)),
+    }
+}
+
+/// Shows that f+1 validators, and thus an honest one, have verified a list of items.
+#[derive(Clone, Copy, Debug)]
+pub struct VerifierQuorum(());
+
+impl VerifierQuorum {
+    pub fn new(verifiers: ValidatorSet, size: CommitteeSize) -> Option<Self> {
+        (verifiers.is_subset(size.members()) && verifiers.len() >= size.weak_quorum()).then_some(Self(()))
+    }
+}
+
+/// The items of one batch with their digests. Clones share them.
+#[derive(Clone, Debug)]
+pub struct UnverifiedItems(VerifiedItems);
+
+impl UnverifiedItems {
+    pub fn new(items: Vec<Item>) -> Self {
+        Self(Arc::new(items.into_iter().map(attach_digest).collect()))
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Item> {
+        self.0.iter().map(|item| &item.item)
+    }
+
+    /// Skips the verification, which the validators of `_quorum` have done.
+    pub fn accept(&self, _quorum: VerifierQuorum) -> VerifiedItems {
+        self.0.clone()
+    }
+}
+
+impl From<VerifiedItems> for UnverifiedItems {
+    fn from(items: VerifiedItems) -> Self {
+        Self(items)
+    }
+}
+
+/// Checks that items are well-formed and correctly signed for `shard`.
+#[derive(Clone, Copy)]
+pub struct ItemVerifier<'a> {
+    pub network: &'a Network,
+    pub shard: ShardId,
+}
+
+impl<'a> ItemVerifier<'a> {
+    /// Checks everything but the signatures, which it adds to `signatures`.
+    fn prepare_item(self, item: &VerifiedItem, signatures: &mut BatchVerifier<'a>) -> bool {
+        let network = self.network;
+        match &item.item {
+            Item::Request(signed) => {
+                signatures.push(&signed.public_key, &network.request_domain, item.digest, &signed.signature);
+                signed.request.operation.is_well_formed()
+            }
+            Item::Plan(signed) => {
+                let digest = signed.plan.compute_digest();
+                signatures.push(&signed.public_key, &network.plan_domain, digest, &signed.signature);
+                true
+            }
+            Item::Bundle(bundle) => {
+                bundle.verify_contents(self.shard).is_ok()
+                    && bundle.certificate.prepare_verification(network, signatures).is_ok()
+            }
+            Item::Prove { .. } | Item::Attestation(_) | Item::Tick => true,
+        }
+    }
+
+    /// Returns one result per item, in which the error is an invalid item. Finding those costs several times as much
+    /// as verifying valid ones.
+    pub fn verify_each<R: CryptoRng>(
+        self,
+        items: Vec<Item>,
+        rng: &mut R,
+    ) -> impl Iterator<Item = Result<VerifiedItem, Box<Item>>> + use<R> {
+        let items: Vec<_> = items.into_iter().map(attach_digest).collect();
+        let mut signatures = BatchVerifier::default();
+        let mut validity = Vec::with_capacity(items.len());
+        let mut item_of_signature = Vec::with_capacity(items.len());
+        for (index, item) in items.iter().enumerate() {
+            validity.push(self.prepare_item(item, &mut signatures));
+            item_of_signature.resize(signatures.len(), index);
+        }
+        for signature_index in signatures.find_invalid(rng) {
+            validity[item_of_signature[signature_index]] = false;
+        }
+        items
+            .into_iter()
+            .zip(validity)
+            .map(|(item, is_valid)| if is_valid { Ok(item) } else { Err(Box::new(item.item)) })
+    }
+
+    /// Returns `None` if any item of any list is invalid. All their signatures form one batch verification.
+    pub fn verify_all(
+        self,
+        lists: &[UnverifiedItems],
+        rng: &mut impl CryptoRng,
+    ) -> Option<Vec<VerifiedItems>> {
+        let mut signatures = BatchVerifier::default();
+        let is_valid =
+            lists.iter().flat_map(|list| list.0.iter()).all(|item| self.prepare_item(item, &mut signatures))
+                && signatures.verify_all(rng);
+        is_valid.then(|| lists.iter().map(|list| list.0.clone()).collect())
+    }
+}
