@@ -21,6 +21,8 @@ mod endpoint;
 mod error;
 mod event;
 mod framing;
+#[cfg(any(test, feature = "fuzzing"))]
+mod fuzz_frames;
 mod links;
 mod resolver;
 mod sessions;
@@ -34,3 +36,5 @@ pub use endpoint::Endpoint;
 pub use error::ConnectionError;
 pub use event::{Event, Peer, Statistics};
 pub use sockets::{Waker, bind_all_interfaces};
+#[cfg(any(test, feature = "fuzzing"))]
+pub use {datagram::DATAGRAMS, fuzz_frames::FRAMES};

@@ -9,6 +9,9 @@ mod counters;
 mod credential;
 mod encoding;
 mod entry;
+#[cfg(any(test, feature = "fuzzing"))]
+mod fuzz_proofs;
+pub mod fuzzing;
 mod genesis;
 mod ids;
 mod item;
@@ -30,6 +33,8 @@ pub use counters::*;
 pub use credential::*;
 pub use encoding::*;
 pub use entry::*;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use fuzz_proofs::PROOFS;
 pub use genesis::*;
 pub use ids::*;
 pub use item::*;

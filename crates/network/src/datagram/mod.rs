@@ -6,10 +6,14 @@
 
 mod cipher;
 mod fragments;
+#[cfg(any(test, feature = "fuzzing"))]
+mod fuzz_packets;
 mod path;
 mod routes;
 #[cfg(test)]
 mod tests;
 mod window;
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub use self::fuzz_packets::DATAGRAMS;
 pub(crate) use self::routes::Routes;

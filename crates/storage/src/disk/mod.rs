@@ -14,4 +14,6 @@ pub use archive::DiskArchive;
 pub use directory::{DataDirectory, initialize, open};
 pub use error::{EXIT_CODE_IO_ERROR, Result, StorageError};
 pub use log::DiskLog;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use records::fuzz_recovery::LOG_RECOVERY;
 pub use store::{verify_genesis_store, write_genesis_store};

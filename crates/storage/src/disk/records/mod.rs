@@ -2,6 +2,8 @@
 //! The write-ahead log and the block archive are each one such sequence.
 
 mod format;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzz_recovery;
 mod recovery;
 mod writer;
 
