@@ -9,7 +9,7 @@ pub struct PlannerConfig {
     /// A shard with a lower cost per second is never hot.
     pub min_hot_cost_per_s: u64,
     /// A move is stuck once it has made no progress for this long, plus the time that all moving bytes take at
-    /// `min_copy_bytes_per_s`. That allows for scanning and ingesting, which report no progress.
+    /// `min_copy_bytes_per_s`. That allows for flushing and ingesting, which report no partial progress.
     pub stuck_timeout_ms: u64,
     pub min_copy_bytes_per_s: u64,
 }

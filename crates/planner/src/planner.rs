@@ -3,7 +3,7 @@
 #![deny(clippy::disallowed_methods)]
 
 use mojave_execution::control::{check_plan, project_shard_loads};
-use mojave_types::{ControlView, MoveId, Network, PlanAction, REQUEST_COST, ShardId, ValidatorId};
+use mojave_types::{ControlView, Network, PlanAction, REQUEST_COST, ShardId, ValidatorId};
 
 use crate::bucket_costs::BucketCosts;
 use crate::buckets::{list_movable_buckets, project_owners};
@@ -74,9 +74,9 @@ impl Planner {
         check_plan(network, view, &plan, false).is_ok().then_some(plan.action)
     }
 
-    /// Notes how many bytes of move `id` a validator of its destination says it has staged.
-    pub fn record_staged_bytes(&mut self, validator: ValidatorId, id: MoveId, byte_count: u64) {
-        self.stalls.record_staged_bytes(validator, id, byte_count);
+    /// Notes a validator's `ValidatorStatus::moved_bytes`, which shows whether its shard's moves progress.
+    pub fn record_moved_bytes(&mut self, validator: ValidatorId, byte_count: u64) {
+        self.stalls.record_moved_bytes(validator, byte_count);
     }
 
     /// Returns the shards that may give or take load. A shard without load is either idle or down. It counts

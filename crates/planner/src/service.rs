@@ -1,11 +1,12 @@
 //! The planner's loop against a running network.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use mojave_client::{Client, ClientError};
+use mojave_client::{Client, ClientError, Pending};
 use mojave_crypto::SecretKey;
-use mojave_types::{ControlView, PlanAction};
+use mojave_types::{ControlView, PlanAction, ValidatorId, ValidatorStatus};
 
 use crate::config::PlannerConfig;
 use crate::planner::Planner;
@@ -16,11 +17,41 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The same once ledger time has stood still for `IDLE_VIEW_COUNT` views. Reads cause no rounds or writes.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_VIEW_COUNT: u32 = 20;
+const PROGRESS_POLL_INTERVAL_MS: u64 = 2000;
+
+/// Asks the validators of moves in progress for their status, without waiting for the answers.
+#[derive(Default)]
+struct ProgressPoller {
+    calls: BTreeMap<ValidatorId, Pending<ValidatorStatus>>,
+    next_poll_ms: u64,
+}
+
+impl ProgressPoller {
+    fn poll_validators(&mut self, client: &Client, view: &ControlView, now_ms: u64, planner: &mut Planner) {
+        self.calls.retain(|validator, call| {
+            let result = call.try_take();
+            if let Some(Ok(status)) = &result {
+                planner.record_moved_bytes(*validator, status.moved_bytes);
+            }
+            result.is_none()
+        });
+        if now_ms < self.next_poll_ms {
+            return;
+        }
+        self.next_poll_ms = now_ms + PROGRESS_POLL_INTERVAL_MS;
+        let shards: BTreeSet<_> =
+            view.moves.iter().flat_map(|status| [status.route.source, status.route.destination]).collect();
+        for validator in client.network().validators().filter(|validator| shards.contains(&validator.shard)) {
+            self.calls.entry(validator).or_insert_with(|| client.get_validator_status(validator));
+        }
+    }
+}
 
 /// Reads the control state and submits plans until `should_stop` is set. It outlasts outages of the network.
 pub fn run_planner(client: &Client, secret_key: &SecretKey, config: PlannerConfig, should_stop: &AtomicBool) {
     let (mut planner, mut submitter) = (Planner::new(config), PlanSubmitter::new(client, secret_key));
     let (started_at, mut ledger_time_ms, mut unchanged_count) = (Instant::now(), 0, 0_u32);
+    let mut progress = ProgressPoller::default();
     while !should_stop.load(Ordering::Relaxed) {
         unchanged_count = unchanged_count.saturating_add(1);
         let read_started_at = Instant::now();
@@ -32,6 +63,7 @@ pub fn run_planner(client: &Client, secret_key: &SecretKey, config: PlannerConfi
                 let now_ms = started_at.elapsed().as_millis() as u64;
                 // A read takes two round trips.
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
+                progress.poll_validators(client, &view, now_ms, &mut planner);
                 if let Some(action) = planner.propose_action(client.network(), &view, now_ms, round_trip_ms) {
                     submit_action(&mut submitter, &view, action);
                 }

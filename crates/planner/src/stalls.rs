@@ -11,15 +11,16 @@ const ROUND_TRIP_COUNT: u64 = 64;
 
 struct TrackedMove {
     status: MoveStatus,
-    /// The bytes that each validator of the destination last reported as staged.
-    staged_bytes: BTreeMap<ValidatorId, u64>,
-    has_new_bytes: bool,
     progressed_at_ms: u64,
 }
 
 #[derive(Default)]
 pub struct StallDetector {
     moves: BTreeMap<MoveId, TrackedMove>,
+    /// The newest `ValidatorStatus::moved_bytes` of each validator.
+    moved_bytes: BTreeMap<ValidatorId, u64>,
+    /// The shards that have worked on a move since the last view.
+    progressing_shards: BTreeSet<ShardId>,
     /// The consecutive aborted moves of each bucket. Each doubles the timeout of the next.
     abort_counts: BTreeMap<BucketId, u32>,
 }
@@ -27,20 +28,16 @@ pub struct StallDetector {
 impl StallDetector {
     /// One validator's report counts, because a move may be waiting for that one only. A false report can only keep a
     /// move from being aborted.
-    pub fn record_staged_bytes(&mut self, validator: ValidatorId, id: MoveId, byte_count: u64) {
-        let tracked =
-            self.moves.get_mut(&id).filter(|tracked| tracked.status.route.destination == validator.shard);
-        if let Some(tracked) = tracked {
-            // A restarted validator counts from 0 again.
-            tracked.has_new_bytes |=
-                tracked.staged_bytes.insert(validator, byte_count).unwrap_or(0) < byte_count;
+    pub fn record_moved_bytes(&mut self, validator: ValidatorId, byte_count: u64) {
+        if self.moved_bytes.insert(validator, byte_count).unwrap_or(0) != byte_count {
+            self.progressing_shards.insert(validator.shard);
         }
     }
 
-    /// A shard serves its moves in the order of their ids, so a move also progresses with those ahead of it.
+    /// A shard serves its moves one after another, so a move progresses with all others of its two shards.
     pub fn observe_view(&mut self, view: &ControlView, now_ms: u64) {
         let current: BTreeMap<_, _> = view.moves.iter().map(|status| (status.id, *status)).collect();
-        let mut progressing_shards = BTreeSet::<ShardId>::new();
+        let mut progressing_shards = std::mem::take(&mut self.progressing_shards);
         self.moves.retain(|id, tracked| {
             let route = tracked.status.route;
             let status = current.get(id);
@@ -51,22 +48,17 @@ impl StallDetector {
             if status.is_none() {
                 self.abort_counts.remove(&route.bucket);
             }
-            if std::mem::take(&mut tracked.has_new_bytes) || status != Some(&tracked.status) {
-                progressing_shards.extend([route.source, route.destination]);
-            }
-            if progressing_shards.contains(&route.source) || progressing_shards.contains(&route.destination) {
+            let shards = [route.source, route.destination];
+            if status != Some(&tracked.status)
+                || shards.iter().any(|shard| progressing_shards.contains(shard))
+            {
+                progressing_shards.extend(shards);
                 tracked.progressed_at_ms = now_ms;
             }
             status.is_some()
         });
         for (id, status) in current {
-            let create_move = || TrackedMove {
-                status,
-                staged_bytes: BTreeMap::new(),
-                has_new_bytes: false,
-                progressed_at_ms: now_ms,
-            };
-            self.moves.entry(id).or_insert_with(create_move).status = status;
+            self.moves.entry(id).or_insert(TrackedMove { status, progressed_at_ms: now_ms }).status = status;
         }
     }
 

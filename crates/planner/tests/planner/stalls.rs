@@ -31,11 +31,11 @@ impl Fixture {
         self.view.moves.push(MoveStatus { id: MoveId(id), route, phase: MovePhase::Copying, started_at_ms });
     }
 
-    /// Returns the seconds until the first action, and that action. Move 0 stages a byte per second for `progress_s`.
+    /// Returns the seconds until the first action, and that action. Shard 2 copies a byte per second for `progress_s`.
     fn wait_for_action(&mut self, progress_s: u64) -> (u64, PlanAction) {
         let poll_planner = |elapsed_s: u64| {
             self.now_ms += 1000;
-            self.planner.record_staged_bytes(DESTINATION_VALIDATOR, MoveId(0), elapsed_s.min(progress_s));
+            self.planner.record_moved_bytes(DESTINATION_VALIDATOR, elapsed_s.min(progress_s));
             Some((
                 elapsed_s,
                 self.planner.propose_action(&self.network, &self.view, self.now_ms, self.round_trip_ms)?,
