@@ -1,4 +1,4 @@
-//! Converts between amounts as spreadsheets write them and minor units, exactly or not at all.
+//! Converts between amounts as spreadsheets write them and minor units. It rounds only on request.
 
 use anyhow::{Context, Result, bail, ensure};
 use mojave_types::Amount;
@@ -6,25 +6,96 @@ use mojave_types::Amount;
 /// Separators of digit groups that are never a decimal mark.
 const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’', '_'];
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Rounding {
+    /// To the nearest minor unit, and a tie to the even one
+    Nearest,
+    Down,
+    Up,
+}
+
+#[derive(Clone, Copy)]
+pub struct AmountFormat {
+    /// This many digits after the decimal mark are minor units.
+    pub decimals: u8,
+    /// Without it, further digits are an error.
+    pub rounding: Option<Rounding>,
+}
+
+impl AmountFormat {
+    pub fn exact(decimals: u8) -> Self {
+        Self { decimals, rounding: None }
+    }
+
+    pub fn parse(self, text: &str) -> Result<Amount> {
+        ensure!(
+            !text.starts_with(['-', '−', '(']) && !text.ends_with('-'),
+            "the amount {text:?} is negative"
+        );
+        let (all_digits, exponent) = self.split_number(text)?;
+        let digits = all_digits.trim_end_matches('0');
+        let exponent =
+            if digits.is_empty() { 0 } else { exponent + (all_digits.len() - digits.len()) as i64 };
+        let shift = exponent + i64::from(self.decimals);
+        let (zero_count, excess_count) = (shift.max(0) as usize, (-shift).max(0) as usize);
+        let padded = format!("{}{digits}{}", "0".repeat(excess_count + 1), "0".repeat(zero_count));
+        let (kept, excess) = padded.split_at(padded.len() - excess_count);
+        let rounds_up = match self.rounding {
+            _ if excess.is_empty() => false,
+            None => bail!(
+                "the amount {text:?} has {} decimal places, but --decimals is {}",
+                -exponent,
+                self.decimals
+            ),
+            Some(Rounding::Nearest) => {
+                excess > "5" || (excess == "5" && kept.ends_with(['1', '3', '5', '7', '9']))
+            }
+            Some(Rounding::Down) => false,
+            Some(Rounding::Up) => true,
+        };
+        let amount = kept.parse::<Amount>().ok().and_then(|amount| amount.checked_add(rounds_up.into()));
+        amount.with_context(|| format!("the amount {text:?} exceeds {} minor units", Amount::MAX))
+    }
+
+    /// Returns the digits of `text`, and the power of ten by which they are multiplied.
+    fn split_number(self, text: &str) -> Result<(String, i64)> {
+        let scientific = text
+            .split_once(['e', 'E'])
+            .and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i16>().ok()?)));
+        let (mantissa, exponent) = scientific.unwrap_or((text, 0));
+        let (whole, fraction) = split_fraction(mantissa.strip_prefix('+').unwrap_or(mantissa));
+        let digits = join_groups(whole).map(|digits| digits + fraction);
+        let digits = (digits
+            .filter(|digits| !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())))
+        .with_context(|| {
+            format!("the amount {text:?} is not a number; remove any currency symbol or unit")
+        })?;
+        // A spreadsheet saves a long number as it shows it, such as 1.23457E+11.
+        ensure!(
+            !text.contains("E+") || fraction.len() >= exponent as usize || self.rounding.is_some(),
+            "the amount {text:?} is in a spreadsheet's scientific notation and may be rounded; format the column as a number"
+        );
+        let could_be_grouped = scientific.is_none()
+            && fraction.len() == 3
+            && (1..=3).contains(&whole.len())
+            && !whole.starts_with('0');
+        ensure!(
+            !could_be_grouped || (text.contains('.') && (self.decimals >= 3 || self.rounding.is_some())),
+            "the amount {text:?} is ambiguous: its separator may mark thousands or decimals; save the column \
+             without thousands separators"
+        );
+        Ok((digits, i64::from(exponent) - fraction.len() as i64))
+    }
+}
+
 /// Splits at the decimal mark: the last point or comma, unless that character occurs more than once.
 fn split_fraction(text: &str) -> (&str, &str) {
     let mark = text.rfind(['.', ',']).filter(|index| text.find(&text[*index..=*index]) == Some(*index));
     mark.map_or((text, ""), |index| (&text[..index], &text[index + 1..]))
 }
 
-fn is_digits(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-/// Parses `text`, in which `decimals` digits after the decimal mark are minor units.
-pub fn parse_amount(text: &str, decimals: u8) -> Result<Amount> {
-    ensure!(!text.starts_with(['-', '−', '(']) && !text.ends_with('-'), "the amount {text:?} is negative");
-    if text.contains(['e', 'E']) && text.replace(',', ".").parse::<f64>().is_ok() {
-        bail!(
-            "the amount {text:?} is in scientific notation and may be rounded; format the column as a number"
-        );
-    }
-    let (whole, fraction) = split_fraction(text.strip_prefix('+').unwrap_or(text));
+/// Removes the separators of digit groups, or returns `None` if they are misplaced.
+fn join_groups(whole: &str) -> Option<String> {
     let groups: Vec<&str> =
         whole.split(|character| GROUP_SEPARATORS.contains(&character) || ".,".contains(character)).collect();
     // Groups of two digits occur in the Indian system, but never last.
@@ -36,30 +107,7 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<Amount> {
         }
         _ => true,
     };
-    let digits = groups.concat();
-    ensure!(
-        is_grouped_correctly
-            && is_digits(&digits)
-            && is_digits(fraction)
-            && digits.len() + fraction.len() > 0,
-        "the amount {text:?} is not a number; remove any currency symbol or unit"
-    );
-    let could_be_grouped = fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0');
-    ensure!(
-        !could_be_grouped || decimals >= 3 && text.contains('.'),
-        "the amount {text:?} is ambiguous: its separator may mark thousands or decimals; save the column \
-         without thousands separators"
-    );
-    let fraction = fraction.trim_end_matches('0');
-    ensure!(
-        fraction.len() <= decimals.into(),
-        "the amount {text:?} has {} decimal places, but --decimals is {decimals}",
-        fraction.len()
-    );
-    format!("0{digits}{fraction:0<width$}", width = decimals.into())
-        .parse()
-        .ok()
-        .with_context(|| format!("the amount {text:?} exceeds {} minor units", Amount::MAX))
+    is_grouped_correctly.then(|| groups.concat())
 }
 
 pub fn format_amount(amount: Amount, decimals: u8) -> String {
@@ -78,6 +126,27 @@ mod tests {
 
     use super::*;
 
+    fn parse_amount(text: &str, decimals: u8) -> Result<Amount> {
+        AmountFormat::exact(decimals).parse(text)
+    }
+
+    #[test]
+    fn excess_digits_are_rounded_as_requested() {
+        let cases = [
+            ("1.005", [100, 100, 101]),
+            ("1.015", [102, 101, 102]),
+            ("1.00501", [101, 100, 101]),
+            ("2e-10", [0, 0, 1]),
+            ("0.999", [100, 99, 100]),
+            ("3.100", [310, 310, 310]),
+        ];
+        for (text, expected) in cases {
+            let round =
+                |rounding| AmountFormat { decimals: 2, rounding: Some(rounding) }.parse(text).unwrap();
+            assert_eq!([Rounding::Nearest, Rounding::Down, Rounding::Up].map(round), expected, "{text}");
+        }
+    }
+
     #[test]
     fn unambiguous_amounts_are_exact() {
         let cases = [
@@ -91,6 +160,10 @@ mod tests {
             ("1,234.56", 2, 123_456),
             ("1.234", 3, 1234),
             (".5", 1, 5),
+            ("2e-10", 10, 2),
+            ("1.250E-05", 8, 1250),
+            ("1.5e+18", 0, 1_500_000_000_000_000_000),
+            ("0E-18", 0, 0),
             ("18446744073709551615", 0, u64::MAX),
         ];
         for (text, decimals, expected) in cases {
@@ -107,6 +180,9 @@ mod tests {
             ("1.5", "--decimals is 0"),
             ("1.2E+11", "scientific"),
             ("-5", "negative"),
+            ("2e-10", "has 10 decimal places"),
+            ("1e32767", "exceeds"),
+            ("e5", "not a number"),
             ("$5", "not a number"),
             ("1.2.3", "not a number"),
             (".", "not a number"),
@@ -129,7 +205,11 @@ mod tests {
             let text: String =
                 (0..rng.random_range(0..10)).filter_map(|_| alphabet.choose(&mut rng)).collect();
             if let Ok(amount) = parse_amount(&text, rng.random_range(0..20)) {
-                assert_eq!(get_digits(&amount.to_string()), get_digits(&text), "{text:?}");
+                assert_eq!(
+                    get_digits(&amount.to_string()),
+                    get_digits(text.split('e').next().unwrap()),
+                    "{text:?}"
+                );
                 accepted_count += 1;
             }
         }

@@ -5,11 +5,13 @@ mod amount_text;
 mod commands;
 mod credential;
 mod csv_input;
+mod escaping;
 mod logging;
 mod output_file;
 mod session;
 mod terminal;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -24,12 +26,14 @@ struct Arguments {
 
 fn main() -> ExitCode {
     allocator::configure_allocator();
-    mojave_testbed::bind_lifetime_to_launcher();
+    mojave_node::restore_process_name();
+    mojave_node::bind_lifetime_to_launcher();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            // Standard error may be on a full disk too, where `eprintln!` would panic.
+            _ = writeln!(std::io::stderr(), "error: {}", escaping::escape_controls(&format!("{error:#}")));
+            ExitCode::from(mojave_node::choose_exit_code(&error))
         }
     }
 }

@@ -1,6 +1,8 @@
-//! Checks an output path before the work that fills it.
+//! Writes output files whole or not at all, and checks a path before the work that fills it.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -13,4 +15,23 @@ pub fn require_writable(path: &Path) -> Result<()> {
         Err(error) => Err(error),
     };
     result.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces a regular file atomically and durably. A link or device, such as `/dev/stdout`, is written in place.
+pub fn write_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || {
+        let permissions = match path.symlink_metadata() {
+            Ok(metadata) if !metadata.is_file() => return std::fs::write(path, bytes),
+            Ok(metadata) => metadata.permissions(),
+            Err(_) => Permissions::from_mode(0o666),
+        };
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        file.as_file_mut().write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }

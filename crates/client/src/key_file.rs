@@ -1,8 +1,7 @@
 //! Files that hold one secret key.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use mojave_crypto::{PublicKey, SecretKey};
@@ -28,7 +27,7 @@ struct KeyDocument {
 }
 
 impl KeyFile {
-    /// Durably creates `path`, readable by its owner only. It never overwrites a file.
+    /// Durably creates `path`, readable by its owner only. It never overwrites a file or leaves a partial one.
     pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
         let path = path.as_ref();
         let document = KeyDocument {
@@ -52,10 +51,14 @@ impl KeyFile {
 }
 
 pub(crate) fn create_secret_file(path: &Path, document: &impl Serialize) -> io::Result<()> {
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-    writeln!(file, "{}", serde_json::to_string_pretty(document)?)?;
-    file.sync_all()?;
-    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+    let absolute_path = std::path::absolute(path)?;
+    let directory = absolute_path.parent().unwrap_or(path);
+    // A temporary file has mode 0600.
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file.as_file_mut(), "{}", serde_json::to_string_pretty(document)?)?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    File::open(directory)?.sync_all()
 }
 
 /// Checks the fields that key files and credential files have in common.

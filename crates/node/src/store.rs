@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use mojave_storage::{DataDirectory, StorageError};
 use mojave_types::{Network, ShardId, ValidatorId};
 
 /// Writes the initial state of `shard` to `path`, on all cores. Data directories link its files.
@@ -16,9 +17,11 @@ pub fn build_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) 
 
 /// Builds the genesis store unless `path` exists. An interrupted build leaves nothing at `path`.
 pub fn build_missing_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
-    if path.exists() {
-        return Ok(());
-    }
+    if path.exists() { Ok(()) } else { repair_genesis_store(network, shard, path) }
+}
+
+/// Reads the whole genesis store, and builds it again if it is missing or damaged.
+pub fn repair_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
     // Validators of one shard may share `path` and start together.
     let lock_path = path.with_added_extension("lock");
     let lock_file = || {
@@ -28,16 +31,44 @@ pub fn build_missing_genesis_store(network: &Arc<Network>, shard: ShardId, path:
     };
     let _lock = lock_file().with_context(|| format!("cannot lock {}", lock_path.display()))?;
     if path.exists() {
-        return Ok(());
+        match mojave_storage::verify_genesis_store(path, network.id, shard) {
+            Err(error @ StorageError::UnusableGenesisStore { .. }) => tracing::warn!(%error),
+            result => return Ok(result?),
+        }
+        remove_directory(path)?;
     }
     tracing::info!(%shard, path = %path.display(), "building the genesis store");
     let partial_path = path.with_added_extension("partial");
     build_genesis_store(network, shard, &partial_path)?;
+    rename_directory(&partial_path, path)
+}
+
+fn rename_directory(partial_path: &Path, path: &Path) -> Result<()> {
     let rename = || {
-        std::fs::rename(&partial_path, path)?;
+        std::fs::rename(partial_path, path)?;
         File::open(path.join(".."))?.sync_all()
     };
     rename().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Opens the data directory of validator `id`. If that needs the genesis store, it repairs a damaged one.
+pub(crate) fn open_data_directory(
+    network: &Arc<Network>,
+    id: ValidatorId,
+    data_directory: &Path,
+    genesis_store: &Path,
+    on_durable: impl Fn() + Clone + Send + Sync + 'static,
+) -> Result<DataDirectory> {
+    build_missing_genesis_store(network, id.shard, genesis_store)?;
+    let open =
+        || mojave_storage::open(data_directory, genesis_store, network.id, id, Box::new(on_durable.clone()));
+    match open() {
+        Err(StorageError::UnusableGenesisStore { .. }) => {
+            repair_genesis_store(network, id.shard, genesis_store)?
+        }
+        result => return Ok(result?),
+    }
+    Ok(open()?)
 }
 
 /// Writes the first-start record, which states that validator `id` has never signed anything.
@@ -49,4 +80,25 @@ pub fn initialize_data_directory(
 ) -> Result<()> {
     mojave_storage::initialize(data_directory, genesis_store, network.id, id)
         .with_context(|| format!("cannot initialize validator {id}"))
+}
+
+/// Initializes `data_directory` unless it exists. An interrupted call leaves nothing at that path.
+pub fn initialize_missing_data_directory(
+    network: &Network,
+    id: ValidatorId,
+    data_directory: &Path,
+    genesis_store: &Path,
+) -> Result<()> {
+    if data_directory.exists() {
+        return Ok(());
+    }
+    let partial_path = data_directory.with_added_extension("partial");
+    remove_directory(&partial_path)?;
+    initialize_data_directory(network, id, &partial_path, genesis_store)?;
+    rename_directory(&partial_path, data_directory)
+}
+
+fn remove_directory(path: &Path) -> Result<()> {
+    let result = if path.exists() { std::fs::remove_dir_all(path) } else { Ok(()) };
+    result.with_context(|| format!("cannot delete {}", path.display()))
 }

@@ -5,20 +5,39 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use mojave_types::{Micros, compute_backoff};
 use rustix::process::{Pid, Signal};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::StopReason;
+use crate::exit_code::HALT_EXIT_CODE;
+use crate::process::StopReason;
 
-/// The exit code of a validator that must not run again until an operator has looked at it.
-pub const HALT_EXIT_CODE: i32 = 3;
-
-const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
+const MIN_RESTART_DELAY: Micros = 250_000;
 /// A child that ran for this long also restarts with the minimum delay.
-const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+const MAX_RESTART_DELAY: Micros = 30_000_000;
 /// The time between SIGTERM and SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct RestartBackoff {
+    failure_count: u32,
+}
+
+impl RestartBackoff {
+    /// Returns the time until the next start, or `None` if the process has halted.
+    pub fn record_exit(&mut self, status: ExitStatus, run_time: Duration) -> Option<Duration> {
+        if run_time >= Duration::from_micros(MAX_RESTART_DELAY) || status.success() {
+            self.failure_count = 0;
+        }
+        (status.code() != Some(HALT_EXIT_CODE)).then(|| self.record_failure())
+    }
+
+    fn record_failure(&mut self) -> Duration {
+        self.failure_count += 1;
+        Duration::from_micros(compute_backoff(MIN_RESTART_DELAY, self.failure_count - 1, MAX_RESTART_DELAY))
+    }
+}
 
 enum State {
     Waiting { start_at: Instant },
@@ -30,7 +49,7 @@ struct Supervised {
     name: String,
     command: Command,
     state: State,
-    restart_delay: Duration,
+    backoff: RestartBackoff,
 }
 
 impl Supervised {
@@ -43,7 +62,7 @@ impl Supervised {
                 }
                 Err(error) => {
                     tracing::error!(validator = self.name, %error, "cannot start");
-                    self.schedule_restart();
+                    self.state = State::Waiting { start_at: Instant::now() + self.backoff.record_failure() };
                 }
             },
             State::Running { child, started_at } => {
@@ -58,21 +77,13 @@ impl Supervised {
     }
 
     fn handle_exit(&mut self, status: ExitStatus, run_time: Duration) {
-        if status.code() == Some(HALT_EXIT_CODE) {
+        let Some(restart_delay) = self.backoff.record_exit(status, run_time) else {
             tracing::error!(validator = self.name, "halted; it will not be restarted");
             self.state = State::Halted;
             return;
-        }
-        if run_time >= MAX_RESTART_DELAY || status.success() {
-            self.restart_delay = MIN_RESTART_DELAY;
-        }
-        tracing::warn!(validator = self.name, %status, restart_delay = ?self.restart_delay, "exited");
-        self.schedule_restart();
-    }
-
-    fn schedule_restart(&mut self) {
-        self.state = State::Waiting { start_at: Instant::now() + self.restart_delay };
-        self.restart_delay = (self.restart_delay * 2).min(MAX_RESTART_DELAY);
+        };
+        tracing::warn!(validator = self.name, %status, ?restart_delay, "exited");
+        self.state = State::Waiting { start_at: Instant::now() + restart_delay };
     }
 }
 
@@ -83,7 +94,7 @@ pub fn supervise_processes(commands: Vec<(String, Command)>) -> Result<StopReaso
     let create_process = |(name, mut command): (String, Command)| {
         command.stdin(Stdio::piped());
         let state = State::Waiting { start_at: Instant::now() };
-        Supervised { name, command, state, restart_delay: MIN_RESTART_DELAY }
+        Supervised { name, command, state, backoff: RestartBackoff::default() }
     };
     let mut processes: Vec<_> = commands.into_iter().map(create_process).collect();
     loop {

@@ -1,14 +1,11 @@
 //! How a long operation reports its progress and learns of Ctrl-C.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use anyhow::{Context, Result};
+pub use mojave_node::Interrupt;
 
-/// The exit code of a shell command that SIGINT ended.
-const INTERRUPTED_EXIT_CODE: i32 = 130;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Receives messages for the user.
@@ -18,31 +15,6 @@ pub trait Progress: Sync {
     /// Replaces the detail of the current step. It is called several times per second.
     fn show_detail(&self, text: &str);
     fn show_warning(&self, text: &str);
-}
-
-/// A flag that SIGINT, SIGTERM and SIGHUP set.
-#[derive(Clone, Debug, Default)]
-pub struct Interrupt(Arc<AtomicBool>);
-
-impl Interrupt {
-    /// Installs the signal handlers. A second Ctrl-C ends the process at once, and its children with it.
-    pub fn install() -> Result<Self> {
-        let flag = Arc::new(AtomicBool::new(false));
-        signal_hook::flag::register_conditional_shutdown(SIGINT, INTERRUPTED_EXIT_CODE, flag.clone())?;
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
-            signal_hook::flag::register(signal, flag.clone()).context("cannot install a signal handler")?;
-        }
-        Ok(Self(flag))
-    }
-
-    pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    pub fn require_unset(&self) -> Result<()> {
-        ensure!(!self.is_set(), "interrupted");
-        Ok(())
-    }
 }
 
 /// The user's side of a long operation.

@@ -15,7 +15,7 @@ pub use bench::{Bench, BenchOptions, ClusterBench, LiveSecond, LoadPart, Observe
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
 pub use local::host::raise_file_limit;
-pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec, bind_lifetime_to_launcher};
+pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 pub use replay::{Replay, ReplayedTransfer};
 
 /// A thread that panicked fails the run when it is joined, so its lock may be taken meanwhile.

@@ -5,7 +5,7 @@ use mojave_crypto::PublicKey;
 use mojave_types::{AccountId, Answer, Operation, Query};
 use serde_json::json;
 
-use crate::session::{NetworkArguments, Session, SignerArguments, report_outcome};
+use crate::session::{NetworkArguments, Session, SignerArguments};
 
 /// Open, show, freeze and unfreeze accounts, and rotate their keys
 ///
@@ -112,9 +112,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 "key {name:?} already belongs to account {account}; choose another name"
             );
             let (key, recovery_key) = create_keys(&session, account, &name, recovery_key.as_deref())?;
-            let outcome =
-                signer.submit(&session, &from, Operation::OpenAccount { account, key, recovery_key })?;
-            report_outcome(&session, &outcome, Some(account))
+            signer.execute(&session, &from, Operation::OpenAccount { account, key, recovery_key })
         }
         Command::Show { account } => show_account(&session, &account),
         Command::RotateKey { new_key, recovery_key, from, signer } => {

@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use mojave_node::deployment::HostDirectory;
 use mojave_node::{
-    ValidatorKeys, build_missing_genesis_store, initialize_data_directory, load_network, supervise_processes,
+    Marker, ValidatorKeys, build_missing_genesis_store, create_own_command,
+    initialize_missing_data_directory, load_network, repair_genesis_store, supervise_processes,
 };
 use mojave_types::{Network, ValidatorId};
 
@@ -56,6 +58,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.initialize {
         return initialize_validators(&network, &directory, &validators);
     }
+    ensure!(
+        !Marker::for_initialization(&directory.0).exists(),
+        "the initialization of {} was interrupted; run it again with --initialize",
+        directory.0.display()
+    );
     let commands = validators
         .iter()
         .enumerate()
@@ -64,20 +71,28 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Resumes an interrupted run. No validator of the host starts before the end, so none has voted.
 fn initialize_validators(
-    network: &Network,
+    network: &Arc<Network>,
     directory: &HostDirectory,
     validators: &[ValidatorId],
 ) -> Result<()> {
+    let marker = Marker::for_initialization(&directory.0);
     for path in validators.iter().map(|id| directory.get_data_directory(*id)) {
-        ensure!(!path.exists(), "{} exists; --initialize is for a first start only", path.display());
+        ensure!(
+            marker.exists() || !path.exists(),
+            "{} exists; --initialize is for a first start only",
+            path.display()
+        );
     }
+    marker.create("`mojave host --initialize` has not finished")?;
     for id in validators {
         let genesis_store = directory.get_genesis_store(id.shard);
-        initialize_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
+        repair_genesis_store(network, id.shard, &genesis_store)?;
+        initialize_missing_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
         println!("initialized validator {id}");
     }
-    Ok(())
+    marker.remove()
 }
 
 fn build_command(
@@ -86,7 +101,7 @@ fn build_command(
     id: ValidatorId,
     ordinal: usize,
 ) -> Result<Command> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = create_own_command()?;
     command.args(["validator", "--stop-at-eof"]).args(arguments.settings.to_arguments());
     command.arg("--genesis").arg(directory.get_genesis_path());
     command.arg("--key").arg(directory.get_key_path(id));

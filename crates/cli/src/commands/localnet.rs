@@ -8,6 +8,7 @@ use mojave_indexer::{DatabaseLocation, FollowerOptions};
 use mojave_network::LinkEmulation;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
+use mojave_types::ValidatorId;
 
 use super::gateway::{ANY_LOOPBACK_PORT, start_local_gateway};
 use super::indexer::{DEFAULT_DATABASE_NAME, start_indexer};
@@ -17,7 +18,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Run a test network on this machine until Ctrl-C
 ///
-/// The state stays in the network directory, and the next start continues from it.
+/// The state stays in the network directory, and the next start continues from it on the same
+/// validator ports. A validator that exits is restarted.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The network directory, which is created if it does not exist
@@ -85,6 +87,23 @@ fn open_or_create(arguments: &Arguments, console: Console) -> Result<LocalNetwor
     Ok(local)
 }
 
+/// Gives `behavior` to those of `validators` that are among the first f of their committee.
+fn set_behavior(
+    local: &mut LocalNetwork,
+    validators: impl IntoIterator<Item = ValidatorId>,
+    behavior: Option<ByzantineBehavior>,
+) -> Result<()> {
+    let command = FaultCommand::SetBehavior(Some(match behavior {
+        None => return Ok(()),
+        Some(ByzantineBehavior::Withhold) => Behavior::Withhold,
+        Some(ByzantineBehavior::Equivocate) => Behavior::Equivocate,
+        Some(ByzantineBehavior::CorruptSnapshot) => Behavior::CorruptSnapshot,
+    }));
+    let faulty_count = local.get_network().committee_size.max_faulty();
+    let mut faulty = validators.into_iter().filter(|id| id.index.index() < faulty_count);
+    faulty.try_for_each(|id| local.send_fault_command(id, &command))
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let terminal = Terminal::open()?;
     let mut local = open_or_create(&arguments, terminal.get_console())?;
@@ -93,16 +112,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if !arguments.no_planner && network.shard_count() > 1 {
         local.start_planner()?;
     }
-    if let Some(behavior) = arguments.byzantine {
-        let command = FaultCommand::SetBehavior(Some(match behavior {
-            ByzantineBehavior::Withhold => Behavior::Withhold,
-            ByzantineBehavior::Equivocate => Behavior::Equivocate,
-            ByzantineBehavior::CorruptSnapshot => Behavior::CorruptSnapshot,
-        }));
-        let mut faulty =
-            network.validators().filter(|id| id.index.index() < network.committee_size.max_faulty());
-        faulty.try_for_each(|id| local.send_fault_command(id, &command))?;
-    }
+    set_behavior(&mut local, network.validators(), arguments.byzantine)?;
     let database = DatabaseLocation::Sqlite(local.directory.get_root().join(DEFAULT_DATABASE_NAME));
     let database = (!arguments.no_indexer).then_some(database);
     // An earlier run may have had no indexer. The index's status lists any gap.
@@ -118,7 +128,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     println!("treasury  {}", network.genesis.fee_account);
     println!("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
     while !terminal.interrupt.is_set() {
-        local.require_running()?;
+        let restarted = local.restart_exited(terminal.get_console())?;
+        set_behavior(&mut local, restarted, arguments.byzantine)?;
         indexer.iter_mut().try_for_each(|indexer| indexer.require_running())?;
         std::thread::sleep(WATCH_INTERVAL);
     }

@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use indexmap::IndexSet;
 use mojave_testbed::{LaunchOptions, Progress, Replay, ReplayedTransfer};
 use mojave_types::Amount;
 use unicode_normalization::UnicodeNormalization;
 
 use super::localnet::ShapeArguments;
-use crate::amount_text::{format_amount, parse_amount};
+use crate::amount_text::{AmountFormat, Rounding, format_amount};
+use crate::csv_input::{Columns, read_rows};
+use crate::escaping::escape_cell;
+use crate::output_file;
 use crate::terminal::Terminal;
-use crate::{csv_input, output_file};
 
 /// Replay the transfers of a CSV file on a new local network and write each account's final balance
 ///
@@ -30,6 +32,9 @@ pub struct Arguments {
     /// The decimal places of the amounts, such as 2 for 12.50
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=18))]
     decimals: u8,
+    /// Round amounts that have more decimal places, instead of refusing them; a point is then always a decimal mark
+    #[arg(long, value_name = "MODE")]
+    round: Option<Rounding>,
     #[command(flatten)]
     shape: ShapeArguments,
 }
@@ -40,15 +45,14 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
     if columns.len() != 3 || IndexSet::<&&str>::from_iter(&columns).len() != 3 {
         bail!("--columns needs three different names, SENDER,RECEIVER,AMOUNT; got {columns:?}");
     }
-    let path = arguments.file.display();
-    let (mut names, mut transfers) = (IndexSet::new(), Vec::new());
-    for row in csv_input::read_columns(&arguments.file, &columns)? {
-        let amount = parse_amount(&row.fields[2], arguments.decimals);
-        let amount = amount.with_context(|| format!("{path}, line {}", row.line))?;
-        let [sender, receiver] = [0, 1].map(|index| names.insert_full(row.fields[index].clone()).0 as u32);
-        transfers.push(ReplayedTransfer { sender, receiver, amount });
-    }
-    ensure!(!transfers.is_empty(), "{path} has no rows below its header");
+    let format = AmountFormat { decimals: arguments.decimals, rounding: arguments.round };
+    let mut names = IndexSet::new();
+    let transfers =
+        read_rows(&arguments.file, Columns { accounts: &columns[..2], amount: columns[2], format }, |row| {
+            let [sender, receiver] =
+                [0, 1].map(|index| names.insert_full(row.accounts[index].to_owned()).0 as u32);
+            Ok(ReplayedTransfer { sender, receiver, amount: row.amount })
+        })?;
     Ok((names, transfers))
 }
 
@@ -62,12 +66,12 @@ fn find_similar_names(names: &IndexSet<String>) -> Option<(&String, &String)> {
 }
 
 fn write_balances(path: &Path, names: &IndexSet<String>, balances: &[Amount], decimals: u8) -> Result<()> {
-    let mut writer = csv::Writer::from_path(path)?;
+    let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["account", "balance"])?;
     for (name, balance) in names.iter().zip(balances) {
-        writer.write_record([name, &format_amount(*balance, decimals)])?;
+        writer.write_record([escape_cell(name), format_amount(*balance, decimals)])?;
     }
-    Ok(writer.flush()?)
+    output_file::write_file(path, &writer.into_inner()?)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -93,8 +97,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let balances = replay.run(LaunchOptions::for_current_executable()?, terminal.get_console())?;
     terminal.clear();
-    write_balances(output_path, &names, &balances, arguments.decimals)
-        .with_context(|| format!("cannot write {}", output_path.display()))?;
+    write_balances(output_path, &names, &balances, arguments.decimals)?;
     println!(
         "Settled {} transfers on {} shards. Each of the {} accounts holds exactly its inflow: {}",
         transfers.len(),

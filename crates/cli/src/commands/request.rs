@@ -34,9 +34,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     if let Some(path) = &arguments.proof {
         let outcome = session.client.prove(key).wait()?;
-        write_proof(path, &outcome, None)?;
         let (text, json) = describe_entry(outcome.entry(), outcome.header())?;
-        return session.options.print(text, json);
+        return write_proof(path, &outcome, None).and(session.options.print(text, json));
     }
     let (status, mut json) = describe_status(found.record.status);
     let mut text = format!("status    {status}\nrequest   {} {}\n", key.account, key.id);

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use mojave_network::{Limits, LinkEmulation};
 use mojave_node::{
-    Behavior, HALT_EXIT_CODE, ProcessOptions, StandardInput, StopReason, Tuning, load_network, run_validator,
+    Behavior, HALT_EXIT_CODE, Marker, ProcessOptions, StandardInput, StopReason, Tuning, load_network,
+    run_validator,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
@@ -136,6 +137,13 @@ pub fn parse_behavior(text: &str) -> Result<Behavior, serde_json::Error> {
 pub fn run(arguments: Arguments) -> Result<()> {
     let settings = arguments.settings;
     settings.initialize_logging();
+    let marker = Marker::for_divergence(&arguments.data_directory);
+    if marker.exists() {
+        exit_if_halted(StopReason::Halted(format!(
+            "{} records an earlier halt; move the data directory away to recover from the other validators",
+            marker.get_path().display()
+        )));
+    }
     let standard_input = match (arguments.supervised, arguments.stop_at_eof) {
         (true, _) => StandardInput::FaultCommands,
         (false, true) => StandardInput::StopAtEnd,
@@ -167,7 +175,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         },
     };
     abort_on_panic();
-    exit_if_halted(run_validator(options)?);
+    let stop_reason = run_validator(options)?;
+    if let StopReason::Halted(reason) = &stop_reason
+        && let Err(error) = marker.create(reason)
+    {
+        tracing::error!(error = format!("{error:#}"), "cannot record the halt");
+    }
+    exit_if_halted(stop_reason);
     Ok(())
 }
 

@@ -12,13 +12,14 @@ use mojave_types::Network;
 use super::names::Names;
 use super::reports;
 use crate::credential::CredentialArguments;
+use crate::escaping::escape_controls;
 
 /// The timeout of a call without `--timeout`, at a round trip of up to 1 s.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The round trip is unknown until the first answer, which takes three of them.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
     /// The directory with genesis.json and the key files in keys/
@@ -68,8 +69,9 @@ impl NetworkArguments {
     /// Prints `json` with `--json`, and `text` without.
     pub fn print(&self, text: impl std::fmt::Display, json: impl serde::Serialize) -> Result<()> {
         let output = if self.json { serde_json::to_string_pretty(&json)? } else { text.to_string() };
-        match writeln!(std::io::stdout(), "{}", output.trim_end()) {
-            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        match writeln!(std::io::stdout(), "{}", escape_controls(output.trim_end())) {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(anyhow::Error::new(error)
+                .context(format!("{}\ncannot write this result to standard output", output.trim_end()))),
             _ => Ok(()),
         }
     }

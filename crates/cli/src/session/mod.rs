@@ -14,4 +14,4 @@ pub use outcome::{describe_entry, describe_status};
 pub use plans::submit_action;
 pub use proof_file::{read_proof, write_proof};
 pub use reports::CommitteeReports;
-pub use signer::{SignerArguments, explain_error, report_outcome};
+pub use signer::{SignerArguments, explain_error};

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow, bail};
-use mojave_client::{ClientError, Outcome};
-use mojave_types::{AccountId, Operation, Refusal, Request, RequestId, RequestKey, Status};
+use anyhow::{Context, Result, anyhow, bail};
+use mojave_client::ClientError;
+use mojave_types::{Operation, Refusal, Request, RequestId, RequestKey, Status};
 
 use super::connection::Session;
 use super::outcome::describe_entry;
@@ -36,8 +36,8 @@ pub fn explain_error(error: &ClientError) -> String {
 }
 
 impl SignerArguments {
-    /// Signs with the key `signer` and waits for the final outcome, which may be a rejection.
-    pub fn submit(&self, session: &Session, signer: &str, operation: Operation) -> Result<Outcome> {
+    /// Signs with the key `signer`, and prints the final outcome. It fails if that is a rejection.
+    pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
         let (account, secret_key) = session.names.load_signer(signer)?;
         self.proof.as_deref().map(require_writable).transpose()?;
         let id = self.id.unwrap_or_else(|| session.client.create_request_id());
@@ -55,25 +55,20 @@ impl SignerArguments {
                 explain_error(&error)
             ),
         })?;
-        self.proof.as_deref().map(|path| write_proof(path, &outcome, Some(request))).transpose()?;
-        Ok(outcome)
+        let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
+        if let Operation::OpenAccount { account, .. } = request.operation {
+            text += &format!("account   {account}\n");
+            json["account"] = serde_json::json!(account);
+        }
+        let proof_result =
+            self.proof.as_deref().map(|path| write_proof(path, &outcome, Some(request))).transpose();
+        session.options.print(text, json)?;
+        proof_result.with_context(|| {
+            format!("the outcome is final, but its proof is not saved; fetch it with `mojave request {account} {id} --proof FILE`")
+        })?;
+        if let Status::Rejected(code) = outcome.status() {
+            bail!("the request was rejected: {code}");
+        }
+        Ok(())
     }
-
-    pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
-        report_outcome(session, &self.submit(session, signer, operation)?, None)
-    }
-}
-
-/// Prints `outcome`, with `account` if that is new, and fails if it is a rejection.
-pub fn report_outcome(session: &Session, outcome: &Outcome, account: Option<AccountId>) -> Result<()> {
-    let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
-    if let Some(account) = account {
-        text += &format!("account   {account}\n");
-        json["account"] = serde_json::json!(account);
-    }
-    session.options.print(text, json)?;
-    if let Status::Rejected(code) = outcome.status() {
-        bail!("the request was rejected: {code}");
-    }
-    Ok(())
 }

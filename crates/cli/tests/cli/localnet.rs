@@ -35,7 +35,7 @@ fn two_networks_run_at_once_and_one_resumes_after_ctrl_c() {
     assert!(children.iter().all(|pid| read_process_state(*pid).is_none()));
 
     let _resumed = Background::start_localnet(directory.path(), &[]);
-    assert_eq!(connect_client(&first_directory).get_account(to).wait().unwrap().unwrap().balance, 7);
+    assert_eq!(client.get_account(to).wait().unwrap().unwrap().balance, 7);
 }
 
 #[test]
@@ -45,4 +45,21 @@ fn a_directory_with_other_files_is_left_alone() {
     expect_failure(directory.path(), &["localnet", "--network", "."], "is not empty");
     expect_failure(directory.path(), &["localnet", "--validators-per-shard", "5"], "must be 3f+1");
     assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn interrupted_first_start_is_resumed_and_a_killed_validator_is_restarted() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_network(shell.0, |_| {});
+    std::fs::remove_file(shell.0.join("mojave-network/genesis.json")).unwrap();
+    shell.write("mojave-network/initializing", "");
+    let mut localnet = Background::start_localnet(shell.0, &["--shards", "1"]);
+    // With two of the four gone, nothing would commit.
+    for pid in &localnet.list_children()[..2] {
+        assert_eq!(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "mojave\n");
+        send_signal(*pid, Signal::KILL);
+        localnet.read_until("restarts in");
+    }
+    shell.run("account open alice");
 }

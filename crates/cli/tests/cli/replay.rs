@@ -7,12 +7,12 @@ const COMMAND: [&str; 6] = ["replay", "in.csv", "--columns", "from,to,amount", "
 #[test]
 fn each_account_ends_with_its_inflow_under_its_own_name() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let rows = "\u{feff}Day;Amount;From;To\r\n1;10,50;Zoë;\"Li, Wei\"\r\n1;3;Li, Wei;007\r\n2;0,25;007;007\r\n2;0;a;b\r\n";
+    let rows = "\u{feff}Day;Amount;From;To\r\n1;10,50;Zoë;\"Li, Wei\"\r\n1;3;Li, Wei;007\r\n2;0,25;007;007\r\n2;2e-2;a;=1+1\r\n";
     std::fs::write(directory.path().join("in.csv"), rows.to_owned() + &"3;1;Zoë;007\r\n".repeat(1500))
         .unwrap();
     expect_success(directory.path(), &[&COMMAND[..], &["--shards", "3", "--decimals", "2"]].concat());
     let balances = std::fs::read_to_string(directory.path().join("out.csv")).unwrap();
-    assert_eq!(balances, "account,balance\nZoë,0.00\n\"Li, Wei\",10.50\n007,1503.25\na,0.00\nb,0.00\n");
+    assert_eq!(balances, "account,balance\nZoë,0.00\n\"Li, Wei\",10.50\n007,1503.25\na,0.00\n'=1+1,0.02\n");
     assert_eq!(directory.path().read_dir().unwrap().count(), 2);
 }
 

@@ -6,6 +6,8 @@ use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use mojave_testbed::{Console, NetworkDirectory, NetworkSpec, Progress};
+use mojave_types::Parameters;
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
@@ -24,6 +26,27 @@ pub fn create_command(directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_mojave"));
     command.args(arguments).current_dir(directory).env("TMPDIR", directory).env_remove("MOJAVE_NETWORK");
     command
+}
+
+struct SilentProgress;
+
+impl Progress for SilentProgress {
+    fn show_stage(&self, _: &str) {}
+    fn show_detail(&self, _: &str) {}
+    fn show_warning(&self, _: &str) {}
+}
+
+/// Writes a network of one shard with other parameters, which `mojave localnet` then starts.
+pub fn create_network(directory: &Path, set_parameters: impl FnOnce(&mut Parameters)) {
+    let mut spec = NetworkSpec::for_loopback("test", 1, 4).unwrap();
+    set_parameters(&mut spec.hosts.parameters);
+    let (derived, _) = spec.derive_network().unwrap();
+    let validators: Vec<_> = derived.network.validators().collect();
+    let console = Console { progress: &SilentProgress, interrupt: &Default::default() };
+    NetworkDirectory::new(&directory.join("mojave-network"))
+        .unwrap()
+        .populate(derived, &validators, console)
+        .unwrap();
 }
 
 fn describe_output(output: &Output) -> String {
@@ -104,8 +127,11 @@ pub struct Background {
 
 impl Background {
     pub fn start(directory: &Path, arguments: &[&str]) -> Self {
+        Self::spawn(&mut create_command(directory, arguments))
+    }
+
+    pub fn spawn(command: &mut Command) -> Self {
         let (reader, writer) = std::io::pipe().unwrap();
-        let mut command = create_command(directory, arguments);
         command.stdin(Stdio::null()).stdout(writer.try_clone().unwrap()).stderr(writer);
         Self { child: command.spawn().unwrap(), output: BufReader::new(reader) }
     }

@@ -109,6 +109,7 @@ fn check_payouts(shell: &Shell) {
     wait_until("a payment has arrived", || shell.get_balance("bob") > 0);
     drop(interrupted);
     // The first line alone must prevent a second payment.
+    std::fs::remove_dir_all(shell.0.join("mojave-network/payouts")).unwrap();
     shell.write("payouts.csv.journal", shell.read("payouts.csv.journal").lines().next().unwrap());
     assert_eq!(shell.run(command)["paid_count"], ROW_COUNT);
     assert_eq!(shell.run(command)["earlier_count"], ROW_COUNT);

@@ -27,7 +27,8 @@ use self::jobs::JobThreads;
 use self::monitor::Monitor;
 use self::protocol::Protocol;
 use self::sockets::{bind_listener, dial_regular_peers, fit_limits_to_descriptors};
-use crate::{Behavior, ValidatorKeys, build_missing_genesis_store};
+use crate::store::open_data_directory;
+use crate::{Behavior, ValidatorKeys};
 
 pub struct ProcessOptions {
     pub network: Arc<Network>,
@@ -84,11 +85,10 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let monitor =
         options.metrics_address.map(|address| Monitor::start(address, id, waker.clone())).transpose()?;
 
-    build_missing_genesis_store(&network, id.shard, &options.genesis_store)?;
     let (inputs, input_receiver) = InputSender::new(waker.clone());
-    let on_durable = Box::new(move || waker.wake());
+    let on_durable = move || waker.wake();
     let mut disk =
-        mojave_storage::open(&options.data_directory, &options.genesis_store, network.id, id, on_durable)?;
+        open_data_directory(&network, id, &options.data_directory, &options.genesis_store, on_durable)?;
     disk.log.preallocate(options.preallocated_log_bytes)?;
     let condition = disk.condition;
     let storage =

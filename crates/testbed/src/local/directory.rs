@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use mojave_client::KeyFile;
+use mojave_node::Marker;
 use mojave_node::deployment::{HostDirectory, TestNetwork};
 use mojave_types::{Network, ShardId, ValidatorId, WALLET_ROW_BYTES};
 use rayon::prelude::*;
@@ -75,17 +76,23 @@ impl NetworkDirectory {
     }
 
     /// Writes the role keys, and the key and the initial state of each of `validators`. Genesis is written last,
-    /// so a directory that has it is complete.
+    /// so a directory that has it is complete. It replaces the files of an interrupted call.
     pub fn populate(&self, derived: TestNetwork, validators: &[ValidatorId], console: Console) -> Result<()> {
         let network = &Arc::new(derived.network);
         let root = self.get_root().display();
         fs::create_dir_all(self.get_root()).with_context(|| format!("cannot create {root}"))?;
+        let (_lock, marker) = (self.lock()?, Marker::for_initialization(self.get_root()));
+        let is_interrupted = marker.exists() && !self.paths.get_genesis_path().exists();
         ensure!(
-            fs::read_dir(self.get_root())?.next().is_none(),
+            is_interrupted || fs::read_dir(self.get_root())?.next().is_none(),
             "{root} is not empty; delete it or choose another"
         );
-        for name in ["keys", "logs", "genesis-stores"] {
-            fs::create_dir(self.get_root().join(name))?;
+        marker.create("the network in this directory is not complete")?;
+        for path in ["keys", "logs", "genesis-stores", "validators"].map(|name| self.get_root().join(name)) {
+            if path.exists() {
+                fs::remove_dir_all(&path)?;
+            }
+            fs::create_dir(path)?;
         }
         for (role, account, secret_key) in derived.role_keys {
             KeyFile { account, secret_key }.save(self.get_role_key_path(role))?;
@@ -101,7 +108,16 @@ impl NetworkDirectory {
                 &genesis_store,
             )
         })?;
-        mojave_node::save_genesis(self.paths.get_genesis_path(), &network.genesis)
+        mojave_node::save_genesis(self.paths.get_genesis_path(), &network.genesis)?;
+        marker.remove()
+    }
+
+    /// Keeps other launchers out until the result is dropped.
+    pub(super) fn lock(&self) -> Result<fs::File> {
+        let root = self.get_root().display();
+        let lock = fs::File::open(self.get_root()).with_context(|| format!("cannot open {root}"))?;
+        ensure!(lock.try_lock().is_ok(), "the network in {root} is already running");
+        Ok(lock)
     }
 
     fn build_genesis_stores(

@@ -9,8 +9,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use mojave_node::raise_file_limit;
 use mojave_types::ShardId;
-use rustix::process::{Resource, Rlimit};
 use rustix::thread::CpuSet;
 
 /// Lower ports are often taken by services that start later.
@@ -51,11 +51,12 @@ pub fn reserve_ports(count: usize) -> Result<Vec<PortReservation>> {
     Ok(ports)
 }
 
-/// Raises the soft limit on open files to the hard limit, for this process and its children.
-pub fn raise_file_limit() {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    // On failure the old limit stays, and is enough for a small network.
-    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+/// Reserves the port of each of `addresses` if that is on 127.0.0.1 and free, and otherwise another one.
+pub fn renew_ports(addresses: &[&str]) -> Result<Vec<PortReservation>> {
+    let renew_port = |address: &&str| reserve_port(address.strip_prefix("127.0.0.1:")?.parse().ok()?);
+    let renewed: Vec<_> = addresses.iter().map(renew_port).collect();
+    let mut others = reserve_ports(renewed.iter().filter(|port| port.is_none()).count())?;
+    Ok(renewed.into_iter().filter_map(|port| port.or_else(|| others.pop())).collect())
 }
 
 pub fn get_memory_bytes() -> u64 {

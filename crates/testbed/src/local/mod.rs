@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
 use mojave_network::LinkEmulation;
-use mojave_node::FaultCommand;
+use mojave_node::{FaultCommand, create_own_command};
 use mojave_types::{Genesis, Network, ValidatorId, ValidatorSet};
 use rustix::process::Signal;
 
@@ -23,7 +24,7 @@ pub use self::directory::NetworkDirectory;
 pub use self::genesis::NetworkSpec;
 use self::host::{CpuPlan, PortReservation, ProcessUsage};
 use self::process::Process;
-pub use self::process::bind_lifetime_to_launcher;
+use self::process::Restart;
 use crate::Console;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
@@ -62,6 +63,7 @@ impl LaunchOptions {
 struct ValidatorSlot {
     has_started: bool,
     process: Option<Process>,
+    restart: Restart,
     /// The usage of the validator's earlier processes.
     past_usage: ProcessUsage,
 }
@@ -71,6 +73,8 @@ pub struct LocalNetwork {
     validators: BTreeMap<ValidatorId, ValidatorSlot>,
     planner: Option<Process>,
     network: Arc<Network>,
+    runs_own_executable: bool,
+    planner_restart: Restart,
     options: LaunchOptions,
     cpus: CpuPlan,
     _ports: Vec<PortReservation>,
@@ -92,18 +96,17 @@ impl LocalNetwork {
         Self::open(directory, options, console)
     }
 
-    /// Takes over the network in `directory`, and gives its validators free ports. It starts no process.
+    /// Takes over the network in `directory`, and keeps its ports if they are free. It starts no process.
     pub fn open(directory: NetworkDirectory, options: LaunchOptions, console: Console) -> Result<Self> {
         host::raise_file_limit();
         let root = directory.get_root();
-        let lock = File::open(root).with_context(|| format!("cannot open {}", root.display()))?;
-        ensure!(lock.try_lock().is_ok(), "the network in {} is already running", root.display());
+        let lock = directory.lock()?;
         let mut genesis: Genesis =
             mojave_node::load_network(directory.paths.get_genesis_path())?.genesis.clone();
         ensure!(genesis.is_test_network, "{} does not hold a test network", root.display());
         let infos: Vec<_> =
             genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators).collect();
-        let ports = host::reserve_ports(infos.len())?;
+        let ports = host::renew_ports(&infos.iter().map(|info| info.address.as_str()).collect::<Vec<_>>())?;
         for (info, reservation) in infos.into_iter().zip(&ports) {
             info.address = format!("127.0.0.1:{}", reservation.port);
         }
@@ -125,6 +128,8 @@ impl LocalNetwork {
         Ok(Self {
             validators: network.validators().map(|id| (id, ValidatorSlot::default())).collect(),
             planner: None,
+            runs_own_executable: std::env::current_exe().is_ok_and(|path| path == options.executable),
+            planner_restart: Restart::default(),
             network,
             options,
             cpus,
@@ -177,8 +182,13 @@ impl LocalNetwork {
 
     fn start_process(&self, name: String, arguments: &[OsString], cpus: &[usize]) -> Result<Process> {
         let log_path = self.directory.get_log_path(&name);
+        let command = if self.runs_own_executable {
+            create_own_command()?
+        } else {
+            Command::new(&self.options.executable)
+        };
         host::pin_thread(cpus)?;
-        let process = Process::start(name, &self.options.executable, arguments, log_path);
+        let process = Process::start(name, command, arguments, log_path);
         host::pin_thread(self.cpus.get_all_cpus())?;
         process
     }
@@ -300,6 +310,19 @@ impl LocalNetwork {
     /// Fails with the end of its log if a process has exited by itself.
     pub fn require_running(&mut self) -> Result<()> {
         self.list_processes().try_for_each(Process::require_running)
+    }
+
+    /// Restarts the processes that have exited, with a backoff. Returns the validators that it started.
+    pub fn restart_exited(&mut self, console: Console) -> Result<Vec<ValidatorId>> {
+        let mut due = Vec::new();
+        for (id, slot) in &mut self.validators {
+            due.extend(slot.restart.poll(&mut slot.process, console.progress)?.then_some(*id));
+        }
+        due.iter().try_for_each(|id| self.start_validator(*id))?;
+        if self.planner_restart.poll(&mut self.planner, console.progress)? {
+            self.start_planner()?;
+        }
+        Ok(due)
     }
 
     /// Kills every process and waits for it. The files stay.

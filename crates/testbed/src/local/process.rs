@@ -7,50 +7,40 @@ use std::marker::PhantomData;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use mojave_node::{RestartBackoff, SUPERVISED_VARIABLE};
 use rustix::process::{Pid, Signal};
 
 use super::host::{self, ProcessUsage};
+use crate::console::Progress;
 
-/// Set in the environment of every child.
-const SUPERVISED_VARIABLE: &str = "MOJAVE_SUPERVISED";
 const LOG_TAIL_BYTES: u64 = 16 << 10;
 const LOG_TAIL_LINE_COUNT: usize = 20;
-/// The load generator stands for clients on other machines, so it must not queue for a CPU behind 160 validators.
-const CHILD_NICE_INCREMENT: i32 = 13;
-
-/// In a child of the launcher, asks the kernel for SIGKILL when the launcher dies, and yields the CPU to the
-/// launcher. Call it in `main`, before any thread starts.
-///
-/// Children also exit when their standard input closes, but a paused one cannot see that. Doing this in the child
-/// instead of a `pre_exec` hook lets the launcher use `vfork`, which does not copy the page tables of its history.
-pub fn bind_lifetime_to_launcher() {
-    if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
-        // The call fails only for an invalid signal number.
-        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
-        // Raising the own nice value needs no privilege.
-        let _ = rustix::process::nice(CHILD_NICE_INCREMENT);
-    }
-}
-
 pub struct Process {
     name: String,
     child: Child,
     log_path: PathBuf,
+    started_at: Instant,
     /// The kernel sends the parent-death signal when the starting thread ends, so the handle stays on that thread.
     _thread_bound: PhantomData<*const ()>,
 }
 
 impl Process {
-    /// Starts `executable` in a process group of its own, so that Ctrl-C reaches the launcher only.
-    pub fn start(name: String, executable: &Path, arguments: &[OsString], log_path: PathBuf) -> Result<Self> {
+    /// Starts `command` in a process group of its own, so that Ctrl-C reaches the launcher only.
+    pub fn start(
+        name: String,
+        mut command: Command,
+        arguments: &[OsString],
+        log_path: PathBuf,
+    ) -> Result<Self> {
         let log = File::options()
             .create(true)
             .append(true)
             .open(&log_path)
             .with_context(|| format!("cannot open {}", log_path.display()))?;
-        let child = Command::new(executable)
+        let child = command
             .args(arguments)
             .env(SUPERVISED_VARIABLE, "1")
             .env("NO_COLOR", "1")
@@ -59,8 +49,8 @@ impl Process {
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()
-            .with_context(|| format!("cannot start {name} from {}", executable.display()))?;
-        Ok(Self { name, child, log_path, _thread_bound: PhantomData })
+            .with_context(|| format!("cannot start {name}"))?;
+        Ok(Self { name, child, log_path, started_at: Instant::now(), _thread_bound: PhantomData })
     }
 
     pub fn read_usage(&self) -> ProcessUsage {
@@ -103,6 +93,29 @@ impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
         let _ = self.child.wait();
+    }
+}
+
+/// When to replace a process that has exited by itself.
+#[derive(Default)]
+pub struct Restart {
+    backoff: RestartBackoff,
+    due_at: Option<Instant>,
+}
+
+impl Restart {
+    /// Reports and removes `process` if it has exited. Returns whether its replacement is due.
+    pub fn poll(&mut self, process: &mut Option<Process>, progress: &dyn Progress) -> Result<bool> {
+        if let Some(Process { name, child, log_path, started_at, .. }) = process
+            && let Some(status) = child.try_wait()?
+        {
+            let delay = self.backoff.record_exit(status, started_at.elapsed());
+            let action = delay.map_or("has halted".to_owned(), |delay| format!("restarts in {delay:?}"));
+            progress
+                .show_warning(&format!("{name} exited ({status}) and {action}; see {}", log_path.display()));
+            (self.due_at, *process) = (delay.map(|delay| Instant::now() + delay), None);
+        }
+        Ok(self.due_at.take_if(|due_at| *due_at <= Instant::now()).is_some())
     }
 }
 

@@ -1,178 +1,183 @@
-//! The file beside a payout file that makes its payments repeatable.
+//! The journal files of a batch of payouts.
 //!
-//! The batch id and each row's payment key are durable before anything is sent, and they determine every request
-//! id. The ledger executes an id at most once, so losing a `Paid` line costs only time.
+//! A journal has two equal copies. `FILE.journal` says which batch a payout file belongs to, and can move to another
+//! machine with it. The copy in the payer's journal directory identifies the batch under any other file name.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{Read, Write};
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use mojave_crypto::Digest;
-use mojave_types::{AccountId, Amount, RequestId, hash_value};
-use serde::{Deserialize, Serialize};
+use mojave_types::{AccountId, RequestId};
 
-/// The format of a payout journal.
-const JOURNAL_VERSION: u16 = 1;
+use super::batch::{Batch, Line};
+use crate::output_file::write_file;
 
-/// Identifies a payment by its recipient and a number. It leaves out the amount and the line, so that editing or
-/// sorting the file does not pay a recipient again.
-pub type PaymentKey = (AccountId, u32);
+const EXTENSION: &str = "journal";
 
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Line {
-    Batch { format_version: u16, network: Digest, sender: AccountId, id: RequestId },
-    Run,
-    Planned { to: AccountId, occurrence: u32, amount: Amount },
-    Paid { to: AccountId, occurrence: u32, amount: Amount },
+/// A journal as it was read.
+pub struct StoredBatch {
+    pub batch: Batch,
+    pub modified_at: SystemTime,
+    text: String,
+}
+
+impl StoredBatch {
+    pub fn new(batch: Batch) -> Result<Self> {
+        let text = encode_lines(&[Line::Batch(batch.header.clone())])?;
+        Ok(Self { batch, modified_at: SystemTime::now(), text })
+    }
+
+    /// Returns `None` for a missing or empty file.
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let read = || match fs::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => anyhow::Ok(None),
+            Err(error) => Err(error.into()),
+            Ok(text) if text.is_empty() => Ok(None),
+            Ok(text) => Ok(Some(Self {
+                batch: Batch::parse(&text)?,
+                modified_at: path.metadata()?.modified()?,
+                text,
+            })),
+        };
+        read().with_context(|| format!("cannot use {}", path.display()))
+    }
+}
+
+fn encode_lines(lines: &[Line]) -> Result<String> {
+    lines.iter().map(|line| Ok(serde_json::to_string(line)? + "\n")).collect()
+}
+
+/// Returns `FILE.journal` for the target of a symbolic link, unless the link has a journal itself. A pipe has none.
+fn find_adjacent_path(payout_path: &Path) -> Option<PathBuf> {
+    let target = payout_path.canonicalize().ok().filter(|target| target.is_file())?;
+    let own_path = payout_path.with_added_extension(EXTENSION);
+    Some(if own_path.exists() { own_path } else { target.with_added_extension(EXTENSION) })
+}
+
+/// The journals of all batches of one payer.
+pub struct JournalDirectory {
+    path: PathBuf,
+    pub network: Digest,
+    pub sender: AccountId,
+}
+
+impl JournalDirectory {
+    pub fn new(root: &Path, network: Digest, sender: AccountId) -> Self {
+        Self { path: root.join(sender.to_string()), network, sender }
+    }
+
+    fn get_journal_path(&self, batch_id: RequestId) -> PathBuf {
+        self.path.join(format!("{batch_id}.{EXTENSION}"))
+    }
+
+    /// Creates the directory, and waits until no other run of this payer holds its lock.
+    pub fn lock(&self) -> Result<File> {
+        let lock = || {
+            fs::create_dir_all(&self.path)?;
+            for parent in std::path::absolute(&self.path)?.ancestors().skip(1).take(2) {
+                File::open(parent)?.sync_all()?;
+            }
+            let directory = File::open(&self.path)?;
+            if directory.try_lock().is_err() {
+                eprintln!("waiting for another payout of account {} to end", self.sender);
+                directory.lock()?;
+            }
+            io::Result::Ok(directory)
+        };
+        lock().with_context(|| format!("cannot write to {}; see --journal-directory", self.path.display()))
+    }
+
+    pub fn list_batches(&self) -> Result<impl Iterator<Item = Result<StoredBatch>>> {
+        let entries = match fs::read_dir(&self.path).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries.with_context(|| format!("cannot list {}", self.path.display()))?,
+        };
+        let paths = entries.into_iter().map(|entry| entry.path());
+        Ok(paths
+            .filter(|path| path.extension().is_some_and(|extension| extension == EXTENSION))
+            .filter_map(|path| StoredBatch::read(&path).transpose())
+            .filter(|stored| {
+                !stored.as_ref().is_ok_and(|stored| stored.batch.header.network != self.network)
+            }))
+    }
+
+    /// Returns the batch that `FILE.journal` names, from the longer of its two copies.
+    pub fn read_adjacent(&self, payout_path: &Path) -> Result<Option<StoredBatch>> {
+        let Some(path) = find_adjacent_path(payout_path) else { return Ok(None) };
+        let Some(adjacent) = StoredBatch::read(&path)? else { return Ok(None) };
+        let (header, path) = (&adjacent.batch.header, path.display());
+        ensure!(
+            header.network == self.network,
+            "{path} is for another network; delete it to pay the file on this one"
+        );
+        ensure!(
+            header.sender == self.sender,
+            "{path} is for the payer {}, but --from is {}",
+            header.sender,
+            self.sender
+        );
+        let copy_path = self.get_journal_path(header.id);
+        match StoredBatch::read(&copy_path)? {
+            Some(copy) if copy.text.starts_with(&adjacent.text) => Ok(Some(copy)),
+            Some(copy) if !adjacent.text.starts_with(&copy.text) => Err(anyhow!(
+                "{path} and {} record different runs of one batch; compare them with the payer's statement, and \
+                 delete the wrong one",
+                copy_path.display()
+            )),
+            _ => Ok(Some(adjacent)),
+        }
+    }
+
+    /// Makes `stored` the batch of `payout_path`. The caller holds the lock.
+    pub fn open_journal(&self, payout_path: &Path, stored: StoredBatch) -> Result<Journal> {
+        let StoredBatch { batch, mut text, .. } = stored;
+        if let Some(replaced) =
+            self.read_adjacent(payout_path)?.filter(|old| old.batch.header.id != batch.header.id)
+        {
+            write_file(&self.get_journal_path(replaced.batch.header.id), replaced.text.as_bytes())?;
+        }
+        if !text.ends_with('\n') {
+            text.push('\n');
+        }
+        let open_copy = |path: PathBuf| {
+            write_file(&path, text.as_bytes())?;
+            Ok((File::options().append(true).open(&path)?, path))
+        };
+        let paths =
+            [self.get_journal_path(batch.header.id)].into_iter().chain(find_adjacent_path(payout_path));
+        Ok(Journal {
+            copies: paths.map(open_copy).collect::<Result<_>>()?,
+            batch,
+            unwritten_lines: Vec::new(),
+        })
+    }
 }
 
 pub struct Journal {
-    path: PathBuf,
-    /// The runs so far, this one included.
-    pub run_count: u32,
-    /// What earlier runs are known to have paid.
-    pub paid: BTreeMap<PaymentKey, Amount>,
-    /// The amounts that rows had when they last got each key.
-    planned: BTreeMap<PaymentKey, Amount>,
-    batch_id: RequestId,
-    file: File,
-}
-
-pub fn get_journal_path(payout_path: &Path) -> PathBuf {
-    let mut path = payout_path.as_os_str().to_owned();
-    path.push(".journal");
-    path.into()
+    batch: Batch,
+    copies: Vec<(File, PathBuf)>,
+    unwritten_lines: Vec<Line>,
 }
 
 impl Journal {
-    /// Opens and locks the journal, and records a run. A new journal takes `new_batch_id`.
-    pub fn open(path: PathBuf, network: Digest, sender: AccountId, new_batch_id: RequestId) -> Result<Self> {
-        let mut file = File::options().read(true).append(true).create(true).open(&path)?;
-        file.try_lock().map_err(|error| anyhow!("another run holds it: {error}"))?;
-        let mut text = String::new();
-        file.read_to_string(&mut text)?;
-        let mut journal = Self {
-            path,
-            run_count: 1,
-            paid: BTreeMap::new(),
-            planned: BTreeMap::new(),
-            batch_id: new_batch_id,
-            file,
-        };
-        if let Some(first_line) = text.lines().next() {
-            journal.read_batch(first_line, network, sender)?;
-            if !text.ends_with('\n') {
-                writeln!(journal.file)?;
-            }
-        } else {
-            journal.append(&Line::Batch {
-                format_version: JOURNAL_VERSION,
-                network,
-                sender,
-                id: new_batch_id,
-            })?;
-        }
-        // An interrupted write leaves a line that does not parse.
-        for line in text.lines().filter_map(|line| serde_json::from_str(line).ok()) {
-            match line {
-                Line::Batch { .. } => {}
-                Line::Run => journal.run_count += 1,
-                Line::Planned { to, occurrence, amount } => {
-                    _ = journal.planned.insert((to, occurrence), amount)
-                }
-                Line::Paid { to, occurrence, amount } => _ = journal.paid.insert((to, occurrence), amount),
-            }
-        }
-        journal.append(&Line::Run)?;
-        journal.file.sync_all()?;
-        File::open(std::path::absolute(&journal.path)?.parent().context("it has no directory")?)?
-            .sync_all()?;
-        Ok(journal)
+    pub fn get_batch(&self) -> &Batch {
+        &self.batch
     }
 
-    fn read_batch(&mut self, line: &str, expected_network: Digest, expected_sender: AccountId) -> Result<()> {
-        let Ok(Line::Batch { format_version: JOURNAL_VERSION, network, sender, id }) =
-            serde_json::from_str(line)
-        else {
-            bail!("its first line is not a batch of format version {JOURNAL_VERSION}");
-        };
-        ensure!(
-            network == expected_network,
-            "it is for another network; delete it to pay the file on this one"
-        );
-        ensure!(sender == expected_sender, "it is for the payer {sender}, but --from is {expected_sender}");
-        self.batch_id = id;
-        Ok(())
+    /// The line is durable after the next [`Self::sync`].
+    pub fn append(&mut self, line: Line) {
+        self.batch.apply_line(&line);
+        self.unwritten_lines.push(line);
     }
 
-    fn append(&mut self, line: &Line) -> Result<()> {
-        Ok(self.file.write_all((serde_json::to_string(line)? + "\n").as_bytes())?)
-    }
-
-    /// Durably gives each row a key: that of an earlier row with its recipient and amount, or else the
-    /// recipient's lowest free one. A row whose amount was edited thus takes the key of its old version.
-    pub fn assign_keys(&mut self, rows: &[(AccountId, Amount)]) -> Result<Vec<PaymentKey>> {
-        let mut unmatched: BTreeMap<(AccountId, Amount), Vec<PaymentKey>> = BTreeMap::new();
-        for (key, amount) in self.planned.iter().rev() {
-            unmatched.entry((key.0, *self.paid.get(key).unwrap_or(amount))).or_default().push(*key);
-        }
-        let matches: Vec<_> = rows.iter().map(|row| unmatched.get_mut(row)?.pop()).collect();
-        let matched_keys: BTreeSet<PaymentKey> = matches.iter().flatten().copied().collect();
-
-        let (mut keys, mut lines, mut next_occurrences) = (Vec::new(), String::new(), BTreeMap::new());
-        for (&(to, amount), matched) in rows.iter().zip(matches) {
-            if let Some(key) = matched {
-                keys.push(key);
-                continue;
-            }
-            let mut occurrence = next_occurrences.get(&to).copied().unwrap_or(0);
-            while matched_keys.contains(&(to, occurrence)) {
-                occurrence += 1;
-            }
-            next_occurrences.insert(to, occurrence + 1);
-            keys.push((to, occurrence));
-            lines += &(serde_json::to_string(&Line::Planned { to, occurrence, amount })? + "\n");
-        }
-        self.file.write_all(lines.as_bytes())?;
-        self.file.sync_all()?;
-        Ok(keys)
-    }
-
-    /// Returns the id of one attempt at a payment. The next attempt may follow only a certified rejection.
-    pub fn derive_request_id(&self, payment: PaymentKey, attempt: u32) -> RequestId {
-        let digest = hash_value("mojave/payout:", &(self.batch_id, payment, attempt));
-        RequestId::new(
-            self.batch_id.timestamp_ms(),
-            u128::from_be_bytes(std::array::from_fn(|index| digest.0[index])),
-        )
-    }
-
-    pub fn record_payment(&mut self, (to, occurrence): PaymentKey, amount: Amount) -> Result<()> {
-        self.append(&Line::Paid { to, occurrence, amount })
-            .with_context(|| format!("cannot write {}", self.path.display()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rows_keep_their_keys_when_the_file_is_sorted_extended_or_edited() {
-        let directory = tempfile::tempdir().unwrap();
-        let recipient = AccountId([1; 16]);
-        let assign_occurrences = |amounts: &[Amount]| {
-            let path = directory.path().join("journal");
-            let mut journal =
-                Journal::open(path, Digest::default(), recipient, RequestId::default()).unwrap();
-            let rows: Vec<_> = amounts.iter().map(|amount| (recipient, *amount)).collect();
-            journal.assign_keys(&rows).unwrap().into_iter().map(|key| key.1).collect::<Vec<_>>()
-        };
-        assert_eq!(assign_occurrences(&[10, 20, 10]), [0, 1, 2]);
-        assert_eq!(assign_occurrences(&[5, 20, 10, 10]), [3, 1, 0, 2]);
-        assert_eq!(assign_occurrences(&[5, 21, 10, 10]), [3, 1, 0, 2]);
+    pub fn sync(&mut self) -> Result<()> {
+        let text = encode_lines(&std::mem::take(&mut self.unwritten_lines))?;
+        self.copies.iter_mut().try_for_each(|(file, path)| {
+            let result = file.write_all(text.as_bytes()).and_then(|()| file.sync_data());
+            result.with_context(|| format!("cannot write {}", path.display()))
+        })
     }
 }

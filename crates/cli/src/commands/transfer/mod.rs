@@ -1,14 +1,23 @@
 //! `mojave transfer`.
 
+mod batch;
+mod identity;
 mod journal;
+mod payout_file;
 mod payouts;
+mod report;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
-use mojave_types::Operation;
+use anyhow::{Context, Result, bail, ensure};
+use batch::Batch;
+use identity::identify_batch;
+use journal::JournalDirectory;
+use mojave_types::{Operation, RequestId};
+use payout_file::{Payout, read_payouts};
+use report::Summary;
 
-use crate::amount_text::parse_amount;
+use crate::amount_text::AmountFormat;
 use crate::session::{NetworkArguments, SignerArguments};
 
 /// Pay one account, or every row of a CSV file
@@ -32,7 +41,13 @@ pub struct Arguments {
     /// The file's columns for the recipient and the amount
     #[arg(long, value_name = "TO,AMOUNT", default_value = "to,amount", conflicts_with = "to")]
     columns: String,
-    /// Print the file's payments and send nothing
+    /// The batch that the file belongs to. A batch pays each row once, whatever the file is called [default: that of FILE.journal, or a new one]
+    #[arg(long, value_name = "NAME", conflicts_with = "to", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    batch: Option<String>,
+    /// Where the journals of all batches are kept [default: payouts/ in the network directory]
+    #[arg(long, value_name = "DIR", env = "MOJAVE_JOURNAL_DIRECTORY")]
+    journal_directory: Option<PathBuf>,
+    /// Print what a run would pay and skip, and send nothing
     #[arg(long, conflicts_with = "to")]
     preview: bool,
     #[command(flatten)]
@@ -41,18 +56,69 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
+fn locate_journals(arguments: &Arguments) -> Result<JournalDirectory> {
+    let root = arguments
+        .journal_directory
+        .clone()
+        .unwrap_or_else(|| arguments.network.get_directory().join("payouts"));
+    let network_id = arguments.network.load_network()?.id;
+    Ok(JournalDirectory::new(
+        &root,
+        network_id,
+        arguments.network.get_names().resolve_account(&arguments.from)?,
+    ))
+}
+
+fn preview_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Result<()> {
+    let batch = match locate_journals(arguments) {
+        Ok(journals) => {
+            identify_batch(&journals, (path, payouts), arguments.batch.as_deref(), RequestId::default())?
+                .batch
+        }
+        Err(error) => {
+            eprintln!("warning: the preview ignores earlier runs: {error:#}");
+            Batch::new(Default::default(), Default::default(), RequestId::default(), None)
+        }
+    };
+    report::print_preview(&batch, payouts, &arguments.network)
+}
+
+fn pay_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Result<()> {
+    let session = arguments.network.clone().connect()?;
+    let (client, (sender, secret_key)) = (&session.client, session.names.load_signer(&arguments.from)?);
+    let journals = locate_journals(arguments)?;
+    let _lock = journals.lock()?;
+    let stored =
+        identify_batch(&journals, (path, payouts), arguments.batch.as_deref(), client.create_request_id())?;
+    if stored.batch.payments.is_empty() {
+        let account =
+            client.get_account(sender).wait()?.with_context(|| format!("account {sender} does not exist"))?;
+        let (total, balance) =
+            (payouts.iter().map(|payout| u128::from(payout.amount)).sum::<u128>(), account.balance);
+        ensure!(
+            total <= balance.into(),
+            "the file pays {total}, but the balance is {balance}; nothing was paid"
+        );
+    }
+    let mut summary = Summary { batch_name: stored.batch.get_name(), ..Summary::default() };
+    let journal = journals.open_journal(path, stored)?;
+    let journal_result = payouts::send_payments(client, &secret_key, journal, payouts, &mut summary);
+    journal_result.and(summary.print(payouts.len(), &session.options))
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
-    let names = arguments.network.get_names();
+    let (names, format) = (arguments.network.get_names(), AmountFormat::exact(arguments.decimals));
     match (&arguments.file, &arguments.to, &arguments.amount) {
         (Some(path), ..) => {
-            let payouts = payouts::read_payouts(path, &arguments.columns, arguments.decimals, &names)?;
+            let payouts = read_payouts(path, &arguments.columns, format, &names)?;
             if arguments.preview {
-                return payouts::print_preview(&payouts, &arguments.network);
+                preview_batch(&arguments, path, &payouts)
+            } else {
+                pay_batch(&arguments, path, &payouts)
             }
-            payouts::pay_all(&arguments.network.connect()?, &arguments.from, path, &payouts)
         }
         (None, Some(to), Some(amount)) => {
-            let amount = parse_amount(amount, arguments.decimals)?;
+            let amount = format.parse(amount)?;
             let session = arguments.network.connect()?;
             let operation = Operation::Transfer { to: names.resolve_account(to)?, amount };
             arguments.signer.execute(&session, &arguments.from, operation)

@@ -1,186 +1,156 @@
-//! Pays the rows of a CSV file, each at most once.
+//! Pays the rows of a batch, each at most once.
 
 use std::collections::VecDeque;
-use std::fmt::Write;
-use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::Result;
 use indicatif::ProgressBar;
-use mojave_client::ClientError;
+use mojave_client::{Client, ClientError, Outcome, Pending};
 use mojave_crypto::SecretKey;
-use mojave_types::{AccountId, Amount, Operation, Request, RequestKey, Status};
-use serde_json::json;
+use mojave_types::{Operation, Refusal, Request, RequestId, RequestKey, Status};
 
-use super::journal::{Journal, PaymentKey, get_journal_path};
-use crate::amount_text::parse_amount;
-use crate::csv_input::read_columns;
-use crate::session::{Names, NetworkArguments, Session, explain_error};
+use super::batch::{Line, PaymentKey};
+use super::journal::Journal;
+use super::payout_file::Payout;
+use super::report::{RowAction, Summary};
+use crate::session::explain_error;
 
-const MAX_PAYMENTS_IN_FLIGHT: usize = 4096;
-/// The text output lists this many rows that were not paid. The JSON output lists all.
-const MAX_LISTED_FAILURES: usize = 20;
+/// This many payments share one sync of the journal.
+const GROUP_SIZE: usize = 1024;
+const MAX_PAYMENTS_IN_FLIGHT: usize = 4 * GROUP_SIZE;
 
-pub struct Payout {
-    line: u64,
-    to: AccountId,
-    amount: Amount,
+/// A request whose id is in the journal.
+struct PlannedPayment<'a> {
+    payout: &'a Payout,
+    key: PaymentKey,
+    id: RequestId,
+    /// Whether an earlier run may have sent it.
+    is_resend: bool,
 }
 
-#[derive(Default)]
-struct Summary {
-    paid_count: usize,
-    paid_amount: u128,
-    earlier_count: usize,
-    /// The line and the reason of each row that is not known to be paid.
-    failures: Vec<(u64, String)>,
+struct Payer<'a> {
+    client: &'a Client,
+    secret_key: &'a SecretKey,
+    journal: Journal,
+    summary: &'a mut Summary,
+    /// The first run gives all ids the time of the batch, so that they follow from the journal's first line.
+    is_first_run: bool,
+    unsent: VecDeque<(&'a Payout, PaymentKey)>,
+    in_flight: VecDeque<(PlannedPayment<'a>, Pending<Outcome>)>,
 }
 
-/// Checks the whole file before anything is paid.
-pub fn read_payouts(path: &Path, columns: &str, decimals: u8, names: &Names) -> Result<Vec<Payout>> {
-    let columns: Vec<&str> = columns.split(',').collect();
-    ensure!(columns.len() == 2, "--columns must name 2 columns, got {columns:?}");
-    let mut payouts = Vec::new();
-    for row in read_columns(path, &columns)? {
-        let describe_line = || format!("cannot use {}: line {}", path.display(), row.line);
-        let to = names.resolve_account(&row.fields[0]).with_context(describe_line)?;
-        let amount = parse_amount(&row.fields[1], decimals).with_context(describe_line)?;
-        payouts.push(Payout { line: row.line, to, amount });
-    }
-    ensure!(!payouts.is_empty(), "{} has no rows below its header", path.display());
-    Ok(payouts)
-}
-
-fn sum_amounts(payouts: &[Payout]) -> u128 {
-    payouts.iter().map(|payout| u128::from(payout.amount)).sum()
-}
-
-pub fn print_preview(payouts: &[Payout], options: &NetworkArguments) -> Result<()> {
-    let mut text = String::new();
-    for payout in payouts {
-        writeln!(text, "{} {:>20}", payout.to, payout.amount)?;
-    }
-    writeln!(text, "{} payments, {} minor units in total", payouts.len(), sum_amounts(payouts))?;
-    let to_json = |payout: &Payout| json!({ "line": payout.line, "to": payout.to, "amount": payout.amount.to_string() });
-    options.print(text, payouts.iter().map(to_json).collect::<Vec<_>>())
-}
-
-pub fn pay_all(session: &Session, signer: &str, path: &Path, payouts: &[Payout]) -> Result<()> {
-    let (sender, secret_key) = session.names.load_signer(signer)?;
-    let client = &session.client;
-    let journal_path = get_journal_path(path);
-    if journal_path.exists() {
-        eprintln!("continuing from {}; delete it only to pay the whole file anew", journal_path.display());
-    } else {
-        let account =
-            client.get_account(sender).wait()?.with_context(|| format!("account {sender} does not exist"))?;
-        let (total, balance) = (sum_amounts(payouts), account.balance);
-        ensure!(
-            total <= balance.into(),
-            "the file pays {total}, but the balance is {balance}; nothing was paid"
-        );
-    }
-    let mut journal =
-        Journal::open(journal_path.clone(), client.network().id, sender, client.create_request_id())
-            .with_context(|| format!("cannot use {}", journal_path.display()))?;
-    let summary = send_payments(session, (sender, &secret_key), &mut journal, payouts)?;
-    print_summary(summary, payouts.len(), &session.options)
-}
-
-fn send_payments(
-    session: &Session,
-    (sender, secret_key): (AccountId, &SecretKey),
-    journal: &mut Journal,
+/// Fails only if the journal cannot be written. `summary` is valid even then.
+pub fn send_payments(
+    client: &Client,
+    secret_key: &SecretKey,
+    journal: Journal,
     payouts: &[Payout],
-) -> Result<Summary> {
-    let submit = |journal: &Journal, payout: &Payout, payment: PaymentKey, attempt| {
-        let key = RequestKey { account: sender, id: journal.derive_request_id(payment, attempt) };
-        let operation = Operation::Transfer { to: payout.to, amount: payout.amount };
-        let request = Request { key, expires_at_ms: None, operation };
-        session.client.submit(request.sign(session.client.network(), secret_key))
-    };
-    let progress = ProgressBar::new(payouts.len() as u64);
-    let mut summary = Summary::default();
-    let rows: Vec<_> = payouts.iter().map(|payout| (payout.to, payout.amount)).collect();
-    let mut unsent = payouts.iter().zip(journal.assign_keys(&rows).context("cannot write the journal")?);
-    let mut in_flight = VecDeque::new();
-    let mut has_timed_out = false;
-    loop {
-        while in_flight.len() < MAX_PAYMENTS_IN_FLIGHT
-            && let Some((payout, payment)) = unsent.next()
-        {
-            match journal.paid.get(&payment) {
-                Some(amount) if *amount == payout.amount => summary.earlier_count += 1,
-                Some(amount) => {
-                    summary.failures.push((payout.line, format!("an earlier run paid {amount} instead")))
-                }
-                None if has_timed_out => {
-                    summary.failures.push((payout.line, "skipped after a timeout".to_owned()))
-                }
-                None => in_flight.push_back((payout, payment, 0, submit(journal, payout, payment, 0))),
-            }
+    summary: &mut Summary,
+) -> Result<()> {
+    let batch = journal.get_batch();
+    let mut unsent = VecDeque::new();
+    for (payout, key) in payouts.iter().zip(batch.assign_keys(payouts)) {
+        match RowAction::choose(batch, payout, key) {
+            RowAction::Skip => summary.earlier_count += 1,
+            action @ RowAction::Conflict { .. } => summary.failures.push((payout.line, action.to_string())),
+            RowAction::Pay | RowAction::Resend => unsent.push_back((payout, key)),
         }
-        progress.set_position((summary.paid_count + summary.earlier_count + summary.failures.len()) as u64);
-        let Some((payout, payment, attempt, pending)) = in_flight.pop_front() else { break };
-        let result = pending.wait();
+    }
+    let is_first_run = batch.payments.is_empty();
+    Payer { client, secret_key, journal, summary, is_first_run, unsent, in_flight: VecDeque::new() }.run()
+}
+
+impl<'a> Payer<'a> {
+    fn run(mut self) -> Result<()> {
+        let progress = ProgressBar::new(self.unsent.len() as u64);
+        let mut journal_result = Ok(());
+        loop {
+            while !self.unsent.is_empty() && self.in_flight.len() + GROUP_SIZE <= MAX_PAYMENTS_IN_FLIGHT {
+                journal_result = journal_result.and_then(|()| self.send_group());
+                if journal_result.is_err() {
+                    self.skip_unsent("not sent, because the journal cannot be written");
+                }
+            }
+            let Some((planned, pending)) = self.in_flight.pop_front() else { break };
+            self.handle_result(&planned, pending.wait());
+            progress.inc(1);
+        }
+        progress.finish_and_clear();
+        journal_result.and_then(|()| self.journal.sync())
+    }
+
+    fn skip_unsent(&mut self, reason: &str) {
+        self.summary
+            .failures
+            .extend(self.unsent.drain(..).map(|(payout, _)| (payout.line, reason.to_owned())));
+    }
+
+    fn send_group(&mut self) -> Result<()> {
+        let header = self.journal.get_batch().header.clone();
+        let time_ms =
+            if self.is_first_run { header.id } else { self.client.create_request_id() }.timestamp_ms();
+        let mut group = Vec::new();
+        for (payout, key) in self.unsent.drain(..GROUP_SIZE.min(self.unsent.len())) {
+            let (attempt, is_resend) = self.journal.get_batch().choose_attempt(key, time_ms);
+            let id = self.journal.get_batch().derive_request_id(key, attempt);
+            let Payout { to, amount, notes, .. } = *payout;
+            self.journal.append(Line::Planned {
+                to,
+                occurrence: key.1,
+                amount,
+                attempt: Some(attempt),
+                notes: Some(notes),
+            });
+            group.push(PlannedPayment { payout, key, id, is_resend });
+        }
+        self.journal.sync()?;
+        for planned in group {
+            let request = Request {
+                key: RequestKey { account: header.sender, id: planned.id },
+                expires_at_ms: None,
+                operation: Operation::Transfer { to: planned.payout.to, amount: planned.payout.amount },
+            };
+            self.in_flight.push_back((
+                planned,
+                self.client.submit(request.sign(self.client.network(), self.secret_key)),
+            ));
+        }
+        Ok(())
+    }
+
+    fn handle_result(&mut self, planned: &PlannedPayment<'a>, result: Result<Outcome, ClientError>) {
+        let PlannedPayment { payout, key: key @ (to, occurrence), id, is_resend } = *planned;
         let status = match &result {
             Ok(outcome) => Some(outcome.status()),
             Err(ClientError::IdConflict(outcome)) => Some(outcome.status()),
             Err(_) => None,
         };
-        match (status, result) {
-            // Each run adds one attempt, so a row that was rejected in an earlier run is tried again.
-            (Some(Status::Rejected(_)), _) if attempt + 1 < journal.run_count => {
-                in_flight.push_back((
-                    payout,
-                    payment,
-                    attempt + 1,
-                    submit(journal, payout, payment, attempt + 1),
-                ));
-            }
+        let reason = match (status, result) {
             (Some(Status::Rejected(code)), _) => {
-                summary.failures.push((payout.line, format!("rejected: {code}")))
+                self.journal.append(Line::Rejected { to, occurrence });
+                if is_resend {
+                    // The rejection may be that of an earlier run, so this run makes an attempt of its own.
+                    return self.unsent.push_back((payout, key));
+                }
+                format!("rejected: {code}")
             }
             (_, Ok(_)) => {
-                journal.record_payment(payment, payout.amount)?;
-                summary.paid_count += 1;
-                summary.paid_amount += u128::from(payout.amount);
+                self.journal.append(Line::Paid { to, occurrence, amount: payout.amount });
+                self.summary.paid_count += 1;
+                self.summary.paid_amount += u128::from(payout.amount);
+                return;
             }
-            (_, Err(ClientError::IdConflict(_))) => {
-                summary.failures.push((payout.line, "an earlier run sent another amount".to_owned()));
-            }
+            (_, Err(ClientError::IdConflict(_))) => "an earlier run sent another amount".to_owned(),
+            (_, Err(ClientError::Refused(Refusal::OutcomeUnknown))) => format!(
+                "an earlier run did not record the outcome of request {id}, and the ledger no longer has it; unless \
+                 the payer's statement shows the payment, make it in a new batch"
+            ),
             (_, Err(error)) => {
-                has_timed_out |=
-                    matches!(error, ClientError::Timeout { .. } | ClientError::Unreachable { .. });
-                summary.failures.push((payout.line, explain_error(&error)));
+                if matches!(error, ClientError::Timeout { .. } | ClientError::Unreachable { .. }) {
+                    self.skip_unsent("skipped after a timeout");
+                }
+                explain_error(&error)
             }
-        }
+        };
+        self.summary.failures.push((payout.line, reason));
     }
-    progress.finish_and_clear();
-    Ok(summary)
-}
-
-fn print_summary(mut summary: Summary, row_count: usize, options: &NetworkArguments) -> Result<()> {
-    summary.failures.sort();
-    let Summary { paid_count, paid_amount, earlier_count, failures } = summary;
-    let mut text = format!("paid      {paid_count} of {row_count} rows, {paid_amount} minor units\n");
-    if earlier_count > 0 {
-        writeln!(text, "skipped   {earlier_count} rows that an earlier run paid")?;
-    }
-    for (line, reason) in failures.iter().take(MAX_LISTED_FAILURES) {
-        writeln!(text, "line {line}: {reason}")?;
-    }
-    let json = json!({
-        "paid_count": paid_count,
-        "paid_amount": paid_amount.to_string(),
-        "earlier_count": earlier_count,
-        "failures": failures.iter().map(|(line, reason)| json!({ "line": line, "reason": reason })).collect::<Vec<_>>(),
-    });
-    options.print(text, json)?;
-    if !failures.is_empty() {
-        bail!(
-            "{} of {row_count} rows are not confirmed as paid; running the command again is safe",
-            failures.len()
-        );
-    }
-    Ok(())
 }

@@ -1,0 +1,126 @@
+//! A host, and the operator's commands, after an interruption, a halt, an upgrade or the loss of a shard.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::*;
+
+const INITIALIZE: [&str; 4] = ["host", "--directory", "mojave-network", "--initialize"];
+
+/// Writes the keys of all validators of a test network to one host directory.
+fn create_host(shell: &Shell, shard_count: usize) {
+    let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let hosts: String = (1..=4)
+        .map(|host| format!("[[hosts]]\nname = 'h{host}'\naddress = '{subnet}.{host}'\nsite = 's{host}'\n"))
+        .collect();
+    shell.write(
+        "hosts.toml",
+        &format!("name = 'test'\nshards = {shard_count}\nvalidators_per_shard = 4\n{hosts}"),
+    );
+    for host in 1..=4 {
+        let command =
+            format!("genesis --hosts hosts.toml --test-network --directory mojave-network --host h{host}");
+        expect_success(shell.0, &split_words(&command));
+    }
+}
+
+fn wait_for_ready_counts(shell: &Shell, expected: &[u64]) {
+    wait_until("the validators are ready", || {
+        let output = create_command(shell.0, &["status", "--json"]).output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        expected.iter().enumerate().all(|(shard, count)| status["shards"][shard]["ready_count"] == *count)
+    });
+}
+
+#[test]
+fn interrupted_initialization_is_resumed() {
+    let directory = tempfile::tempdir().unwrap();
+    let shell = Shell(directory.path());
+    create_host(&shell, 1);
+    let obstacle = "mojave-network/validators/0-2/data.partial";
+    shell.write(obstacle, "");
+    expect_failure(shell.0, &INITIALIZE, "initialized validator 0-1");
+    expect_failure(shell.0, &INITIALIZE[..3], "run it again with --initialize");
+    fs::remove_file(shell.0.join(obstacle)).unwrap();
+    fs::create_dir_all(shell.0.join(obstacle).join("log")).unwrap();
+    expect_success(shell.0, &INITIALIZE);
+    expect_failure(shell.0, &INITIALIZE, "first start only");
+}
+
+#[test]
+fn restarted_validator_runs_the_program_of_its_host_and_a_halted_one_stays_down() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let shell = Shell(directory.path());
+    create_host(&shell, 1);
+    expect_success(shell.0, &INITIALIZE);
+    shell.write("mojave-network/validators/0-3/data/halted", "");
+    let program = shell.0.join("mojave");
+    fs::hard_link(env!("CARGO_BIN_EXE_mojave"), &program).unwrap();
+    let mut command = Command::new(&program);
+    let host = Background::spawn(command.args(&INITIALIZE[..3]).current_dir(shell.0));
+    wait_for_ready_counts(&shell, &[3]);
+    wait_until("the halted validator has exited", || host.list_children().len() == 3);
+
+    fs::remove_file(&program).unwrap();
+    shell.write("mojave", "#!/bin/sh\nexit 1\n");
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    send_signal(host.list_children()[0], Signal::KILL);
+    shell.run("account open alice");
+}
+
+#[test]
+fn plans_avoid_a_stopped_shard_and_the_planner_aborts_a_move_to_it() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_host(&shell, 3);
+    (0..4).for_each(|index| {
+        fs::remove_dir_all(shell.0.join(format!("mojave-network/validators/2-{index}"))).unwrap()
+    });
+    expect_success(shell.0, &INITIALIZE);
+    let _host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
+    wait_for_ready_counts(&shell, &[4, 4, 0]);
+
+    let spread = shell.run("plan spread 0 3 6 9");
+    let destinations: Vec<_> =
+        spread["moves"].as_array().unwrap().iter().map(|route| &route["destination"]).collect();
+    assert_eq!(destinations, [1, 1]);
+    shell.expect_error("plan submit 12 --to 2 --timeout 8", "1 moves are still in progress");
+    let command = "planner --genesis mojave-network/genesis.json --key mojave-network/keys/planner.key";
+    let _planner = Background::start(shell.0, &split_words(command));
+    wait_until("the move is aborted", || shell.run("plan show")["moves"][0].is_null());
+    // The ledger time of the first view was that of genesis, and still no plan was stale.
+    let view = shell.run("plan show");
+    let rejections: Vec<_> =
+        view["verdicts"].as_array().unwrap().iter().map(|verdict| &verdict["rejection"]).collect();
+    assert_eq!(rejections, [&Value::Null; 3]);
+}
+
+#[test]
+fn damaged_genesis_store_is_built_again_for_an_empty_disk() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_host(&shell, 1);
+    expect_success(shell.0, &INITIALIZE);
+    let paths = shell
+        .0
+        .join("mojave-network/genesis-stores/0")
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    for path in
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst")).collect::<Vec<_>>()
+    {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[..8].iter_mut().for_each(|byte| *byte ^= 0xff);
+        // The other validators of this committee keep their links to the intact table, as on other hosts.
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, bytes).unwrap();
+    }
+    fs::remove_dir_all(shell.0.join("mojave-network/validators/0-0/data")).unwrap();
+    let _host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
+    wait_for_ready_counts(&shell, &[4]);
+}

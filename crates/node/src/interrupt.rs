@@ -1,0 +1,35 @@
+//! How a long-running command learns that it must stop.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+/// The exit code of a shell command that SIGINT ended.
+const INTERRUPTED_EXIT_CODE: i32 = 130;
+
+/// A flag that SIGINT, SIGTERM and SIGHUP set.
+#[derive(Clone, Debug, Default)]
+pub struct Interrupt(Arc<AtomicBool>);
+
+impl Interrupt {
+    /// Installs the signal handlers. A second Ctrl-C ends the process at once, and its children with it.
+    pub fn install() -> Result<Self> {
+        let flag = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register_conditional_shutdown(SIGINT, INTERRUPTED_EXIT_CODE, flag.clone())?;
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, flag.clone()).context("cannot install a signal handler")?;
+        }
+        Ok(Self(flag))
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub fn require_unset(&self) -> Result<()> {
+        ensure!(!self.is_set(), "interrupted");
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! Settings of the running process, and further processes of the same program.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::process::{Resource, Rlimit, Signal};
+
+/// Set in the environment of every child of a test network's launcher.
+pub const SUPERVISED_VARIABLE: &str = "MOJAVE_SUPERVISED";
+/// The load generator stands for clients on other machines, so it must not queue for a CPU behind 160 validators.
+const CHILD_NICE_INCREMENT: i32 = 13;
+
+/// In a child of the launcher, asks the kernel for SIGKILL when the launcher dies, and yields the CPU to the
+/// launcher. Call it in `main`, before any thread starts.
+///
+/// Children also exit when their standard input closes, but a paused one cannot see that. Doing this in the child
+/// instead of a `pre_exec` hook lets the launcher use `vfork`, which does not copy the page tables of its history.
+pub fn bind_lifetime_to_launcher() {
+    if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+        // The call fails only for an invalid signal number.
+        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+        // Raising the own nice value needs no privilege.
+        let _ = rustix::process::nice(CHILD_NICE_INCREMENT);
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit, for this process and its children.
+pub fn raise_file_limit() {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    // On failure the old limit stays, and is enough for a small network.
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Returns a command for the running program, even if a package upgrade has replaced its file since.
+pub fn create_own_command() -> io::Result<Command> {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(std::env::current_exe()?);
+    Ok(command)
+}
+
+/// The kernel names a process of [`create_own_command`] `exe`, under which `top` and `pgrep` would list it.
+pub fn restore_process_name() {
+    if rustix::thread::name().is_ok_and(|name| name.as_bytes() == b"exe") {
+        // The call fails only for an invalid pointer.
+        let _ = rustix::thread::set_name(c"mojave");
+    }
+}
