@@ -15,6 +15,7 @@ mod key_file;
 mod outcome;
 mod pending;
 mod protocol;
+mod worker;
 
 pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, InFlightRequest, ShardBalance, audit};
 pub use call_table::CallTable;

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures_channel::oneshot;
 
 use crate::ClientError;
-use crate::client::CallGuard;
+use crate::worker::CallGuard;
 
 /// Completes a [`Pending`].
 pub(crate) type Promise<T> = oneshot::Sender<Result<T, ClientError>>;

@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use mojave_testbed::workload::Workload;
 use mojave_testbed::{Bench, BenchOptions, LiveSecond};
 
-use super::gateway::{ANY_LOOPBACK_PORT, start_local_gateway};
+use super::localnet::{ANY_LOOPBACK_PORT, start_local_gateway};
 use crate::terminal::Terminal;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/on-sale-small.toml");

@@ -10,13 +10,12 @@ use mojave_gateway::{
     Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, TokenSet,
 };
 use mojave_indexer::{DatabaseLocation, IndexReader};
-use mojave_testbed::{Interrupt, LocalNetwork};
+use mojave_node::Interrupt;
 use mojave_types::Network;
 
 use crate::credential::CredentialArguments;
 use crate::session::{load_network, locate_network};
 
-pub const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const TOKEN_VARIABLE: &str = "MOJAVE_GATEWAY_TOKEN";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The most unresolved requests and reads. Further ones get `overloaded`.
@@ -75,7 +74,7 @@ impl ServerArguments {
         mut check_health: impl FnMut() -> Result<()>,
     ) -> Result<()> {
         crate::logging::configure_logging().with_ansi(false).init();
-        mojave_testbed::raise_file_limit();
+        mojave_node::raise_file_limit();
         let interrupt = Interrupt::install()?;
         let index = database.map(|database| open_index(database, &network)).transpose()?;
         let config = ClientConfig {
@@ -137,23 +136,8 @@ pub fn load_authentication(token_file: Option<&Path>) -> Result<Authentication> 
     Ok(Authentication::Tokens(tokens))
 }
 
-fn open_index(database: DatabaseLocation, network: &Network) -> Result<IndexReader> {
+pub fn open_index(database: DatabaseLocation, network: &Network) -> Result<IndexReader> {
     IndexReader::open(database.clone(), network).with_context(|| format!("cannot read {database}"))
-}
-
-pub fn start_local_gateway(
-    local: &LocalNetwork,
-    listen_address: &str,
-    database: Option<DatabaseLocation>,
-) -> Result<Gateway> {
-    let index = database.map(|database| open_index(database, local.get_network())).transpose()?;
-    let config = GatewayConfig {
-        listen_address: listen_address.to_owned(),
-        authentication: load_authentication(None)?,
-        index,
-        ..GatewayConfig::default()
-    };
-    Gateway::start(|| local.connect_client(), config)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

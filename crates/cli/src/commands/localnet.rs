@@ -4,16 +4,18 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use mojave_gateway::{Gateway, GatewayConfig};
 use mojave_indexer::{DatabaseLocation, FollowerOptions};
 use mojave_network::LinkEmulation;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 use mojave_types::ValidatorId;
 
-use super::gateway::{ANY_LOOPBACK_PORT, start_local_gateway};
+use super::gateway::{load_authentication, open_index};
 use super::indexer::{DEFAULT_DATABASE_NAME, start_indexer};
 use crate::terminal::Terminal;
 
+pub const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Run a test network on this machine until Ctrl-C
@@ -102,6 +104,21 @@ fn set_behavior(
     let faulty_count = local.get_network().committee_size.max_faulty();
     let mut faulty = validators.into_iter().filter(|id| id.index.index() < faulty_count);
     faulty.try_for_each(|id| local.send_fault_command(id, &command))
+}
+
+pub fn start_local_gateway(
+    local: &LocalNetwork,
+    listen_address: &str,
+    database: Option<DatabaseLocation>,
+) -> Result<Gateway> {
+    let index = database.map(|database| open_index(database, local.get_network())).transpose()?;
+    let config = GatewayConfig {
+        listen_address: listen_address.to_owned(),
+        authentication: load_authentication(None)?,
+        index,
+        ..GatewayConfig::default()
+    };
+    Gateway::start(|| local.connect_client(), config)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

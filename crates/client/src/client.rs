@@ -1,7 +1,5 @@
 //! A cloneable handle to a [`Driver`] on a background thread.
 
-mod worker;
-
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -12,10 +10,9 @@ use mojave_types::{
     Account, AccountId, Answer, CertifiedBlock, ControlView, Height, Micros, Network, Operation, PlanVerdict,
     Query, Request, RequestId, RequestKey, ShardId, SignedPlan, SignedRequest, ValidatorId, ValidatorStatus,
 };
-pub(crate) use worker::CallGuard;
-use worker::Connection;
 
 use crate::pending::Promise;
+use crate::worker::{CallGuard, Connection};
 use crate::{
     CallId, ClientConfig, ClientCore, ClientError, ClientEvent, Driver, Outcome, Pending, ReadResult,
     RequestRecord,

@@ -1,4 +1,4 @@
-//! The background thread of a [`super::Client`], and the queue through which handles reach it.
+//! The background thread of a [`crate::Client`], and the queue through which handles reach it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
