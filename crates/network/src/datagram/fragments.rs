@@ -3,6 +3,7 @@
 //! With m parity fragments, data fragment i belongs to group i modulo m, so each group can lose one fragment, and a
 //! burst of m losses is repaired.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -122,15 +123,15 @@ pub(super) struct Reassembler {
 
 impl Reassembler {
     /// Returns the write that starts at packet `first_number` if `fragment` completes it, and at most once.
-    pub fn add_fragment(
+    pub fn add_fragment<'a>(
         &mut self,
         first_number: u64,
         layout: Layout,
         index: usize,
-        fragment: &[u8],
-    ) -> Option<Vec<u8>> {
+        fragment: &'a [u8],
+    ) -> Option<Cow<'a, [u8]>> {
         if let Some(assembly) = self.assemblies.iter_mut().find(|other| other.first_number == first_number) {
-            return assembly.add_fragment(index, fragment);
+            return assembly.add_fragment(index, fragment).map(Cow::Owned);
         }
         if first_number < self.min_first_number || !layout.is_valid() {
             return None;
@@ -138,9 +139,15 @@ impl Reassembler {
         if self.assemblies.len() == MAX_ASSEMBLIES {
             self.min_first_number = self.min_first_number.max(self.assemblies.pop_front()?.first_number + 1);
         }
+        if layout.data_count == 1 {
+            // The fragment and its parity are each the whole write, so nothing is copied.
+            let write = fragment.get(..layout.write_bytes as usize).filter(|_| index < layout.count_packets())?;
+            self.assemblies.push_back(Assembly { first_number, layout, bytes: Vec::new(), received_bits: 0 });
+            return Some(write.into());
+        }
         let bytes = vec![0; layout.count_packets() * layout.get_fragment_bytes()];
         self.assemblies.push_back(Assembly { first_number, layout, bytes, received_bits: 0 });
-        self.assemblies.back_mut()?.add_fragment(index, fragment)
+        self.assemblies.back_mut()?.add_fragment(index, fragment).map(Cow::Owned)
     }
 }
 

@@ -1,5 +1,6 @@
 //! One datagram path, without I/O: writes become packets, and packets become writes and reports.
 
+use std::borrow::Cow;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,8 +41,8 @@ pub(crate) struct ReceiverState {
 
 /// What an authentic new packet has brought.
 #[derive(Debug, Default)]
-pub(crate) struct Reception {
-    pub write: Option<Vec<u8>>,
+pub(crate) struct Reception<'a> {
+    pub write: Option<Cow<'a, [u8]>>,
     /// The packet numbers that it skipped.
     pub lost_packet_count: u64,
 }
@@ -127,7 +128,7 @@ impl Path {
     }
 
     /// Decrypts `packet` in place. Returns `None` if it is forged, replayed or malformed.
-    pub fn receive_packet(&mut self, packet: &mut [u8], now: Instant) -> Option<Reception> {
+    pub fn receive_packet<'a>(&mut self, packet: &'a mut [u8], now: Instant) -> Option<Reception<'a>> {
         let (previous_end, _) = self.cipher.count_received();
         let (number, mut fragment) = self.cipher.open_packet(packet)?;
         let header = Header::deserialize(&mut fragment).ok()?;

@@ -1,5 +1,6 @@
 //! The paths of all data-lane sessions: their destinations, their queued writes and their reports.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -216,7 +217,7 @@ impl Routes {
     }
 
     /// Returns the write that `packet` completes, and its sender.
-    fn receive_packet(&mut self, packet: &mut [u8], now: Instant) -> Option<(ValidatorId, Vec<u8>)> {
+    fn receive_packet<'a>(&mut self, packet: &'a mut [u8], now: Instant) -> Option<(ValidatorId, Cow<'a, [u8]>)> {
         let token = *self.tokens.get(&read_path_id(packet)?)?;
         let route = self.routes.get_mut(&token)?;
         let previous_deadline = route.path.report_deadline;

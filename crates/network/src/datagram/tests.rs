@@ -46,7 +46,7 @@ impl Pair {
         disturb(&mut packets);
         packets
             .iter_mut()
-            .filter_map(|packet| self.receiver.receive_packet(packet, self.now)?.write)
+            .filter_map(|packet| self.receiver.receive_packet(packet, self.now)?.write.map(Vec::from))
             .collect()
     }
 
