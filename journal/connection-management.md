@@ -13,8 +13,8 @@ No option here was benchmarked against another; the choice was by failure cases,
 
 A second connection can also mean that the peer has restarted and the first is half-open. I first planned to send a random
 process id to tell the two cases apart, which needs a message after the handshake. Age and direction are enough: only a connection
-in the opposite direction, opened within the handshake timeout, is simultaneous. With the lane and the network id in the ALPN
-name, there is no handshake beyond TLS.
+in the opposite direction, completed within a handshake of the other, is simultaneous. With the lane and the network id in the ALPN
+name, validators have no handshake beyond TLS.
 
 Half-open connections are left to TCP keepalive and `TCP_USER_TIMEOUT`. Application pings would wake 160 idle processes.
 

@@ -50,6 +50,21 @@ Other work held the load average between 49 and 83 during the next runs, one eac
 
 Runs with 0, 1 and 2 ms under heavier load made 15% to 31% fewer blocks, and cannot be compared with these.
 
+## Moving the emulation below TLS
+
+The stamps were first a kind of frame, so the decoder, the read loop and the datagram code all knew about emulation. It is now a
+wrapper around the sockets, which a real network does not construct. Wrapping the whole endpoint instead would have lost the
+packet level, where parity works. The wrapper holds ciphertext, so it costs a copy at each end, and decryption runs at delivery with
+cold caches, as on a real network. TLS handshakes and datagram reports are now delayed too.
+
+`message_cost --shards 1 --emulate-link 50,5,0.5 --min-turn-interval-us 3000`, in µs of CPU per message. Both builds ran at the same time on a busy
+machine; each figure is the mean of five runs, and only those in one cell can be compared.
+
+| Before / after | Small datagrams | 5,000-byte datagrams | TCP |
+|---|---|---|---|
+| The wrapper, with no copy of a write of one fragment | 31.5 / 31.9 (1,000 bytes) | 35.7 / 38.1 | 31.8 / 33.8 |
+| And sockets read after 7/8 of the delay, not 1/2 | 20.9 / 20.3 (200 bytes) | 24.9 / 25.9 | 22.7 / 23.5 |
+
 ## Wrong guesses and things left alone
 
 - Removing wake-ups gains less than I hoped, because with cold caches `send` alone costs 13 µs.

@@ -141,7 +141,8 @@ impl Reassembler {
         }
         if layout.data_count == 1 {
             // The fragment and its parity are each the whole write, so nothing is copied.
-            let write = fragment.get(..layout.write_bytes as usize).filter(|_| index < layout.count_packets())?;
+            let write =
+                fragment.get(..layout.write_bytes as usize).filter(|_| index < layout.count_packets())?;
             self.assemblies.push_back(Assembly { first_number, layout, bytes: Vec::new(), received_bits: 0 });
             return Some(write.into());
         }

@@ -217,7 +217,11 @@ impl Routes {
     }
 
     /// Returns the write that `packet` completes, and its sender.
-    fn receive_packet<'a>(&mut self, packet: &'a mut [u8], now: Instant) -> Option<(ValidatorId, Cow<'a, [u8]>)> {
+    fn receive_packet<'a>(
+        &mut self,
+        packet: &'a mut [u8],
+        now: Instant,
+    ) -> Option<(ValidatorId, Cow<'a, [u8]>)> {
         let token = *self.tokens.get(&read_path_id(packet)?)?;
         let route = self.routes.get_mut(&token)?;
         let previous_deadline = route.path.report_deadline;

@@ -105,7 +105,7 @@ impl EmulatedSockets {
                 let end = self.kernel.limit_deadline(deadline, now).unwrap_or(end);
                 let is_woken = self.kernel.sleep(end.min(self.last_socket_poll + min_delay) - now);
                 let now = Instant::now();
-                if now < self.last_socket_poll + min_delay / 2 {
+                if now < self.last_socket_poll + min_delay * 7 / 8 {
                     return Ok(is_woken);
                 }
                 self.last_socket_poll = now;
