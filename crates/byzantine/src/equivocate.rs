@@ -78,7 +78,9 @@ impl Strategy for Equivocate {
             ServerMessage::Height { executed, .. } => {
                 *executed = if context.rng.random_bool(0.5) { Height(0) } else { Height(1 << 63) }
             }
-            ServerMessage::Answers { answers, .. } => answers.iter_mut().for_each(falsify_answer),
+            ServerMessage::Answers { answers, .. } | ServerMessage::AnswersAt { answers, .. } => {
+                answers.iter_mut().for_each(falsify_answer)
+            }
             ServerMessage::Blocks { blocks, .. } => {
                 blocks.iter_mut().filter_map(|block| block.last_mut()).for_each(|byte| *byte ^= 1)
             }

@@ -13,6 +13,8 @@ use crate::world::{CLIENT_COUNT, World};
 
 /// A network that needs longer than this, scaled like its timers, has lost liveness.
 const MAX_RECOVERY_TIME: Micros = 120_000_000;
+/// The same in one-way delays, for networks on which that is longer.
+const MAX_RECOVERY_DELAYS: u64 = 20;
 /// The requests that are sent again at the end, after all moves.
 const FINAL_RESEND_COUNT: usize = 8;
 
@@ -54,7 +56,8 @@ impl World {
     fn get_recovery_timeout(&self) -> Micros {
         let scaled =
             [self.scenario.timers, self.scenario.client_timers].map(|timers| timers.scale(MAX_RECOVERY_TIME));
-        scaled.into_iter().fold(MAX_RECOVERY_TIME, Micros::max)
+        let max_delay = self.scenario.base_delay.max(self.links.client_delay.unwrap_or(0));
+        scaled.into_iter().fold(MAX_RECOVERY_TIME.max(MAX_RECOVERY_DELAYS * max_delay), Micros::max)
     }
 
     /// Runs until `is_reached` holds. The error names `goal` and shows the state of every validator.

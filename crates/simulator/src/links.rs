@@ -27,6 +27,8 @@ pub struct Links {
     base_delay: Micros,
     is_chaotic: bool,
     loss_probability: f64,
+    /// If set, it replaces `base_delay` between clients and nodes.
+    pub client_delay: Option<Micros>,
     /// Pairs of (sender, recipient) whose messages are lost.
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Nodes that exchange no messages with other nodes.
@@ -39,7 +41,16 @@ impl Links {
     pub fn new(scenario: &Scenario, rng: ChaCha20Rng) -> Self {
         let Scenario { base_delay, is_chaotic, loss_probability, .. } = *scenario;
         let (blocked, isolated, bottlenecks) = Default::default();
-        Self { rng, base_delay, is_chaotic, loss_probability, blocked, isolated, bottlenecks }
+        Self {
+            rng,
+            base_delay,
+            is_chaotic,
+            loss_probability,
+            client_delay: None,
+            blocked,
+            isolated,
+            bottlenecks,
+        }
     }
 
     /// Ends loss and partitions. Delays stay as irregular as they were.
@@ -73,20 +84,30 @@ impl Links {
         time - now
     }
 
-    fn draw_delay(&mut self) -> Micros {
+    fn draw_delay(&mut self, base_delay: Micros) -> Micros {
         let factor = match self.rng.random_range(0..100) {
-            _ if !self.is_chaotic => return self.base_delay + self.rng.random_range(0..self.base_delay / 5),
+            _ if !self.is_chaotic => return base_delay + self.rng.random_range(0..base_delay / 5),
             0 => 40,
             1..8 => 8,
             _ => 2,
         };
-        self.rng.random_range(1..self.base_delay * factor)
+        self.rng.random_range(1..base_delay * factor)
     }
 
     /// Returns the delay of each copy of a message that arrives: none, one or two.
     pub fn draw_deliveries(&mut self) -> impl Iterator<Item = Micros> + use<> {
-        let first = (!self.rng.random_bool(self.loss_probability)).then(|| self.draw_delay());
-        let duplicate = (self.is_chaotic && self.rng.random_bool(0.02)).then(|| 4 * self.draw_delay());
+        self.draw_copies(self.base_delay)
+    }
+
+    /// Like [`Self::draw_deliveries`], for a message from or to a client.
+    pub fn draw_client_deliveries(&mut self) -> impl Iterator<Item = Micros> + use<> {
+        self.draw_copies(self.client_delay.unwrap_or(self.base_delay))
+    }
+
+    fn draw_copies(&mut self, base_delay: Micros) -> impl Iterator<Item = Micros> + use<> {
+        let first = (!self.rng.random_bool(self.loss_probability)).then(|| self.draw_delay(base_delay));
+        let duplicate =
+            (self.is_chaotic && self.rng.random_bool(0.02)).then(|| 4 * self.draw_delay(base_delay));
         first.into_iter().chain(duplicate)
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use mojave_byzantine::mutate_bytes;
 use mojave_consensus::Message;
 use mojave_types::{
-    MAX_PEER_FRAME_BYTES, Refusal, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode,
+    MAX_PEER_FRAME_BYTES, Micros, Refusal, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode,
 };
 use mojave_validator::{Effect, PeerMessage};
 use rand::RngExt;
@@ -19,6 +19,11 @@ use crate::world::{CLIENT_COUNT, FIRST_DISCARDING_CONNECTION, World};
 const MUTATING_CLIENT: usize = usize::MAX;
 
 impl World {
+    /// Sets the typical one-way delay between clients and validators. `None` is that between validators.
+    pub fn set_client_delay(&mut self, delay: Option<Micros>) {
+        self.links.client_delay = delay;
+    }
+
     /// Returns the nodes that hear what process number `sender` sends to `to`: for twins, one of them or both.
     fn list_recipients(&self, to: ValidatorId, sender: usize) -> impl Iterator<Item = NodeIndex> + use<> {
         let Some(first) = self.network.get_validator(to).map(|_| self.get_node_index(to)) else {
@@ -37,7 +42,7 @@ impl World {
 
     pub(crate) fn send_client_frame(&mut self, client: usize, to: ValidatorId, frame: &Frame) {
         for node in self.list_recipients(to, client) {
-            for delay in self.links.draw_deliveries() {
+            for delay in self.links.draw_client_deliveries() {
                 self.agenda
                     .schedule_after(delay, Event::DeliverToNode(node, Input::Client(client, frame.clone())));
             }
@@ -123,7 +128,7 @@ impl World {
             _ => {}
         }
         let (from, frame) = (self.nodes[node].id(), Rc::new(encode(&message)));
-        for delay in self.links.draw_deliveries() {
+        for delay in self.links.draw_client_deliveries() {
             self.agenda.schedule_after(delay, Event::DeliverToClient { client, from, frame: frame.clone() });
         }
     }

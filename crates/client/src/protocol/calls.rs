@@ -76,7 +76,7 @@ impl ClientCore {
             format!("bucket must be below {BUCKET_COUNT}, got {bucket}")
         })?;
         let call = self.allocate_call(now)?;
-        self.reads.start(call, query, target, 0, self.context.now, &mut self.context);
+        self.reads.calls.start(call, query, target, 0, self.context.now, &mut self.context);
         Ok(call)
     }
 
@@ -143,7 +143,7 @@ impl ClientCore {
     /// Ends `call` without a further event, apart from those already queued. A sent request may still execute.
     pub fn cancel(&mut self, call: CallId) {
         self.submissions.cancel(call, &mut self.context);
-        self.reads.remove(call);
+        self.reads.calls.remove(call);
         self.procedures.remove(&call);
         self.followers.remove(&call);
         self.status_calls.remove(&call);

@@ -82,7 +82,7 @@ impl ClientCore {
 
     pub fn count_in_flight(&self) -> usize {
         let internal_count = self.context.routes.get_refreshes().len();
-        self.submissions.len() + self.reads.len() + self.followers.len() + self.status_calls.len()
+        self.submissions.len() + self.reads.calls.len() + self.followers.len() + self.status_calls.len()
             - internal_count
     }
 
@@ -138,6 +138,9 @@ impl ClientCore {
             ServerMessage::Answers { id, answers } => {
                 self.reads.handle_answers(from, id, Some(answers), context)
             }
+            ServerMessage::AnswersAt { id, answers, height } => {
+                self.reads.handle_answers_at(from, id, height, answers, context)
+            }
             ServerMessage::ReadUnavailable { id } => self.reads.handle_answers(from, id, None, context),
             ServerMessage::Blocks { id, blocks } => {
                 let follower = self.followers.get_mut(&CallId(id));
@@ -159,7 +162,7 @@ impl ClientCore {
                     context.events.push_back(ClientEvent::ValidatorStatus { call, result: Ok(status) });
                 }
             }
-            ServerMessage::Malformed | ServerMessage::AnswersAt { .. } => {}
+            ServerMessage::Malformed => {}
         }
     }
 
@@ -189,8 +192,8 @@ impl ClientCore {
             self.submissions.load_into_cache(timers.iter().filter_map(Timer::get_submission));
             timers.iter().for_each(|timer| self.handle_timer(*timer));
         }
-        self.reads.expire(&self.context);
-        for (call, result) in std::mem::take(&mut self.reads.finished) {
+        self.reads.calls.expire(&self.context);
+        for (call, result) in std::mem::take(&mut self.reads.calls.finished) {
             self.handle_read(call, result);
         }
         self.submissions.poll(&mut self.context);
@@ -203,7 +206,7 @@ impl ClientCore {
         }
         let context = &mut self.context;
         if let Some((call, shard)) = context.routes.start_refresh(context.now) {
-            self.reads.start(call, Query::Ownership, Target::Shard(shard), 0, Micros::MAX, context);
+            self.reads.calls.start(call, Query::Ownership, Target::Shard(shard), 0, Micros::MAX, context);
         }
         self.reads.send_due(context);
     }
@@ -212,7 +215,7 @@ impl ClientCore {
         let context = &mut self.context;
         match timer {
             Timer::Submission(call) => self.submissions.handle_timer(call, context),
-            Timer::DelayedRead(call) => self.reads.enqueue(call),
+            Timer::DelayedRead(call) => self.reads.calls.enqueue(call),
             Timer::Ping(validator) => context.check_ping(validator),
             Timer::Probe(id) => self.reads.handle_probe_timer(id, context),
             Timer::ReadBatch(id) => self.reads.handle_batch_timer(id, context),
@@ -229,7 +232,7 @@ impl ClientCore {
 
     fn handle_read(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
         if call.0 >= self.call_count {
-            self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.remove(*refresh));
+            self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.calls.remove(*refresh));
             let ownership = match result {
                 Ok(ReadResult { answer: Answer::Ownership(ownership), .. }) => Some(ownership),
                 _ => None,
@@ -254,7 +257,7 @@ impl ClientCore {
     ) {
         match next {
             Continuation::Read { query, delay } => {
-                self.reads.start(call, query, Target::Owner, delay, started_at, &mut self.context);
+                self.reads.calls.start(call, query, Target::Owner, delay, started_at, &mut self.context);
                 self.procedures.insert(call, (procedure, started_at));
             }
             Continuation::Watch(submission) => self.submissions.insert(*submission),

@@ -2,16 +2,20 @@
 
 use std::sync::LazyLock;
 
-use mojave_types::{MAX_READ_WEIGHT, ServerMessage, decode, encode};
+use mojave_types::{Height, MAX_READ_WEIGHT, ServerMessage, decode, encode};
 
 const MAX_BLOCKS_PER_REPLY: usize = 4096;
-/// The offset of the list's length in `Answers` and `Blocks`, after the variant tag and the id.
+/// The offset of the list's length in `Answers`, `AnswersAt` and `Blocks`, after the variant tag and the id.
 const LENGTH_OFFSET: usize = 1 + size_of::<u64>();
 
 /// The variant tag and the longest list of each message whose elements can encode in a few bytes.
-static LIST_LIMITS: LazyLock<[(u8, usize); 2]> = LazyLock::new(|| {
+static LIST_LIMITS: LazyLock<[(u8, usize); 3]> = LazyLock::new(|| {
     [
         (encode(&ServerMessage::Answers { id: 0, answers: Vec::new() })[0], MAX_READ_WEIGHT),
+        (
+            encode(&ServerMessage::AnswersAt { id: 0, answers: Vec::new(), height: Height(0) })[0],
+            MAX_READ_WEIGHT,
+        ),
         (encode(&ServerMessage::Blocks { id: 0, blocks: Vec::new() })[0], MAX_BLOCKS_PER_REPLY),
     ]
 });

@@ -8,6 +8,7 @@ mod faulty_author;
 mod faulty_relayers;
 mod invalid_batches;
 mod limits;
+mod long_delay;
 mod moves;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;

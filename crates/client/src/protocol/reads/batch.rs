@@ -4,6 +4,7 @@ use mojave_types::{
     Answer, ClientMessage, Height, Micros, Query, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
+use super::series::AnswerSeries;
 use crate::CallId;
 use crate::protocol::context::Context;
 use crate::protocol::timers::Timer;
@@ -18,6 +19,8 @@ pub struct Batch {
     pub queries: Vec<Query>,
     pub preferred: ValidatorSet,
     pub progress: Progress,
+    /// If it is set, the message is a `ReadFrom`, and all validators are asked at once.
+    pub series: Option<AnswerSeries>,
 }
 
 #[derive(Default)]
@@ -37,6 +40,12 @@ pub struct Progress {
 impl Batch {
     pub fn start(&mut self, timeout_count: u8, context: &mut Context) {
         self.progress.sent_at = context.now;
+        if self.series.is_some() {
+            let members = context.network.committee_size.members();
+            (self.progress.asked, self.progress.awaited) = (members, members);
+            self.send(members, context);
+            return self.start_timer(timeout_count, context);
+        }
         self.ask_enough(context);
         let health = &mut context.shards[self.shard.index()].read_health;
         if let Some(suspect) = health.start_test(self.id, self.progress.asked, context.now) {
@@ -56,7 +65,13 @@ impl Batch {
         if validators.is_empty() {
             return;
         }
-        let message = ClientMessage::Read { id: self.id, height: self.height, queries: self.queries.clone() };
+        let (id, height, queries) = (self.id, self.height, self.queries.clone());
+        let message = match self.series {
+            Some(AnswerSeries { height_count, .. }) => {
+                ClientMessage::ReadFrom { id, min_height: height, height_count, queries }
+            }
+            None => ClientMessage::Read { id, height, queries },
+        };
         context.send_to_members(self.shard, validators, &message);
     }
 
@@ -80,6 +95,11 @@ impl Batch {
     /// Asks all remaining validators, and from the second timeout on the silent ones again. Those become suspects if
     /// another has answered. Returns false if only faulty validators may be left to answer.
     pub fn handle_timeout(&mut self, timeout_count: u8, context: &mut Context) -> bool {
+        if let Some(series) = &mut self.series {
+            series.handle_timeout(context.network.committee_size);
+            self.start(timeout_count, context);
+            return true;
+        }
         if self.progress.has_timed_out {
             if self.progress.awaited.len() <= context.network.committee_size.max_faulty() {
                 return false;

@@ -2,15 +2,17 @@
 
 mod batch;
 mod probe;
+mod read_calls;
+mod series;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use batch::{Batch, Progress};
-use mojave_types::{
-    Answer, CONTROL_SHARD, Height, MAX_READ_WEIGHT, Micros, Query, Refusal, ShardId, ValidatorId,
-    ValidatorSet,
-};
+use mojave_types::{Answer, Height, MAX_READ_WEIGHT, Micros, Query, ShardId, ValidatorId, ValidatorSet};
 use probe::Probe;
+use read_calls::ReadCalls;
+pub use read_calls::Target;
+use series::AnswerSeries;
 
 use super::context::Context;
 use super::timers::Timer;
@@ -20,49 +22,15 @@ use crate::{CallId, ClientError, ReadResult};
 const MIN_PROBE_INTERVAL: Micros = 1000;
 const MAX_PROBE_INTERVAL: Micros = 25_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Target {
-    /// The owner of the query's bucket, or the control shard.
-    Owner,
-    Shard(ShardId),
-    Height(ShardId, Height),
-}
-
-struct Read {
-    query: Query,
-    target: Target,
-    /// Where the read is, or is about to be, in progress.
-    shard: ShardId,
-    /// The owner in the routing table when `shard` was chosen. `shard` differs from it after a refusal.
-    routed_shard: ShardId,
-    started_at: Micros,
-    timeout_count: u8,
-    refusal_count: u8,
-    last_refusal: Option<Refusal>,
-}
-
 #[derive(Default)]
 pub struct Reads {
-    /// Start times ascend with the id.
-    calls: BTreeMap<CallId, Read>,
-    /// The reads that wait for their shard's next probe.
-    unprobed: BTreeMap<ShardId, Vec<CallId>>,
+    pub calls: ReadCalls,
     next_probe_at: BTreeMap<ShardId, Micros>,
-    /// The reads at a given height that wait for the next poll.
-    unsent: BTreeMap<(ShardId, Height), Vec<CallId>>,
     probes: BTreeMap<u64, Probe>,
     /// The probes that lack a quorum of replies.
     unanswered_probes: BTreeSet<(ShardId, u64)>,
     batches: BTreeMap<u64, Batch>,
     last_message_id: u64,
-    pub finished: Vec<(CallId, Result<ReadResult, ClientError>)>,
-}
-
-fn find_shard(query: &Query, target: Target, context: &Context) -> ShardId {
-    match target {
-        Target::Owner => query.get_bucket().map_or(CONTROL_SHARD, |bucket| context.routes.get_owner(bucket)),
-        Target::Shard(shard) | Target::Height(shard, _) => shard,
-    }
 }
 
 fn get_probe_interval(shard: ShardId, context: &Context) -> Micros {
@@ -71,121 +39,15 @@ fn get_probe_interval(shard: ShardId, context: &Context) -> Micros {
 }
 
 impl Reads {
-    pub fn len(&self) -> usize {
-        self.calls.len() + self.finished.len()
-    }
-
-    pub fn start(
-        &mut self,
-        call: CallId,
-        query: Query,
-        target: Target,
-        delay: Micros,
-        started_at: Micros,
-        context: &mut Context,
-    ) {
-        let shard = find_shard(&query, target, context);
-        let read = Read {
-            query,
-            target,
-            shard,
-            routed_shard: shard,
-            started_at,
-            timeout_count: 0,
-            refusal_count: 0,
-            last_refusal: None,
-        };
-        self.calls.insert(call, read);
-        self.enqueue_after(call, delay, context);
-    }
-
-    pub fn remove(&mut self, call: CallId) {
-        if self.calls.remove(&call).is_none() {
-            self.finished.retain(|(finished, _)| *finished != call);
-        }
-    }
-
-    fn finish(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
-        if self.calls.remove(&call).is_some() {
-            self.finished.push((call, result));
-        }
-    }
-
-    pub fn enqueue(&mut self, call: CallId) {
-        match self.calls.get(&call) {
-            Some(Read { target: Target::Height(shard, height), .. }) => {
-                self.unsent.entry((*shard, *height)).or_default().push(call);
-            }
-            Some(read) => self.unprobed.entry(read.shard).or_default().push(call),
-            None => {}
-        }
-    }
-
-    fn enqueue_after(&mut self, call: CallId, delay: Micros, context: &mut Context) {
-        if delay == 0 {
-            self.enqueue(call);
-        } else {
-            context.timers.schedule(context.add_to_now(delay), Timer::DelayedRead(call));
-        }
-    }
-
-    /// Starts `calls` again, with a new probe, because their shard did not answer.
-    fn restart(&mut self, calls: Vec<CallId>, context: &mut Context) {
-        for call in calls {
-            let Some(read) = self.calls.get_mut(&call) else { continue };
-            let delay =
-                context.compute_refusal_delay(Refusal::Migrating { retry_after_ms: 0 }, read.timeout_count);
-            read.timeout_count = read.timeout_count.saturating_add(1);
-            read.shard = find_shard(&read.query, read.target, context);
-            read.routed_shard = read.shard;
-            if read.target == Target::Owner {
-                context.refresh_routes_anywhere();
-            }
-            self.enqueue_after(call, delay, context);
-        }
-    }
-
-    /// Counts a timeout of `calls`. Returns those whose bucket has moved; the replies to the others may only be slow.
-    fn record_timeout(&mut self, calls: &[CallId], context: &mut Context) -> Vec<CallId> {
-        let mut moved = Vec::new();
-        for call in calls {
-            let Some(read) = self.calls.get_mut(call) else { continue };
-            if read.timeout_count > 0 {
-                context.measure_round_trip(read.shard);
-                if read.target == Target::Owner {
-                    context.refresh_routes_anywhere();
-                }
-            }
-            read.timeout_count = read.timeout_count.saturating_add(1);
-            if ![read.shard, read.routed_shard].contains(&find_shard(&read.query, read.target, context)) {
-                moved.push(*call);
-            }
-        }
-        moved
-    }
-
-    fn count_timeouts(&self, calls: &[CallId]) -> u8 {
-        calls.iter().filter_map(|call| self.calls.get(call)).map(|read| read.timeout_count).max().unwrap_or(0)
-    }
-
-    /// Fails the reads that have reached their deadline.
-    pub fn expire(&mut self, context: &Context) {
-        while let Some((&call, read)) =
-            self.calls.iter().next().filter(|(_, read)| context.get_deadline(read.started_at) <= context.now)
-        {
-            self.finish(call, Err(context.build_timeout_error(read.shard, read.last_refusal)));
-        }
-    }
-
     /// Sends the probes and the reads at a given height that are due.
     pub fn send_due(&mut self, context: &mut Context) {
-        for ((shard, height), calls) in std::mem::take(&mut self.unsent) {
+        for ((shard, height), calls) in std::mem::take(&mut self.calls.unsent) {
             self.start_batches(shard, height, None, calls, context);
         }
         let (now, next_probe_at) = (context.now, &self.next_probe_at);
         let is_due =
             |shard: &ShardId, _: &mut Vec<CallId>| next_probe_at.get(shard).is_none_or(|time| *time <= now);
-        for (shard, calls) in self.unprobed.extract_if(.., is_due).collect::<Vec<_>>() {
+        for (shard, calls) in self.calls.unprobed.extract_if(.., is_due).collect::<Vec<_>>() {
             self.last_message_id += 1;
             let id = self.last_message_id;
             let probe = Probe::new(shard, calls, now, now);
@@ -196,7 +58,7 @@ impl Reads {
     }
 
     fn await_probe(&mut self, id: u64, mut probe: Probe, context: &mut Context) {
-        let timeout_count = self.count_timeouts(&probe.reads).saturating_add(1);
+        let timeout_count = self.calls.count_timeouts(&probe.reads).saturating_add(1);
         let timeout =
             context.shards[probe.shard.index()].probe_latency.get_timeout(&context.config, timeout_count);
         probe.due_at = context.compute_resend_time(probe.shard, timeout, 1);
@@ -207,12 +69,8 @@ impl Reads {
 
     pub fn next_deadline(&self, context: &Context) -> Option<Micros> {
         let probe_times =
-            self.unprobed.keys().map(|shard| self.next_probe_at.get(shard).copied().unwrap_or(0));
-        let has_work = !self.unsent.is_empty() || !self.finished.is_empty();
-        probe_times
-            .chain(self.calls.values().next().map(|read| context.get_deadline(read.started_at)))
-            .chain(has_work.then_some(0))
-            .min()
+            self.calls.unprobed.keys().map(|shard| self.next_probe_at.get(shard).copied().unwrap_or(0));
+        probe_times.chain(self.calls.next_deadline(context)).min()
     }
 
     pub fn handle_height(&mut self, from: ValidatorId, id: u64, executed: Height, context: &mut Context) {
@@ -254,9 +112,9 @@ impl Reads {
             self.release_reads(id, height, context);
         } else if let Some(mut probe) = self.probes.remove(&id) {
             self.unanswered_probes.remove(&(probe.shard, id));
-            let moved = BTreeSet::from_iter(self.record_timeout(&probe.reads, context));
-            probe.reads.retain(|call| self.calls.contains_key(call) && !moved.contains(call));
-            self.restart(Vec::from_iter(moved), context);
+            let moved = BTreeSet::from_iter(self.calls.record_timeout(&probe.reads, context));
+            probe.reads.retain(|call| self.calls.contains(call) && !moved.contains(call));
+            self.calls.restart(Vec::from_iter(moved), context);
             let newer = self.unanswered_probes.range((probe.shard, id)..=(probe.shard, u64::MAX)).next();
             if !probe.reads.is_empty() {
                 if newer.is_none() {
@@ -286,11 +144,9 @@ impl Reads {
         calls: Vec<CallId>,
         context: &mut Context,
     ) -> Vec<u64> {
-        let timeout_count = self.count_timeouts(&calls);
-        let mut remaining = calls
-            .into_iter()
-            .filter_map(|call| Some((call, self.calls.get(&call)?.query.clone())))
-            .peekable();
+        let timeout_count = self.calls.count_timeouts(&calls);
+        let mut remaining =
+            calls.into_iter().filter_map(|call| Some((call, self.calls.get_query(call)?.clone()))).peekable();
         let mut ids = Vec::new();
         while remaining.peek().is_some() {
             let mut weight = 0;
@@ -298,13 +154,15 @@ impl Reads {
                 weight += query.get_weight();
                 weight <= MAX_READ_WEIGHT
             };
-            let (reads, queries) = std::iter::from_fn(|| remaining.next_if(&mut has_room)).unzip();
+            let (reads, queries): (Vec<_>, _) =
+                std::iter::from_fn(|| remaining.next_if(&mut has_room)).unzip();
             self.last_message_id += 1;
             let mut batch = Batch {
                 id: self.last_message_id,
                 shard,
                 height,
                 probe: probe.map(|(id, _)| id),
+                series: self.calls.has_missed_height(&reads).then(AnswerSeries::new),
                 reads,
                 queries,
                 preferred: probe.map(|(_, responders)| responders).unwrap_or_default(),
@@ -348,7 +206,8 @@ impl Reads {
         match answers {
             Some(answers) if batch.is_answered_by(&answers) => {
                 if let Some(answers) = batch.add_answers(from.index, answers, context) {
-                    return self.finish_batch(id, answers, context);
+                    let height = batch.height;
+                    return self.finish_batch(id, height, answers, context);
                 }
             }
             Some(_) => context.report_invalid_reply(from),
@@ -359,6 +218,25 @@ impl Reads {
         }
         if !batch.ask_enough(context) {
             self.abandon_batch(id, context);
+        }
+    }
+
+    /// Handles `AnswersAt`.
+    pub fn handle_answers_at(
+        &mut self,
+        from: ValidatorId,
+        id: u64,
+        height: Height,
+        answers: Vec<Answer>,
+        context: &mut Context,
+    ) {
+        let Some(batch) = self.batches.get_mut(&id).filter(|batch| batch.shard == from.shard) else { return };
+        let is_valid = height >= batch.height && batch.is_answered_by(&answers);
+        let Some(series) = batch.series.as_mut().filter(|_| is_valid) else {
+            return context.report_invalid_reply(from);
+        };
+        if series.add_answers(from.index, height, &answers) >= context.network.committee_size.weak_quorum() {
+            self.finish_batch(id, height, answers, context);
         }
     }
 
@@ -377,9 +255,9 @@ impl Reads {
             return;
         };
         let calls = batch.reads.clone();
-        let is_needed = self.record_timeout(&calls, context).is_empty()
-            && calls.iter().any(|call| self.calls.contains_key(call));
-        let timeout_count = self.count_timeouts(&calls);
+        let is_needed = self.calls.record_timeout(&calls, context).is_empty()
+            && calls.iter().any(|call| self.calls.contains(call));
+        let timeout_count = self.calls.count_timeouts(&calls);
         let Some(batch) = self.batches.get_mut(&id) else { return };
         if !(is_needed && batch.handle_timeout(timeout_count, context)) {
             self.abandon_batch(id, context);
@@ -393,40 +271,23 @@ impl Reads {
 
     fn abandon_batch(&mut self, id: u64, context: &mut Context) {
         let Some(Batch { shard, height, probe, reads, progress, .. }) = self.remove_batch(id) else { return };
-        if probe.is_none() && progress.unavailable.len() >= context.network.committee_size.weak_quorum() {
+        let is_unavailable = progress.unavailable.len() >= context.network.committee_size.weak_quorum();
+        if is_unavailable && probe.is_none() {
             for call in reads {
-                self.finish(call, Err(ClientError::HeightUnavailable { shard, height }));
+                self.calls.finish(call, Err(ClientError::HeightUnavailable { shard, height }));
             }
-        } else {
-            self.restart(reads, context);
+            return;
         }
+        if is_unavailable {
+            self.calls.record_missed_height(&reads);
+        }
+        self.calls.restart(reads, context);
     }
 
-    fn finish_batch(&mut self, id: u64, answers: Vec<Answer>, context: &mut Context) {
-        let Some(Batch { shard, height, reads, .. }) = self.remove_batch(id) else { return };
+    fn finish_batch(&mut self, id: u64, height: Height, answers: Vec<Answer>, context: &mut Context) {
+        let Some(Batch { shard, reads, .. }) = self.remove_batch(id) else { return };
         for (call, answer) in reads.into_iter().zip(answers) {
-            match answer {
-                Answer::Refused(refusal) => self.handle_refusal(call, refusal, context),
-                answer => self.finish(call, Ok(ReadResult { shard, height, answer })),
-            }
+            self.calls.handle_result(call, ReadResult { shard, height, answer }, context);
         }
-    }
-
-    /// f+1 validators agree on `refusal`, so its hint is true.
-    fn handle_refusal(&mut self, call: CallId, refusal: Refusal, context: &mut Context) {
-        let Some(read) = self.calls.get_mut(&call) else { return };
-        match (refusal, read.target) {
-            (Refusal::WrongShard { owner }, Target::Owner)
-                if context.network.get_committee(owner).is_some() =>
-            {
-                context.routes.request_refresh(read.shard);
-                read.shard = owner;
-            }
-            (Refusal::Migrating { .. } | Refusal::Overloaded { .. }, Target::Owner) => {}
-            _ => return self.finish(call, Err(ClientError::Refused(refusal))),
-        }
-        let delay = context.compute_refusal_delay(refusal, read.refusal_count);
-        (read.refusal_count, read.last_refusal) = (read.refusal_count.saturating_add(1), Some(refusal));
-        self.enqueue_after(call, delay, context);
     }
 }
