@@ -61,6 +61,8 @@ class Cluster:
         (directory / "hosts.toml").write_text(header + hosts + PARAMETERS + POPULATION)
         self.require_command("genesis", "--hosts", "hosts.toml", "--directory", ".", "--test-network")
         self.require_command("host", "--directory", ".", "--initialize")
+        self.require_command("credential", "issue", "promises", "--output", "credential.key")
+        self._environment["MOJAVE_CREDENTIAL"] = str(directory / "credential.key")
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(

@@ -31,11 +31,13 @@ def require_equal(description: str, actual: object, expected: object) -> None:
 
 
 class Scenario:
-    def __init__(self, deployment: Deployment, delay_s: float) -> None:
+    def __init__(self, deployment: Deployment, delay_s: float, is_quick: bool) -> None:
         self._deployment = deployment
         self._delay_s = delay_s
         self._timeout_s = int(HANG_TIMEOUT_S + HANG_TIMEOUT_DELAYS * delay_s)
         self._started_at = time.monotonic()
+        self._is_quick = is_quick
+        self._checks = [self.check_read, self.check_transfer, self.check_move, self.check_wiped_validator]
         self._results: list[bool] = []
 
     def _print_progress(self, message: str) -> None:
@@ -84,12 +86,14 @@ class Scenario:
         height = read_metric(WIPED_VALIDATOR, "executed_height")
         self._deployment.wipe_validator(WIPED_VALIDATOR)
         self._print_progress(f"wiped validator {WIPED_VALIDATOR} at height {height}")
-        # `/ready` takes far longer: it also waits until no vote of the lost disk can be committed any more.
         self._wait_until(lambda: read_metric(WIPED_VALIDATOR, "certified_height") >= height)
-        # From here on, every quorum of the shard needs the wiped validator.
+        self._print_progress(f"validator {WIPED_VALIDATOR} has caught up")
+        # It counts among the f until it is ready, so the other checks must finish before a second validator fails.
+        self._wait_until(lambda: len(self._results) == len(self._checks) - 1)
         self._deployment.kill_validator(STOPPED_VALIDATOR)
-        self._print_progress(f"validator {WIPED_VALIDATOR} has caught up; stopped validator {STOPPED_VALIDATOR}")
         self._transfer_money("recipient", "idle")
+        self._print_progress(f"a transfer settled with a quorum that needs validator {WIPED_VALIDATOR}")
+        self._wait_until(lambda: self._is_quick or read_metric(WIPED_VALIDATOR, "ready") == 1)
 
     def run_checks(self) -> bool:
         def run_check(check: Callable[[], None]) -> None:
@@ -106,10 +110,9 @@ class Scenario:
         self._wait_until(
             lambda: all(self._deployment.read_metric(name, "event_loop_turns_total") for name in VALIDATORS)
         )
-        checks = [self.check_read, self.check_transfer, self.check_move, self.check_wiped_validator]
-        for check in checks:
+        for check in self._checks:
             threading.Thread(target=run_check, args=[check], daemon=True).start()
-        self._wait_until(lambda: len(self._results) == len(checks))
+        self._wait_until(lambda: len(self._results) == len(self._checks))
         print(f"{self._results.count(True)} passed, {self._results.count(False)} failed")
         return all(self._results)
 
@@ -118,6 +121,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", type=Path)
     parser.add_argument("delay_s", type=float, help="the one-way delay in seconds")
+    parser.add_argument("--quick", action="store_true", help="skip the 48 rounds until the wiped validator is ready")
     arguments = parser.parse_args()
     start_delay_line(arguments.delay_s)
     directory = Path(tempfile.mkdtemp(prefix="mojave-long-delay-"))
@@ -125,7 +129,7 @@ def main() -> None:
     # A copy, so that a rebuild during a long run does not change the restarted validator.
     executable = Path(shutil.copy(arguments.executable, directory / "mojave"))
     with contextlib.closing(Deployment(executable, directory)) as deployment:
-        if not Scenario(deployment, arguments.delay_s).run_checks():
+        if not Scenario(deployment, arguments.delay_s, arguments.quick).run_checks():
             raise SystemExit(1)
     shutil.rmtree(directory)
 

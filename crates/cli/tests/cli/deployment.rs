@@ -1,5 +1,7 @@
 //! From a hosts file to a running network, with one loopback address per host.
 
+mod credentials;
+
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -67,6 +69,26 @@ impl Deployment {
     #[track_caller]
     fn run_on_hosts(&self, line: &str) -> Vec<String> {
         (1..=HOST_COUNT).map(|host| self.run_command(&line.replace("HOST", &format!("h{host}")))).collect()
+    }
+
+    fn create_real_network(&self) {
+        let role_key = self.run_command("keygen role operator.key");
+        let mut lines = format!("operator_{role_key}planner_{role_key}");
+        let accounts = ["alice", "bob"].map(|name| self.run_command(&format!("keygen account {name}.key")));
+        for role in ["registrar", "fee_account"] {
+            lines += &format!("{role} = '{}'\n", self.load_key("alice.key").account.unwrap());
+        }
+        lines.extend(accounts.map(|account| format!("[[accounts]]\n{account}balance = 100\n")));
+        self.write_hosts_file(&lines);
+
+        let options = "--hosts hosts.toml --directory HOST --exchange exchange";
+        self.run_on_hosts(&format!("keygen validators {options} --host HOST"));
+        assert!(self.run_on_hosts(&format!("ceremony {options} --host HOST"))[0].contains("Waiting"));
+        let outputs = self.run_on_hosts(&format!("ceremony {options} --host HOST"));
+        assert!(outputs.iter().all(|output| output.contains("Finished")));
+        let outputs = self.run_on_hosts(&format!("genesis {options}"));
+        assert!(outputs.iter().all(|output| output.lines().last() == outputs[0].lines().last()));
+        self.run_on_hosts("host --directory HOST --initialize");
     }
 
     fn start_host(&self, host: usize) -> HostProcess {
@@ -148,23 +170,7 @@ impl Drop for HostProcess {
 fn real_network_runs_from_a_ceremony_and_survives_restarts() {
     let _lock = lock_machine();
     let deployment = Deployment::new();
-    let role_key = deployment.run_command("keygen role operator.key");
-    let mut lines = format!("operator_{role_key}planner_{role_key}");
-    let accounts = ["alice", "bob"].map(|name| deployment.run_command(&format!("keygen account {name}.key")));
-    for role in ["registrar", "fee_account"] {
-        lines += &format!("{role} = '{}'\n", deployment.load_key("alice.key").account.unwrap());
-    }
-    lines.extend(accounts.map(|account| format!("[[accounts]]\n{account}balance = 100\n")));
-    deployment.write_hosts_file(&lines);
-
-    let options = "--hosts hosts.toml --directory HOST --exchange exchange";
-    deployment.run_on_hosts(&format!("keygen validators {options} --host HOST"));
-    assert!(deployment.run_on_hosts(&format!("ceremony {options} --host HOST"))[0].contains("Waiting"));
-    let outputs = deployment.run_on_hosts(&format!("ceremony {options} --host HOST"));
-    assert!(outputs.iter().all(|output| output.contains("Finished")));
-    let outputs = deployment.run_on_hosts(&format!("genesis {options}"));
-    assert!(outputs.iter().all(|output| output.lines().last() == outputs[0].lines().last()));
-    deployment.run_on_hosts("host --directory HOST --initialize");
+    deployment.create_real_network();
 
     deployment.assert_command_fails("host --directory h1 --initialize", "first start only");
     deployment

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
-use mojave_network::{Clock, Endpoint, Event, Peer};
+use mojave_network::{Clock, Endpoint, Event, Peer, read_wall_clock};
 use mojave_types::{ClientId, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
 use mojave_validator::Effect;
 
@@ -66,6 +66,7 @@ impl EventLoop {
                 monitor.answer_requests(|| Sample {
                     status: self.protocol.get_validator().get_status(now),
                     transport: self.endpoint.get_statistics(),
+                    wall_time_ms: read_wall_clock() / 1000,
                 });
             }
             self.receive_frames()?;

@@ -10,13 +10,34 @@ use mojave_validator::{Config, Effect, PeerMessage, Validator};
 use super::protocol::Protocol;
 use crate::fault::FaultCommand;
 
+/// The validators whose messages are dropped, in both directions.
+#[derive(Default)]
+struct Partition(BTreeSet<ValidatorId>);
+
+impl Partition {
+    fn is_reachable(&self, validator: ValidatorId) -> bool {
+        !self.0.contains(&validator)
+    }
+
+    fn remove_recipients(&self, effects: &mut [Effect]) {
+        for effect in effects.iter_mut().filter(|_| !self.0.is_empty()) {
+            if let Effect::SendPeer { shard, to, .. } = effect {
+                *to = to
+                    .iter()
+                    .filter(|&index| self.is_reachable(ValidatorId { shard: *shard, index }))
+                    .collect();
+            }
+        }
+    }
+}
+
 pub(super) struct FaultyValidator {
     validator: Validator,
     config: Config,
     /// Each is one [`FaultCommand`].
     command_lines: Receiver<String>,
     adversary: Option<Adversary>,
-    unreachable: BTreeSet<ValidatorId>,
+    partition: Partition,
 }
 
 fn create_adversary(behavior: Behavior, config: &Config) -> Adversary {
@@ -32,7 +53,7 @@ impl FaultyValidator {
         command_lines: Receiver<String>,
     ) -> Self {
         let adversary = behavior.map(|behavior| create_adversary(behavior, &config));
-        Self { validator, config, command_lines, adversary, unreachable: BTreeSet::new() }
+        Self { validator, config, command_lines, adversary, partition: Partition::default() }
     }
 
     fn apply_commands(&mut self) {
@@ -43,7 +64,7 @@ impl FaultyValidator {
                 }
                 Ok(FaultCommand::SetUnreachable(validators)) => {
                     tracing::info!(unreachable_count = validators.len(), "injecting a partition");
-                    self.unreachable = validators.into_iter().collect();
+                    self.partition = Partition(validators.into_iter().collect());
                 }
                 Err(error) => tracing::error!(line, %error, "invalid fault command"),
             }
@@ -57,7 +78,7 @@ impl Protocol for FaultyValidator {
     }
 
     fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
-        if !self.unreachable.contains(&from)
+        if self.partition.is_reachable(from)
             && self.adversary.as_mut().is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
         {
             self.validator.handle_peer_message(from, message, now);
@@ -77,20 +98,37 @@ impl Protocol for FaultyValidator {
         if let Some(adversary) = &mut self.adversary {
             effects = adversary.filter(effects, now);
         }
-        if !self.unreachable.is_empty() {
-            for effect in &mut effects {
-                if let Effect::SendPeer { shard, to, .. } = effect {
-                    let is_reachable =
-                        |index: &_| !self.unreachable.contains(&ValidatorId { shard: *shard, index: *index });
-                    *to = to.iter().filter(is_reachable).collect();
-                }
-            }
-        }
+        self.partition.remove_recipients(&mut effects);
         effects
     }
 
     fn get_deadline(&self) -> Option<Micros> {
         let adversary_deadline = self.adversary.as_ref().and_then(Adversary::next_deadline);
         self.validator.next_deadline().into_iter().chain(adversary_deadline).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{ShardId, ValidatorIndex, ValidatorSet};
+
+    use super::*;
+
+    #[test]
+    fn partition_drops_both_directions_until_it_ends() {
+        let peer = ValidatorId { shard: ShardId(0), index: ValidatorIndex(1) };
+        for (partition, is_reachable) in [(Partition([peer].into()), false), (Partition::default(), true)] {
+            let mut effects = [0, 1].map(|shard| Effect::SendPeer {
+                shard: ShardId(shard),
+                to: ValidatorSet::full(4),
+                message: PeerMessage::BatchesVerified(Vec::new()),
+            });
+            partition.remove_recipients(&mut effects);
+            let [Effect::SendPeer { to: own, .. }, Effect::SendPeer { to: other, .. }] = effects else {
+                panic!()
+            };
+            assert_eq!((own.0, other.0), (if is_reachable { 0b1111 } else { 0b1101 }, 0b1111));
+            assert_eq!(partition.is_reachable(peer), is_reachable);
+        }
     }
 }

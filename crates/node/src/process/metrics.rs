@@ -17,6 +17,7 @@ const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000
 pub(super) struct Sample {
     pub status: ValidatorStatus,
     pub transport: Statistics,
+    pub wall_time_ms: u64,
 }
 
 pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
@@ -31,7 +32,7 @@ pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
 
 impl Collector for Sample {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Self { status, transport } = self;
+        let Self { status, transport, wall_time_ms } = self;
         #[rustfmt::skip]
         let gauges = [
             ("ready", "1 unless the validator is recovering, syncing or catching up.", status.is_ready.into()),
@@ -61,6 +62,18 @@ impl Collector for Sample {
                 None,
                 MetricType::Gauge,
             )?)?;
+        }
+        let (ledger_time_ms, wall_time_ms) = (status.ledger_time_ms as f64, *wall_time_ms as f64);
+        for (name, help, value_ms) in [
+            ("ledger_time_seconds", "The time of the newest executed block.", ledger_time_ms),
+            (
+                "ledger_time_lead_seconds",
+                "Ledger time minus this machine's clock.",
+                ledger_time_ms - wall_time_ms,
+            ),
+        ] {
+            let encoder = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value_ms / 1000.0).encode(encoder)?;
         }
         let counters = [
             ("executed_entries", "Entries in executed blocks.", status.executed_entry_count),
@@ -113,10 +126,12 @@ mod tests {
         let mut sample = Sample::default();
         sample.status.round = mojave_types::Round(7);
         sample.status.commit_latency_counts = vec![(100, 2), (101, 1), (60_000, 1)];
+        (sample.status.ledger_time_ms, sample.wall_time_ms) = (1000, 3500);
         sample.transport.sent_frame_count = 9;
         let text = encode_metrics(ValidatorId { shard: ShardId(2), index: ValidatorIndex(3) }, sample);
         for expected in [
             r#"mojave_round{shard="2",validator="2-3"} 7"#,
+            r#"mojave_ledger_time_lead_seconds{shard="2",validator="2-3"} -2.5"#,
             r#"mojave_sent_frames_total{shard="2",validator="2-3"} 9"#,
             r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="0.1"} 2"#,
             r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="0.15"} 3"#,

@@ -1,0 +1,63 @@
+//! A real network serves only clients with a valid credential.
+
+use mojave_client::{Client, ClientConfig, ClientError, load_credential};
+use mojave_node::load_network;
+use mojave_types::{AccountId, CredentialError, Query, ShardId};
+
+use super::{Deployment, SHARD_COUNT};
+use crate::support::*;
+
+fn connect_client(deployment: &Deployment, credential_path: Option<&str>) -> Client {
+    let root = deployment.root.path();
+    let credential = credential_path.map(|path| load_credential(root.join(path)).unwrap());
+    let config = ClientConfig { credential, ..ClientConfig::default() };
+    Client::connect(load_network(root.join("h1/genesis.json")).unwrap(), config, None).unwrap()
+}
+
+fn is_refused_by_all_shards(client: &Client, cause: CredentialError) -> bool {
+    (0..SHARD_COUNT).all(|shard| {
+        let query = Query::Account(AccountId(u128::from(shard).to_be_bytes()));
+        client.read_shard(ShardId(shard), query).wait().err() == Some(ClientError::CredentialRefused(cause))
+    })
+}
+
+#[test]
+fn real_network_requires_a_valid_credential() {
+    let _lock = lock_machine();
+    let deployment = Deployment::new();
+    deployment.create_real_network();
+    let issue = "credential issue --network h1 --from operator.key";
+    deployment.run_command(&format!("{issue} shop"));
+    deployment.run_command(&format!("{issue} auditor --output h2/credential.key"));
+    deployment.run_command(&format!("{issue} old --valid-for 1ms"));
+    deployment.assert_command_fails(&format!("{issue} shop"), "File exists");
+    deployment.assert_command_fails(&format!("{issue} a/b"), "NAME must be");
+    deployment.assert_command_fails(&format!("{issue} long --valid-for 11y"), "at most 10 years");
+    deployment.assert_command_fails(
+        "credential issue shop --network h1 --from alice.key",
+        "operator_key in genesis",
+    );
+    assert!(deployment.run_command("credential show --network h2").contains("auditor"));
+
+    let _hosts = deployment.start_hosts();
+    for (path, cause) in [
+        (None, CredentialError::Missing),
+        (Some("alice.key"), CredentialError::Invalid),
+        (Some("old.credential.key"), CredentialError::Expired),
+    ] {
+        assert!(is_refused_by_all_shards(&connect_client(&deployment, path), cause), "{cause}");
+        let option = path.map(|path| format!(" --credential {path}")).unwrap_or_default();
+        for command in ["account show alice.key", "status", "audit"] {
+            deployment.assert_command_fails(&format!("{command} --network h1{option}"), &cause.to_string());
+        }
+    }
+    for server in ["gateway", "indexer"] {
+        let line = format!("{server} --network h1 --listen 127.0.0.1:0");
+        deployment.assert_command_fails(&line, "requires a credential");
+    }
+    let show = "account show alice.key --network";
+    deployment.run_command(&format!("{show} h1 --credential shop.credential.key"));
+    deployment.run_command(&format!("{show} h2"));
+    let mut command = create_command(deployment.root.path(), &split_words(&format!("{show} h1")));
+    assert!(command.env("MOJAVE_CREDENTIAL", "operator.key").output().unwrap().status.success());
+}
