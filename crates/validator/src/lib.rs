@@ -23,6 +23,8 @@ mod readiness;
 mod relay;
 mod statistics;
 mod submission;
+#[cfg(test)]
+mod test_support;
 mod validator;
 mod verification;
 mod verified_item;

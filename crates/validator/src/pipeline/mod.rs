@@ -3,6 +3,8 @@
 mod block_signatures;
 mod certification;
 mod executed_state;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -3,6 +3,8 @@
 mod inbound;
 mod outbound;
 mod pulls;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

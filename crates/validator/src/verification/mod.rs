@@ -5,6 +5,8 @@
 //! enough verdicts a validator verifies the batch itself. Either way all validators execute the same items.
 
 mod early_batches;
+#[cfg(test)]
+mod tests;
 mod verdicts;
 
 use std::sync::Arc;
@@ -91,6 +93,10 @@ impl Verification {
 
     fn is_large(&self, item_count: usize) -> bool {
         item_count >= self.config.tuning.min_offloaded_item_count
+    }
+
+    fn get_prepared(&self, digest: &Digest) -> Option<&PreparedBatch> {
+        self.slots.get(digest)?.prepared.as_ref()
     }
 
     /// Returns the items and the arrival time of a batch that is decoded, not verified and in no job.
@@ -287,11 +293,6 @@ impl Verification {
             let lacks_verdicts = self.verdicts.find_quorum(author, &batch.digest()).is_none();
             // Verdicts on a batch that is replayed or fetched late will not come.
             self.create_slot(author, batch, lacks_verdicts, 0, outbox);
-            if !protocol.voids_invalid_batches
-                && let Some(PreparedBatch::Invalid) = self.slots[&batch.digest()].prepared
-            {
-                self.start_job(author, batch, Preparation::Filter, outbox);
-            }
             let Some((items, received_at)) = self.find_unverified(batch).filter(|_| lacks_verdicts) else {
                 continue;
             };
@@ -310,6 +311,11 @@ impl Verification {
             }
         }
         self.verify_inline(&inline_batches, &inline_lists, now);
+        for (author, batch) in batches.iter().filter(|_| !protocol.voids_invalid_batches) {
+            if let Some(PreparedBatch::Invalid) = self.get_prepared(&batch.digest()) {
+                self.start_job(*author, batch, Preparation::Filter, outbox);
+            }
+        }
         let items =
             batches.iter().map(|(author, batch)| self.find_valid_items(*author, &batch.digest(), protocol));
         items.collect::<Option<_>>().ok_or(retry_at)
@@ -321,7 +327,7 @@ impl Verification {
         digest: &Digest,
         protocol: &ProtocolConfig,
     ) -> Option<VerifiedItems> {
-        match self.slots.get(digest)?.prepared.as_ref()? {
+        match self.get_prepared(digest)? {
             PreparedBatch::Valid(items) => Some(items.clone()),
             PreparedBatch::Unverified(items) => {
                 Some(items.accept(self.verdicts.find_quorum(author, digest)?))
@@ -338,7 +344,7 @@ impl Verification {
     /// their author may name them again and no peer sends a verdict on them.
     pub fn release_batches(&mut self, batches: &[(ValidatorIndex, Batch)], now: Micros) {
         for (author, batch) in batches {
-            match self.slots.get(&batch.digest()).and_then(|slot| slot.prepared.as_ref()) {
+            match self.get_prepared(&batch.digest()) {
                 Some(PreparedBatch::Invalid | PreparedBatch::Filtered(_)) => {
                     self.early_batches[author.index()].remove_committed(batch);
                     self.retain_slot(*author, batch, now)

@@ -1,0 +1,154 @@
+//! Certification against peers that send invalid signatures and long certificates.
+
+use mojave_crypto::{MerkleTree, Work};
+use mojave_execution::{EntryList, ExecutedBlock};
+use mojave_storage::memory::MemoryDisk;
+use mojave_types::storage::LogPosition;
+use mojave_types::testing::{certify_header, derive_validator_key};
+use mojave_types::{
+    BlockHeader, Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, ValidatorIndex, ValidatorSet,
+};
+
+use super::*;
+use crate::chain::{CertifiedTip, RecentBlock};
+use crate::effect::Effect;
+use crate::message::{BlockSignature, PeerMessage};
+use crate::test_support::{START, create_config, create_rng, get_validator_id, take_peer_messages};
+
+struct Test {
+    config: Arc<Config>,
+    certification: Certification,
+    outbox: Outbox,
+    /// Indexed by height.
+    headers: Vec<BlockHeader>,
+}
+
+impl Test {
+    /// Starts with `executed_count` uncertified blocks of a chain of 400.
+    fn new(executed_count: usize) -> Self {
+        let config = create_config();
+        let mut headers = vec![BlockHeader::default()];
+        for height in 1..=400 {
+            let parent = headers[height - 1].compute_hash();
+            headers.push(BlockHeader { height: Height(height as u64), parent, ..BlockHeader::default() });
+        }
+        let mut certification = Certification::new(config.clone(), Height(0), create_rng());
+        for header in &headers[1..=executed_count] {
+            let block = ExecutedBlock {
+                header: header.clone(),
+                entries: EntryList::default(),
+                entry_tree: MerkleTree::new(Vec::new()),
+                events: Vec::new(),
+                channel_states: Vec::new(),
+                channel_tree: MerkleTree::new(Vec::new()),
+                sent: Vec::new(),
+                refusals: Vec::new(),
+            };
+            certification
+                .push_block(PendingBlock { block, snapshot: None, durable_after: LogPosition(0) }, START);
+        }
+        Self { outbox: Outbox::new(&config), config, certification, headers }
+    }
+
+    fn create_certificate(&self, height: usize, signed_height: usize) -> Certificate {
+        Certificate {
+            header: self.headers[height].clone(),
+            descendants: self.headers[height + 1..=signed_height].to_vec(),
+            ..certify_header(&self.config.network, self.headers[signed_height].clone())
+        }
+    }
+
+    /// Sends a signature on block 1 from `sender`, made with the key of `signer`.
+    fn send_signature(&mut self, sender: u8, signer: u8) {
+        let header_hash = self.headers[1].compute_hash();
+        let signature = derive_validator_key(get_validator_id(0, signer))
+            .sign(&self.config.network.block_domain, &header_hash);
+        self.certification.handle_signature(
+            ValidatorIndex(sender),
+            BlockSignature { height: Height(1), header_hash, signature },
+        );
+    }
+
+    fn send_certificate(&mut self, certificate: Certificate) {
+        self.certification.handle_certificate(ValidatorIndex(0), certificate, &mut self.outbox, START);
+    }
+
+    fn take_certificates(&mut self) -> Vec<Certificate> {
+        let certified =
+            self.certification.poll(&mut MemoryDisk::new(Vec::new()).open().log, &mut self.outbox, START);
+        let certificates: Vec<_> = certified.into_iter().map(|(certificate, _)| certificate).collect();
+        for certificate in &certificates {
+            assert_eq!(certificate.verify(&self.config.network, &mut create_rng()), Ok(()));
+            assert!(certificate.descendants.len() <= MAX_CERTIFICATE_DESCENDANTS);
+        }
+        certificates
+    }
+}
+
+#[test]
+fn repeated_invalid_signature_is_verified_once() {
+    let mut test = Test::new(1);
+    test.send_signature(2, 2);
+    let count_verifications = || Work::SingleVerification.get_count() + Work::BatchedVerification.get_count();
+    let initial_count = count_verifications();
+    for _ in 0..100 {
+        test.send_signature(0, 3);
+        assert_eq!(test.take_certificates(), []);
+    }
+    assert!(count_verifications() - initial_count <= 4);
+    test.send_signature(3, 3);
+    assert_eq!(test.take_certificates().len(), 1);
+    assert_eq!(test.certification.misbehaving, ValidatorSet::from_iter([ValidatorIndex(0)]));
+}
+
+#[test]
+fn certificate_is_ignored_if_an_ancestor_would_get_too_many_descendants() {
+    let mut test = Test::new(10);
+    test.send_certificate(test.create_certificate(10, MAX_CERTIFICATE_DESCENDANTS + 2));
+    assert_eq!(test.take_certificates(), []);
+    test.send_certificate(test.create_certificate(10, MAX_CERTIFICATE_DESCENDANTS + 1));
+    assert_eq!(test.take_certificates().len(), 10);
+}
+
+#[test]
+fn peer_with_the_longest_certificates_still_sends_an_acceptable_one() {
+    let mut test = Test::new(64);
+    let mut chain = Chain::new(Box::new(MemoryDisk::new(Vec::new()).open().archive), false);
+    for height in 1..=200 {
+        let certificate =
+            test.create_certificate(height, if height <= 20 { 20 } else { 21 + MAX_CERTIFICATE_DESCENDANTS });
+        let tip = CertifiedTip::new(certificate.clone(), Vec::new());
+        chain.append(
+            tip,
+            RecentBlock {
+                certificate,
+                entries: EntryList::default(),
+                entry_tree: MerkleTree::new(Vec::new()),
+            },
+            &[],
+        );
+    }
+    for (certified, expected_count) in [(0, 20), (20, 44)] {
+        test.outbox.take_effects();
+        test.certification.handle_request(
+            ValidatorIndex(0),
+            (Height(certified), Height(64)),
+            &chain,
+            &mut test.outbox,
+        );
+        let Some(PeerMessage::Certificate(certificate)) = take_peer_messages(&mut test.outbox).pop() else {
+            panic!("the request above height {certified} got no certificate")
+        };
+        test.send_certificate(*certificate);
+        assert_eq!(test.take_certificates().len(), expected_count);
+    }
+}
+
+#[test]
+fn certificate_of_another_header_halts_the_validator() {
+    let mut test = Test::new(1);
+    let header = BlockHeader { ledger_time_ms: 1, ..test.headers[1].clone() };
+    test.send_certificate(certify_header(&test.config.network, header));
+    assert!(matches!(test.outbox.take_effects()[..], [Effect::Halt { .. }]));
+    assert_eq!(test.take_certificates(), []);
+}

@@ -1,0 +1,147 @@
+//! What one validator of another shard can make this validator propose or request.
+
+use mojave_crypto::{Digest, MerkleTree, hash_leaf};
+use mojave_execution::{CacheConfig, genesis};
+use mojave_storage::memory::MemoryDisk;
+use mojave_types::testing::certify_header;
+use mojave_types::{BlockHeader, Certificate, ChannelState, Height, encode, extend_chain, hash_segment};
+
+use super::*;
+use crate::message::PeerMessage;
+use crate::test_support::{SECOND, START, create_config, create_rng, get_validator_id, take_peer_messages};
+
+struct Test {
+    config: Arc<Config>,
+    relay: Relay,
+    executor: Executor,
+    outbox: Outbox,
+    now: Micros,
+}
+
+impl Test {
+    fn new() -> Self {
+        let config = create_config();
+        let store = MemoryDisk::new(genesis::plan_rows(&config.network, ShardId(0))).open().store;
+        Self {
+            relay: Relay::new(config.clone(), create_rng()),
+            executor: Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
+            outbox: Outbox::new(&config),
+            config,
+            now: START,
+        }
+    }
+
+    /// Returns the first `segment_count` segments of shard 1.
+    fn create_bundle(&self, segment_count: u8, descendant_count: usize) -> Box<Bundle> {
+        let segments: Vec<_> = (0..segment_count).map(|sequence| vec![sequence; 100]).collect();
+        let head = segments
+            .iter()
+            .fold(Digest::default(), |head, segment| extend_chain(&head, &hash_segment(segment)));
+        let state =
+            ChannelState { peer: ShardId(0), sent_count: segment_count.into(), head, received_count: 0 };
+        let tree = MerkleTree::new(vec![hash_leaf(&encode(&state)); 2]);
+        let header = BlockHeader {
+            shard: ShardId(1),
+            height: Height(1),
+            channels_root: tree.root(),
+            ..BlockHeader::default()
+        };
+        let create_child = |parent: &BlockHeader| {
+            Some(BlockHeader { height: parent.height + 1, parent: parent.compute_hash(), ..parent.clone() })
+        };
+        let descendants: Vec<_> =
+            std::iter::successors(create_child(&header), create_child).take(descendant_count).collect();
+        let signed = certify_header(&self.config.network, descendants.last().unwrap_or(&header).clone());
+        let run = SegmentRun { segments, ..SegmentRun::default() };
+        Box::new(Bundle {
+            certificate: Certificate { header, descendants, ..signed },
+            state,
+            path: tree.build_path(0),
+            run,
+        })
+    }
+
+    /// Returns the sequence numbers that the next vertex carries after `sender` has sent `bundle`.
+    fn relay_bundle(&mut self, sender: u8, bundle: Box<Bundle>, purpose: BundlePurpose) -> Vec<u64> {
+        self.relay.handle_bundle(
+            get_validator_id(1, sender),
+            bundle,
+            purpose,
+            &self.executor,
+            &mut self.outbox,
+            self.now,
+        );
+        let items = self.relay.take_due_bundles(&self.executor, self.now);
+        let bundles = items.iter().filter_map(|item| get_bundle(&item.item));
+        bundles.flat_map(|bundle| bundle.run.first_sequence..bundle.run.end_sequence()).collect()
+    }
+
+    /// Returns whether `sender` is asked for the segments that it claims to have.
+    fn offer_segments(&mut self, sender: u8) -> bool {
+        let pull =
+            ChannelPull { first_sequence: u64::MAX, sent_count: 5, acknowledged_count: 0, is_reply: false };
+        self.relay.handle_pull(get_validator_id(1, sender), pull, None, &mut self.executor, &mut self.outbox);
+        matches!(
+            take_peer_messages(&mut self.outbox)[..],
+            [PeerMessage::ChannelPull(ChannelPull { first_sequence: 0, .. })]
+        )
+    }
+}
+
+#[test]
+fn push_is_accepted_only_from_the_validator_with_the_same_index() {
+    let mut test = Test::new();
+    assert!(test.relay_bundle(0, test.create_bundle(2, 0), BundlePurpose::Primary).is_empty());
+    assert_eq!(test.relay_bundle(1, test.create_bundle(2, 0), BundlePurpose::Primary), [0, 1]);
+}
+
+#[test]
+fn each_pull_admits_one_repair() {
+    let mut test = Test::new();
+    assert!(test.relay_bundle(2, test.create_bundle(1, 0), BundlePurpose::Repair).is_empty());
+    assert!(test.offer_segments(2));
+    assert_eq!(test.relay_bundle(2, test.create_bundle(1, 0), BundlePurpose::Repair), [0]);
+    assert!(test.relay_bundle(2, test.create_bundle(2, 0), BundlePurpose::Repair).is_empty());
+}
+
+#[test]
+fn segments_that_were_just_proposed_are_removed_from_the_next_bundle() {
+    let mut test = Test::new();
+    for count in 1..5 {
+        assert_eq!(
+            test.relay_bundle(1, test.create_bundle(count, 0), BundlePurpose::Primary),
+            [u64::from(count) - 1]
+        );
+    }
+}
+
+#[test]
+fn bundle_with_too_many_descendants_is_not_proposed() {
+    for (descendant_count, expected_count) in
+        [(MAX_CERTIFICATE_DESCENDANTS, 1), (MAX_CERTIFICATE_DESCENDANTS + 1, 0)]
+    {
+        let mut test = Test::new();
+        let bundle = test.create_bundle(1, descendant_count);
+        assert_eq!(test.relay_bundle(1, bundle, BundlePurpose::Primary).len(), expected_count);
+    }
+}
+
+#[test]
+fn sender_of_an_invalid_bundle_is_ignored_for_10_s() {
+    let mut test = Test::new();
+    let mut forged = test.create_bundle(1, 0);
+    forged.run.segments[0][0] ^= 1;
+    assert!(test.relay_bundle(1, forged, BundlePurpose::Primary).is_empty());
+    assert!(test.relay_bundle(1, test.create_bundle(1, 0), BundlePurpose::Primary).is_empty());
+    test.now += 10 * SECOND;
+    assert_eq!(test.relay_bundle(1, test.create_bundle(1, 0), BundlePurpose::Primary), [0]);
+}
+
+#[test]
+fn busy_shard_asks_f_plus_1_distinct_validators_per_n_rounds() {
+    let mut test = Test::new();
+    test.relay.set_active_round(Some(Round(10)));
+    assert_eq!([0, 0, 0, 2, 3].map(|sender| test.offer_segments(sender)), [true, false, false, true, false]);
+    test.relay.set_active_round(Some(Round(14)));
+    assert!(test.offer_segments(3));
+}
