@@ -15,6 +15,8 @@ use crate::world::{CLIENT_COUNT, World};
 const MAX_RECOVERY_TIME: Micros = 120_000_000;
 /// The same in one-way delays, for networks on which that is longer.
 const MAX_RECOVERY_DELAYS: u64 = 20;
+/// The same after faults, when timeouts have backed off and delays may have a tail of 40 times the typical one.
+const MAX_HEALING_DELAYS: u64 = 2000;
 /// The requests that are sent again at the end, after all moves.
 const FINAL_RESEND_COUNT: usize = 8;
 
@@ -57,7 +59,8 @@ impl World {
         let scaled =
             [self.scenario.timers, self.scenario.client_timers].map(|timers| timers.scale(MAX_RECOVERY_TIME));
         let max_delay = self.scenario.base_delay.max(self.links.client_delay.unwrap_or(0));
-        scaled.into_iter().fold(MAX_RECOVERY_TIME.max(MAX_RECOVERY_DELAYS * max_delay), Micros::max)
+        let delay_count = if self.is_healed { MAX_HEALING_DELAYS } else { MAX_RECOVERY_DELAYS };
+        scaled.into_iter().fold(MAX_RECOVERY_TIME.max(delay_count * max_delay), Micros::max)
     }
 
     /// Runs until `is_reached` holds. The error names `goal` and shows the state of every validator.

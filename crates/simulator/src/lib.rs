@@ -13,6 +13,7 @@ mod cpu;
 mod ending;
 mod faults;
 mod focus;
+mod generation;
 mod heap;
 mod invariants;
 mod leader_scheduler;

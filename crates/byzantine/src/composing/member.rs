@@ -77,7 +77,10 @@ impl Strategy for Member {
         message: &PeerMessage,
         context: &mut Context,
     ) -> bool {
-        self.observations.observe_message(message, context.now);
+        // Other faulty validators may lie to this one too.
+        if context.list_correct(from.shard).contains(from.index) || matches!(message, PeerMessage::Consensus(Message::Votes(_) | Message::Batch(_))) {
+            self.observations.observe_message(message, context.now);
+        }
         match (message, self.tactics.private_vote_step_count) {
             (PeerMessage::Consensus(Message::Batch(batch)), _) => {
                 self.observations.sample_requests(from.index, batch)

@@ -85,7 +85,8 @@ impl Observations {
         Some(Certificate { header: headers.next()?, descendants: headers.collect(), ..newest })
     }
 
-    pub fn observe_vote(&mut self, voter: ValidatorIndex, reference: VertexRef) {
+    fn observe_vote(&mut self, voter: ValidatorIndex, reference: VertexRef) {
+        if voter.max(reference.id.author).index() >= self.size.0 { return; }
         let voters = self.voters.entry(reference).or_default();
         voters.insert(voter);
         voters.insert(reference.id.author);
