@@ -117,7 +117,8 @@ impl Scenario {
         self.base_delay = if self.timers == Timers::Zero { 1500 } else { rng.random_range(8000..30_000) };
         let has_default_timers = (self.timers, self.client_timers) == (Timers::Default, Timers::Default);
         if has_default_timers && self.committee_size == 4 && rng.random_bool(0.1) {
-            self.base_delay = choose_weighted(&[(1_300_000, 1), (2_000_000, 1), (10_000_000, 1), (30_000_000, 1)], rng);
+            self.base_delay =
+                choose_weighted(&[(1_300_000, 1), (2_000_000, 1), (10_000_000, 1), (30_000_000, 1)], rng);
         }
         self.is_chaotic = rng.random_bool(0.7);
         if self.is_chaotic {

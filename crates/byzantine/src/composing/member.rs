@@ -78,7 +78,9 @@ impl Strategy for Member {
         context: &mut Context,
     ) -> bool {
         // Other faulty validators may lie to this one too.
-        if context.list_correct(from.shard).contains(from.index) || matches!(message, PeerMessage::Consensus(Message::Votes(_) | Message::Batch(_))) {
+        if context.list_correct(from.shard).contains(from.index)
+            || matches!(message, PeerMessage::Consensus(Message::Votes(_) | Message::Batch(_)))
+        {
             self.observations.observe_message(message, context.now);
         }
         match (message, self.tactics.private_vote_step_count) {

@@ -86,7 +86,9 @@ impl Observations {
     }
 
     fn observe_vote(&mut self, voter: ValidatorIndex, reference: VertexRef) {
-        if voter.max(reference.id.author).index() >= self.size.0 { return; }
+        if voter.max(reference.id.author).index() >= self.size.0 {
+            return;
+        }
         let voters = self.voters.entry(reference).or_default();
         voters.insert(voter);
         voters.insert(reference.id.author);

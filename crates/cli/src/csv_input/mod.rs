@@ -1,6 +1,9 @@
 //! Reads accounts and amounts from CSV files as spreadsheets save them: with a byte-order mark, any common delimiter,
 //! title rows above the header, and empty rows. A row that may be misread is an error.
 
+#[cfg(any(test, feature = "fuzzing"))]
+#[allow(dead_code, reason = "`fuzz/` compiles this module")]
+pub mod fuzz_rows;
 mod structure;
 mod table;
 #[cfg(test)]
