@@ -17,6 +17,7 @@ mod receipts;
 mod replay;
 mod report;
 mod requests;
+mod system;
 mod totals;
 mod workers;
 
@@ -31,6 +32,7 @@ use logs::Logs;
 use model::GenesisState;
 use ownership::OwnershipLog;
 use report::Findings;
+use system::SystemLog;
 use totals::Books;
 use workers::Workers;
 
@@ -55,6 +57,7 @@ struct Context<'a> {
     history: &'a History,
     logs: &'a Logs<'a>,
     ownership: &'a OwnershipLog,
+    system: &'a SystemLog,
     causality: &'a Causality,
     findings: &'a Findings,
     workers: Workers,
@@ -73,6 +76,7 @@ pub fn check_history(
     // Without one chain per shard and one ownership map per epoch, there is no order to replay.
     if let Some(logs) = Logs::verify(network, blocks, workers, &findings)
         && let Some(ownership) = OwnershipLog::verify(network, &logs, &findings)
+        && let Some(system) = SystemLog::verify(network, &logs, &findings)
     {
         let causality = Causality::new(&logs, &ownership);
         let context = Context {
@@ -80,6 +84,7 @@ pub fn check_history(
             history,
             logs: &logs,
             ownership: &ownership,
+            system: &system,
             causality: &causality,
             findings: &findings,
             workers,

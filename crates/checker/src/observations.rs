@@ -38,7 +38,7 @@ pub fn find_observed_block(context: &Context, shard: ShardId, height: Height) ->
 }
 
 /// Returns whether a read that needs no bucket has the right answer. Of the control state, only the ownership map
-/// is modelled.
+/// and the system configuration are modelled.
 fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> bool {
     let header = context.logs.get_header(block);
     match (&read.query, &read.answer) {
@@ -50,6 +50,7 @@ fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> b
         (Query::Control, Answer::Control(view)) => {
             view.ownership.epoch >= header.epoch
                 && view.ownership == context.ownership.build_map(view.ownership.epoch)
+                && view.system_config == *context.system.get_config(view.ownership.epoch)
         }
         (Query::Control, Answer::Refused(_)) => header.shard != mojave_types::CONTROL_SHARD,
         _ => false,

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use mojave_types::{
-    AccountId, Answer, BucketId, Entry, Epoch, Query, ReceiptBody, RejectCode, Status, Step, Value,
+    AccountId, Answer, BucketId, Entry, Epoch, EventId, Query, ReceiptBody, RejectCode, Status, Step, Value,
 };
 
 use crate::Context;
 use crate::history::Event;
 use crate::logs::{BlockIndex, Position};
-use crate::model::{Bucket, Effect, GenesisState, Records};
+use crate::model::{Bucket, Conditions, Effect, GenesisState, Records};
 use crate::observations::IndexedRead;
 use crate::ownership::{Activity, Switch};
 use crate::receipts::{HopEnd, HopRole};
@@ -21,6 +21,8 @@ use crate::totals::Books;
 struct BucketInput<'a> {
     entries: &'a [(BucketId, Position)],
     reads: &'a [IndexedRead],
+    /// Where shards learn of cancellations by the bucket's issuers.
+    cancellations: &'a [(EventId, Position)],
 }
 
 struct Replay<'a> {
@@ -63,6 +65,11 @@ pub fn replay_buckets(
             inputs.entry(bucket).or_default().reads = group;
         }
     }
+    let mut cancellations: Vec<_> = context.system.list_cancellations().collect();
+    cancellations.sort_by_key(|(event, _)| event.issuer.bucket());
+    for group in cancellations.chunk_by(|a, b| a.0.issuer.bucket() == b.0.issuer.bucket()) {
+        inputs.entry(group[0].0.issuer.bucket()).or_default().cancellations = group;
+    }
     workers.map(&Vec::from_iter(inputs), |&(id, input)| {
         let replay = Replay {
             context,
@@ -90,7 +97,47 @@ impl<'a> Replay<'a> {
         }
         reads.for_each(|read| self.check_read(read));
         self.apply_switches(Epoch::MAX);
+        for &(event, position) in input.cancellations {
+            if !self.bucket.is_cancellation_announced(event) {
+                self.report(ViolationKind::ForgedReceipt, position, format!("no request cancels {event:?}"));
+            }
+        }
         self.hops
+    }
+
+    /// Calls `apply` with the conditions of the hop at `position`.
+    fn apply_hop(
+        &mut self,
+        position: Position,
+        apply: impl FnOnce(&mut Bucket, &Conditions) -> Effect,
+    ) -> Effect {
+        let (system, header) = (self.context.system, self.context.logs.get_header(position.block));
+        let conditions = Conditions {
+            time_ms: header.ledger_time_ms,
+            protocol: system.get_protocol(header.epoch),
+            is_cancellation_known: &|event| {
+                system.find_cancellation(header.shard, event).is_some_and(|first| first <= position)
+            },
+        };
+        apply(&mut self.bucket, &conditions)
+    }
+
+    /// Checks that every shard knew of the cancellation of `event` before it settled at `position`.
+    fn check_settled_cancellation(&self, position: Position, event: EventId) {
+        let Context { network, logs, system, causality, .. } = self.context;
+        for shard in network.shards() {
+            match system.find_cancellation(shard, event) {
+                Some(first) if shard != logs.get_header(position.block).shard => {
+                    causality.add_dependency(position.block, logs.get_header(first.block));
+                }
+                Some(first) if first <= position => {}
+                _ => {
+                    let message =
+                        format!("the cancellation of {event:?} settles before shard {shard} knows of it");
+                    self.report(ViolationKind::CausalOrder, position, message);
+                }
+            }
+        }
     }
 
     fn report(&self, kind: ViolationKind, position: Position, message: String) {
@@ -157,7 +204,8 @@ impl<'a> Replay<'a> {
             self.report(ViolationKind::WrongEntry, position, message);
         }
         for (ordinal, (account, body)) in (0..).zip(&effect.receipts) {
-            let is_local = self.get_activity(*account, position.block) == Activity::Active;
+            let is_local = self.get_activity(*account, position.block) == Activity::Active
+                && !matches!(body, ReceiptBody::Cancellation { .. });
             let role = HopRole::Emitted { ordinal, is_local };
             self.hops.push(HopEnd::new(role, position, (&entry.key, &entry.digest, account, body)));
         }
@@ -179,7 +227,8 @@ impl<'a> Replay<'a> {
         let Step::Request { expires_at_ms, operation } = &entry.step else {
             unreachable!("the caller matched it")
         };
-        let time_ms = self.context.logs.get_header(position.block).ledger_time_ms;
+        let header = self.context.logs.get_header(position.block);
+        let time_ms = header.ledger_time_ms;
         let signers = self.take_signers(position);
         let verdicts =
             signers.iter().filter_map(|signer| self.bucket.authorize(entry.account, operation, &signer.key));
@@ -199,10 +248,15 @@ impl<'a> Replay<'a> {
         if let Some((_, problem)) = problems.into_iter().find(|(is_present, _)| *is_present) {
             self.report(ViolationKind::InvalidRequestExecuted, position, format!("{problem}: {entry:?}"));
         }
-        if expires_at_ms.is_some_and(|expires_at_ms| time_ms > expires_at_ms) {
+        let is_time_carried = self.context.system.get_protocol(header.epoch).has_final_expiry
+            && self.get_watermarks(position.block).1 > 0;
+        let account_time_ms = if is_time_carried { time_ms.max(self.carried_time_ms.1) } else { time_ms };
+        if expires_at_ms.is_some_and(|expires_at_ms| account_time_ms > expires_at_ms) {
             return Effect::reject(RejectCode::Expired);
         }
-        self.bucket.execute_operation(entry.account, operation, is_permitted.unwrap_or(true))
+        self.apply_hop(position, |bucket, conditions| {
+            bucket.execute_operation(entry.account, operation, is_permitted.unwrap_or(true), conditions)
+        })
     }
 
     fn apply_receipt(&mut self, position: Position, entry: &Entry, body: &ReceiptBody) -> Effect {
@@ -218,8 +272,12 @@ impl<'a> Replay<'a> {
             let body = ReceiptBody::Return { amount: payment, code: RejectCode::RouteCongested };
             return Effect::emit(entry.key.account, body);
         }
-        let time_ms = self.context.logs.get_header(position.block).ledger_time_ms;
-        self.bucket.apply_receipt(entry.key.account, entry.account, body, time_ms)
+        if let ReceiptBody::Cancellation { event } = *body {
+            self.check_settled_cancellation(position, event);
+        }
+        self.apply_hop(position, |bucket, conditions| {
+            bucket.apply_receipt(entry.key.account, entry.account, body, conditions)
+        })
     }
 
     fn check_replay(&self, position: Position, entry: &Entry) {

@@ -25,6 +25,8 @@ pub enum ViolationKind {
     MissingBlock,
     /// Shards disagree on an epoch, or a move breaks the rules of ownership.
     InvalidMove,
+    /// The shards do not agree on one system configuration per epoch.
+    InvalidConfiguration,
     /// A shard executed or answered for a bucket that was not active on it.
     InactiveBucket,
     /// No client sent the body that was executed.

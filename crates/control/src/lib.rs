@@ -1,12 +1,15 @@
-//! The control state, which shard 0 runs: the ownership map, the moves in progress and the plan check.
+//! The control state, which shard 0 runs: the ownership map, the moves in progress, the system configuration and
+//! the plan check.
 
 #![deny(clippy::disallowed_methods)]
 
 mod plan_check;
 mod state;
+mod system;
 #[cfg(test)]
 mod tests;
 mod verdict_history;
 
 pub use plan_check::{check_plan, project_shard_loads};
 pub use state::{ControlEffect, ControlState, LoadReport};
+pub use system::SystemControl;

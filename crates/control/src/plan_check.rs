@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use mojave_types::{
-    BUCKET_COUNT, BucketMove, ControlView, MovePhase, Network, Plan, PlanAction, PlanRejection,
+    BUCKET_COUNT, BucketMove, ControlView, MAX_REVOKED_CREDENTIALS, MovePhase, Network, Plan, PlanAction,
+    PlanRejection, ProtocolVersion, ValidatorId, ValidatorIndex,
 };
+
+use crate::system::is_revocation_needed;
 
 /// The smallest reduction of the peak load for which the planner may move buckets.
 const MIN_PEAK_REDUCTION_PERCENT: u64 = 2;
@@ -22,8 +25,7 @@ pub fn check_plan(
 ) -> Result<(), PlanRejection> {
     let is_current = plan.number == view.next_plan_number && view.ledger_time_ms <= plan.expires_at_ms;
     require(is_current, PlanRejection::Stale)?;
-    let needs_operator = matches!(plan.action, PlanAction::Pin { .. } | PlanAction::PausePlanner { .. });
-    require(is_from_operator || !needs_operator, PlanRejection::Unauthorized)?;
+    require(is_from_operator || !plan.action.needs_operator(), PlanRejection::Unauthorized)?;
     require(is_from_operator || !view.is_planner_paused, PlanRejection::PlannerPaused)?;
     match &plan.action {
         PlanAction::Move(routes) => {
@@ -37,7 +39,37 @@ pub fn check_plan(
         ),
         PlanAction::Pin { bucket, .. } => require(bucket.index() < BUCKET_COUNT, PlanRejection::Malformed),
         PlanAction::PausePlanner { .. } => Ok(()),
+        PlanAction::ActivateProtocol { version, ignored_validators } => {
+            check_activation(network, view, *version, ignored_validators)
+        }
+        PlanAction::RevokeCredential { key, .. } => {
+            let others = (view.system_config.revoked_credentials.iter()).filter(|(other, expires_at_ms)| {
+                *other != key && is_revocation_needed(**expires_at_ms, view.ledger_time_ms)
+            });
+            require(others.count() < MAX_REVOKED_CREDENTIALS, PlanRejection::TooManyRevocations)
+        }
     }
+}
+
+/// A validator without `version` halts at the activation, so no committee may have more than f of them.
+fn check_activation(
+    network: &Network,
+    view: &ControlView,
+    version: ProtocolVersion,
+    ignored_validators: &[ValidatorId],
+) -> Result<(), PlanRejection> {
+    let mut ignored = BTreeSet::new();
+    let is_well_formed =
+        ignored_validators.iter().all(|id| network.get_validator(*id).is_some() && ignored.insert(id));
+    require(is_well_formed, PlanRejection::Malformed)?;
+    require(version > view.system_config.protocol_version, PlanRejection::VersionNotHigher)?;
+    let is_supported = network.shards().zip(&view.supported_versions).all(|(shard, versions)| {
+        let mut outdated = (0..).zip(versions).filter(|(_, supported)| **supported < version);
+        outdated.clone().count() <= network.committee_size.max_faulty()
+            && outdated
+                .all(|(index, _)| ignored.contains(&ValidatorId { shard, index: ValidatorIndex(index) }))
+    });
+    require(is_supported, PlanRejection::UnsupportedVersion)
 }
 
 fn check_routes(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Result<(), PlanRejection> {

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
     BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, Epoch, MoveId, MovePhase, MoveStatus,
-    Network, Ownership, PlanAction, PlanVerdict, ShardEvent, ShardId, SignedPlan,
+    Network, Ownership, PlanAction, PlanVerdict, ShardEvent, ShardId, SignedPlan, SystemConfig,
 };
 
 use crate::plan_check::check_plan;
+use crate::system::SystemControl;
 use crate::verdict_history::VerdictHistory;
 
 /// A shard's loads count as 0 once this many report intervals have passed without a report.
@@ -33,6 +34,8 @@ pub enum ControlEffect {
     Switch {
         epoch: Epoch,
         moves: Vec<(MoveId, BucketMove)>,
+        /// Present if it changes.
+        config: Option<SystemConfig>,
     },
     Event(ShardEvent),
 }
@@ -61,6 +64,9 @@ pub struct ControlState {
     /// The ledger time at which each bucket's last move was activated or aborted.
     move_ended_at_ms: BTreeMap<BucketId, u64>,
     verdicts: VerdictHistory,
+    /// It is stored separately, because the encoding of the other fields is released.
+    #[borsh(skip)]
+    pub system: SystemControl,
 }
 
 impl ControlState {
@@ -79,6 +85,7 @@ impl ControlState {
             pinned: BTreeSet::new(),
             move_ended_at_ms: BTreeMap::new(),
             verdicts: VerdictHistory::default(),
+            system: SystemControl::new(network),
         }
     }
 
@@ -102,9 +109,18 @@ impl ControlState {
         let rejection = check_plan(network, &view, &signed.plan, is_from_operator).err();
 
         let mut plan = signed.plan.clone();
-        if let PlanAction::Move(routes) = &mut plan.action {
-            // Only a rejected plan can be longer. This bounds the size of the history.
-            routes.truncate(network.genesis.parameters.max_concurrent_moves as usize);
+        // Only a rejected plan can be longer. This bounds the size of the history.
+        match &mut plan.action {
+            PlanAction::Move(routes) => {
+                routes.truncate(network.genesis.parameters.max_concurrent_moves as usize)
+            }
+            PlanAction::ActivateProtocol { ignored_validators, .. } => {
+                ignored_validators.truncate(network.validators().count())
+            }
+            PlanAction::Abort(_)
+            | PlanAction::Pin { .. }
+            | PlanAction::PausePlanner { .. }
+            | PlanAction::RevokeCredential { .. } => {}
         }
         let verdict = PlanVerdict { digest, plan, is_from_operator, ledger_time_ms, rejection };
         effects.push(ControlEffect::Event(ShardEvent::PlanDecided(verdict.clone())));
@@ -135,6 +151,10 @@ impl ControlState {
             PlanAction::Pin { bucket, is_pinned: true } => _ = self.pinned.insert(bucket),
             PlanAction::Pin { bucket, is_pinned: false } => _ = self.pinned.remove(&bucket),
             PlanAction::PausePlanner { is_paused } => self.is_planner_paused = is_paused,
+            PlanAction::ActivateProtocol { version, .. } => self.system.activate_protocol(version),
+            PlanAction::RevokeCredential { key, expires_at_ms } => {
+                self.system.revoke_credential(key, expires_at_ms)
+            }
         }
     }
 
@@ -194,7 +214,7 @@ impl ControlState {
         }
     }
 
-    /// Starts one epoch with all moves that have caught up, if there are any.
+    /// Starts one epoch with all moves that have caught up and the new configuration, if there is either.
     pub fn end_block(&mut self, ledger_time_ms: u64, effects: &mut Vec<ControlEffect>) {
         let retention_ms =
             self.cooldown_ms.max(self.report_interval_ms.saturating_mul(PARTIAL_REPORT_INTERVALS));
@@ -207,9 +227,10 @@ impl ControlState {
             self.ownership.owners[status.route.bucket.index()] = status.route.destination;
             moves.push((status.id, status.route));
         }
-        if !moves.is_empty() {
+        let config = self.system.take_change(ledger_time_ms);
+        if !moves.is_empty() || config.is_some() {
             self.ownership.epoch += 1;
-            effects.push(ControlEffect::Switch { epoch: self.ownership.epoch, moves });
+            effects.push(ControlEffect::Switch { epoch: self.ownership.epoch, moves, config });
         }
     }
 
@@ -232,6 +253,8 @@ impl ControlState {
             pinned: self.pinned.iter().copied().collect(),
             cooling_down: cooling_down.collect(),
             verdicts: self.verdicts.to_vec(),
+            system_config: self.system.config.clone(),
+            supported_versions: self.system.supported_versions.clone(),
         }
     }
 }

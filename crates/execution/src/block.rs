@@ -4,8 +4,8 @@ use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaves};
 use mojave_state::keys::{decode_row, read_array};
 use mojave_types::storage::StateChanges;
 use mojave_types::{
-    AccountId, BlockHeader, ChannelState, Entry, Item, Refusal, RequestId, RequestKey, SegmentRun,
-    ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode_into,
+    AccountId, BlockHeader, ChannelState, Entry, Item, ProtocolVersion, Refusal, RequestId, RequestKey,
+    SegmentRun, ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode_into,
 };
 
 /// A well-formed item whose signatures, certificate and bundle contents are valid.
@@ -119,8 +119,23 @@ pub struct RefusedItem {
 }
 
 pub struct Execution {
-    /// One block, and one more for each epoch that the commit starts.
+    /// One block, and one more for each epoch that the commit starts and for each that reached its size limit.
     pub blocks: Vec<ExecutedBlock>,
     /// The changes up to the last block. They may be flushed once it is certified.
     pub snapshot: Option<StateChanges>,
+    /// If it is present, there are no blocks, and the validator must stop.
+    pub error: Option<ExecutionError>,
+}
+
+/// Why this release cannot go on. The commit leaves nothing behind, so a newer release can execute it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecutionError {
+    #[error(
+        "protocol version {active} is active, but this release supports at most {supported}; install a newer release"
+    )]
+    UnsupportedVersion { active: ProtocolVersion, supported: ProtocolVersion },
+    #[error(
+        "segment {sequence} from shard {sender} has a message that this release cannot decode; install a newer release"
+    )]
+    UndecodableMessage { sender: ShardId, sequence: u64 },
 }

@@ -13,6 +13,9 @@ pub struct BlockBuilder {
     pub entries: EntryList,
     pub events: Vec<ShardEvent>,
     pub refusals: Vec<RefusedItem>,
+    /// The encoded size of the first `measured_event_count` events.
+    event_bytes: usize,
+    measured_event_count: usize,
     finished_header: BlockHeader,
     network_id: Digest,
 }
@@ -25,12 +28,21 @@ impl BlockBuilder {
             entries: EntryList::default(),
             events: Vec::new(),
             refusals: Vec::new(),
+            event_bytes: 0,
+            measured_event_count: 0,
             network_id,
         }
     }
 
     pub fn get_finished_header(&self) -> &BlockHeader {
         &self.finished_header
+    }
+
+    /// Returns the encoded size of the entries and events of the open block.
+    pub fn measure_bytes(&mut self) -> usize {
+        let new_events = &self.events[std::mem::replace(&mut self.measured_event_count, self.events.len())..];
+        self.event_bytes += new_events.iter().map(|event| encode(event).len()).sum::<usize>();
+        self.entries.as_bytes().len() + self.event_bytes
     }
 
     /// Closes the open block. The next write and the next message belong to a new one.
@@ -50,6 +62,7 @@ impl BlockBuilder {
         header.write_set_hash = state.journal.finish_block();
         header.totals.held = state.buckets.get_held();
 
+        (self.event_bytes, self.measured_event_count) = (0, 0);
         self.finished_header = header.clone();
         ExecutedBlock {
             header: header.clone(),

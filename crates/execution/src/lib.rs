@@ -7,6 +7,7 @@
 
 mod block;
 mod block_builder;
+mod cancellations;
 mod channels;
 mod executor;
 pub mod genesis;
@@ -18,8 +19,10 @@ mod query;
 mod routing;
 mod shard_row;
 mod snapshot;
+mod system_row;
+mod version_reports;
 
-pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
+pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, ExecutionError, RefusedItem, VerifiedItem};
 pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, Message as ChannelMessage, parse_segment};
 pub use executor::Executor;
 pub use mojave_control as control;

@@ -62,7 +62,11 @@ impl PrefetchPlan {
                     signed.request.operation.get_counterparty().into_iter().for_each(&mut add_account);
                 }
                 Item::Bundle(bundle) => visit_addressees(channels, bundle, &mut add_account),
-                Item::Prove { .. } | Item::Plan(_) | Item::Attestation(_) | Item::Tick => {}
+                Item::Prove { .. }
+                | Item::Plan(_)
+                | Item::Attestation(_)
+                | Item::Tick
+                | Item::SupportedVersion(_) => {}
             }
         }
         plan

@@ -1,7 +1,7 @@
 //! Whether this shard executes a bucket, and whether a receipt can reach another one.
 
 use mojave_state::{BucketStatus, BucketTable};
-use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Operation, Ownership, Refusal};
+use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Operation, Ownership, ProtocolConfig, Refusal};
 
 use crate::channels::Channels;
 
@@ -32,9 +32,15 @@ pub fn is_congested(channels: &Channels, ownership: &Ownership, account: Account
 pub fn check_backlog(
     channels: &Channels,
     ownership: &Ownership,
+    protocol: &ProtocolConfig,
     operation: &Operation,
 ) -> Result<(), Refusal> {
-    if operation.get_counterparty().is_some_and(|account| is_congested(channels, ownership, account)) {
+    let is_blocked = match operation.get_counterparty() {
+        Some(account) => is_congested(channels, ownership, account),
+        // A round trip without a counterparty visits every shard.
+        None => protocol.has_global_cancellation && operation.is_round_trip() && channels.is_any_congested(),
+    };
+    if is_blocked {
         return Err(Refusal::Overloaded { retry_after_ms: mojave_types::CONGESTED_CHANNEL_RETRY_MS });
     }
     Ok(())

@@ -175,6 +175,7 @@ impl From<Refusal> for ApiError {
             Refusal::BadSignature => (Code::BadSignature, None),
             Refusal::Malformed => (Code::Malformed, None),
             Refusal::IdInFuture => (Code::IdInFuture, None),
+            Refusal::Expired => return Self::from_rejection(RejectCode::Expired),
             Refusal::OutcomeUnknown => (Code::OutcomeUnknown, None),
         };
         let error = Self::new(code, refusal);

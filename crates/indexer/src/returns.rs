@@ -29,7 +29,8 @@ fn has_emitted_return(entry: &Entry) -> Option<bool> {
         | Return { .. }
         | ReturnTicket { .. }
         | Royalty { .. }
-        | Fee { .. } => Some(false),
+        | Fee { .. }
+        | Cancellation { .. } => Some(false),
     }
 }
 

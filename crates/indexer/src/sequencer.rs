@@ -18,7 +18,14 @@ fn get_hop(entry: &Entry) -> Option<Hop> {
     use ReceiptBody::*;
     let index = match &entry.step {
         Step::Request { .. } => 0,
-        Step::Receipt(Open { .. } | Credit { .. } | Ticket { .. } | Order { .. } | RefundClaim { .. }) => 1,
+        Step::Receipt(
+            Open { .. }
+            | Credit { .. }
+            | Ticket { .. }
+            | Order { .. }
+            | RefundClaim { .. }
+            | Cancellation { .. },
+        ) => 1,
         Step::Receipt(Delivery { .. } | Refund { .. } | Return { .. } | ReturnTicket { .. }) => 2,
         Step::Receipt(Royalty { .. } | Fee { .. }) | Step::Replay => return None,
     };

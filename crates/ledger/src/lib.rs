@@ -5,6 +5,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::wildcard_enum_match_arm)]
 
+mod events;
 mod operations;
 mod orders;
 mod receipts;
@@ -18,7 +19,7 @@ mod tickets;
 pub use operations::{RequestEffects, apply_request};
 pub use receipts::{ReceiptEffects, apply_receipt};
 pub use requests::{Sender, authenticate_sender};
-pub use rows::{EventRow, RangeProgress, SeatPage, TicketRow};
+pub use rows::{CancellationQuota, EventRow, RangeProgress, SeatPage, TicketRow};
 pub use seats::{list_unsold_seats, read_event};
 pub use state::{EventReader, LedgerState};
 pub use step::{AddressedReceipt, Environment};

@@ -5,9 +5,9 @@ use mojave_types::{
     Account, EventId, Operation, ReceiptBody, RejectCode, SignedRequest, Status, TicketState,
 };
 
+use crate::events::{cancel_event, check_not_cancelled, issue_tickets};
 use crate::requests::Sender;
 use crate::rows::TicketRow;
-use crate::seats::{cancel_event, issue_tickets};
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
 use crate::tickets::{load_held_ticket, load_usable_ticket, take_held_ticket};
@@ -29,7 +29,7 @@ pub fn apply_request<S: LedgerState>(
     signed: &SignedRequest,
     sender: &Sender<S::AccountHandle>,
 ) -> RequestEffects {
-    let permission = sender.check_permission(signed, environment.ledger_time_ms);
+    let permission = sender.check_permission(signed);
     let (status, receipt) = match permission
         .and_then(|()| apply_operation(state, environment, sender, &signed.request.operation))
     {
@@ -83,13 +83,14 @@ fn apply_operation<S: LedgerState>(
             return emit_receipt(ticket.event.issuer, ReceiptBody::RefundClaim { event: ticket.event, seat });
         }
         Operation::IssueTickets { event_number, range } => {
-            issue_tickets(state, EventId { issuer: sender.id, number: event_number }, range)?;
+            issue_tickets(state, environment, EventId { issuer: sender.id, number: event_number }, range)?;
         }
         Operation::CancelEvent { event_number } => {
-            cancel_event(state, EventId { issuer: sender.id, number: event_number })?;
+            return cancel_event(state, environment, EventId { issuer: sender.id, number: event_number });
         }
         Operation::ListTicket { ticket, price } => {
             let terms = load_held_ticket(state, sender.id, ticket)?;
+            check_not_cancelled(state, ticket.event)?;
             require(sender.id != ticket.event.issuer, RejectCode::NotAuthorized)?;
             require(price <= terms.resale_cap, RejectCode::AboveResaleCap)?;
             state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Listed { price } });
@@ -101,6 +102,7 @@ fn apply_operation<S: LedgerState>(
         }
         Operation::RedeemTicket { ticket } => {
             let terms = load_held_ticket(state, sender.id, ticket)?;
+            check_not_cancelled(state, ticket.event)?;
             state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Redeemed });
         }
         Operation::RotateKey { key, recovery_key } => {

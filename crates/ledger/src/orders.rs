@@ -4,6 +4,7 @@ use mojave_types::{
     AccountId, Amount, BASIS_POINTS, EventId, RejectCode, Seat, SeatChoice, TicketId, TicketState,
 };
 
+use crate::events::{check_not_cancelled, load_event};
 use crate::seats::{choose_unsold_seats, mark_seats_sold};
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
@@ -49,7 +50,7 @@ fn sell_unsold_seats(
     choice: &SeatChoice,
     payment: Amount,
 ) -> Result<Sale, RejectCode> {
-    let row = state.load_event(event).ok_or(RejectCode::UnknownEvent)?;
+    let row = load_event(state, event).ok_or(RejectCode::UnknownEvent)?;
     require(!row.is_cancelled, RejectCode::EventCancelled)?;
     let seats = choose_unsold_seats(state, environment, event, &row, choice)?;
     let total = seats.iter().map(|seat| u128::from(seat.terms.face_price)).sum();
@@ -66,6 +67,7 @@ fn resell_tickets(
     choice: &SeatChoice,
     payment: Amount,
 ) -> Result<Sale, RejectCode> {
+    check_not_cancelled(state, event)?;
     let SeatChoice::Named(numbers) = choice else { return Err(RejectCode::SeatUnavailable) };
     let (mut seats, mut total, mut royalty) = (Vec::new(), 0, 0);
     for &number in numbers {

@@ -56,6 +56,7 @@ pub fn apply_receipt<S: LedgerState>(
         ReceiptBody::Royalty { amount } | ReceiptBody::Fee { amount } => {
             ReceiptEffects::new(Status::Saved, amount)
         }
+        ReceiptBody::Cancellation { .. } => ReceiptEffects::new(Status::Settled, 0),
         ReceiptBody::Return { amount, code } => ReceiptEffects::new(Status::Rejected(code), amount),
         ReceiptBody::Open { .. } if handle.is_some() => {
             ReceiptEffects::new(Status::Rejected(RejectCode::AccountExists), 0)
@@ -132,7 +133,10 @@ fn accept_refund_claim<S: LedgerState>(
     event: EventId,
     seat: Seat,
 ) -> Result<(), RejectCode> {
-    require(state.load_event(event).is_some_and(|row| row.is_cancelled), RejectCode::EventNotCancelled)?;
+    require(
+        state.load_event_page(event, 0).is_some_and(|row| row.is_cancelled),
+        RejectCode::EventNotCancelled,
+    )?;
     let issuer = handle.map(|handle| state.get_account(handle));
     let can_pay = issuer.is_some_and(|issuer| !issuer.is_frozen && issuer.balance >= seat.terms.face_price);
     require(can_pay, RejectCode::IssuerCannotPay)?;

@@ -11,6 +11,7 @@ pub struct Sender<Handle> {
     pub(crate) id: AccountId,
     pub(crate) account: Account,
     is_recovery_signer: bool,
+    is_expired: bool,
 }
 
 /// Checks the id time and the signer of a request that has no record. `handle` is the sender's account if it exists.
@@ -22,17 +23,24 @@ pub fn authenticate_sender<S: LedgerState>(
     handle: Option<S::AccountHandle>,
 ) -> Result<Sender<S::AccountHandle>, Refusal> {
     let key = signed.request.key;
+    let has_final_expiry = environment.protocol.has_final_expiry;
+    let is_expired = signed.request.expires_at_ms.is_some_and(|expires_at_ms| {
+        environment.ledger_time_ms > expires_at_ms
+            || has_final_expiry && state.get_account_time_ms(environment, key.account) > expires_at_ms
+    });
+    // A record would end the request too, but any stranger could then write one.
+    let choose_refusal = |refusal| if is_expired && has_final_expiry { Refusal::Expired } else { refusal };
     let max_lead_ms = environment.genesis.parameters.max_id_lead_ms;
     if key.id.timestamp_ms() > environment.ledger_time_ms.saturating_add(max_lead_ms) {
-        return Err(Refusal::IdInFuture);
+        return Err(choose_refusal(Refusal::IdInFuture));
     }
-    let handle = handle.ok_or(Refusal::UnknownKey)?;
+    let handle = handle.ok_or_else(|| choose_refusal(Refusal::UnknownKey))?;
     let account = state.get_account(handle);
     let is_recovery_signer = account.recovery_key == Some(signed.public_key);
     if account.key != signed.public_key && !is_recovery_signer {
-        return Err(Refusal::UnknownKey);
+        return Err(choose_refusal(Refusal::UnknownKey));
     }
-    Ok(Sender { id: key.account, handle, account, is_recovery_signer })
+    Ok(Sender { id: key.account, handle, account, is_recovery_signer, is_expired })
 }
 
 /// Returns whether a frozen account, and the recovery key, may send `operation`.
@@ -64,12 +72,8 @@ impl<Handle> Sender<Handle> {
     }
 
     #[inline]
-    pub(crate) fn check_permission(
-        &self,
-        signed: &SignedRequest,
-        ledger_time_ms: u64,
-    ) -> Result<(), RejectCode> {
-        if signed.request.expires_at_ms.is_some_and(|expires_at_ms| ledger_time_ms > expires_at_ms) {
+    pub(crate) fn check_permission(&self, signed: &SignedRequest) -> Result<(), RejectCode> {
+        if self.is_expired {
             Err(RejectCode::Expired)
         } else if is_key_operation(&signed.request.operation) {
             Ok(())

@@ -5,6 +5,7 @@ use mojave_types::{SeatRange, Ticket, TicketId, TicketState, TicketTerms};
 
 pub const SEATS_PER_PAGE: u32 = 512;
 
+/// An event, or one stored page of its ranges. Only page 0 says whether it is cancelled.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct EventRow {
     /// In ascending order of seats.
@@ -65,4 +66,12 @@ impl TicketRow {
     pub fn to_ticket(self, id: TicketId) -> Ticket {
         Ticket { id, terms: self.terms, state: self.state }
     }
+}
+
+/// The cancellations of one issuer on the last day on which it made any.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct CancellationQuota {
+    /// Days since the Unix epoch.
+    pub(crate) day_index: u64,
+    pub(crate) used_count: u32,
 }

@@ -1,49 +1,16 @@
-//! Events and their unsold seats.
+//! The unsold seats of an event.
 //!
-//! An event is one row of ranges. Sold seats are bits in pages that exist from their first sale on, so issuing costs
-//! the same for any number of seats and a sale rewrites only small rows.
+//! Sold seats are bits in pages that exist from their first sale on, so issuing costs the same for any number of seats
+//! and a sale rewrites only small rows.
 
-use mojave_types::{
-    BASIS_POINTS, Event, EventId, MAX_RANGES_PER_EVENT, MAX_SEATS_PER_ISSUE, RejectCode, Seat, SeatChoice,
-    SeatRange,
-};
+use mojave_types::{Event, EventId, RejectCode, Seat, SeatChoice, SeatRange};
 
+use crate::events::load_event;
 use crate::rows::{EventRow, SEATS_PER_PAGE, get_end_seat};
 use crate::state::{EventReader, LedgerState};
 use crate::step::{Environment, require};
 
-pub fn issue_tickets(
-    state: &mut impl LedgerState,
-    event: EventId,
-    range: SeatRange,
-) -> Result<(), RejectCode> {
-    let is_valid = (1..=MAX_SEATS_PER_ISSUE).contains(&range.seat_count)
-        && range.first_seat.checked_add(range.seat_count).is_some()
-        && range.terms.royalty_bps <= BASIS_POINTS;
-    require(is_valid, RejectCode::InvalidArgument)?;
-    let mut row = state.load_event(event).unwrap_or_default();
-    require(!row.is_cancelled, RejectCode::EventCancelled)?;
-    let index = row.ranges.partition_point(|issued| get_end_seat(issued) <= range.first_seat);
-    let is_disjoint = row.ranges.get(index).is_none_or(|next| get_end_seat(&range) <= next.first_seat);
-    require(is_disjoint, RejectCode::SeatsAlreadyIssued)?;
-    require(row.ranges.len() < MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)?;
-
-    row.ranges.insert(index, range);
-    state.write_event(event, &row);
-    state.change_ticket_count(event.issuer, range.seat_count.into());
-    state.count_issued_tickets(range.seat_count);
-    Ok(())
-}
-
-pub fn cancel_event(state: &mut impl LedgerState, event: EventId) -> Result<(), RejectCode> {
-    let mut row = state.load_event(event).ok_or(RejectCode::UnknownEvent)?;
-    require(!row.is_cancelled, RejectCode::EventCancelled)?;
-    row.is_cancelled = true;
-    state.write_event(event, &row);
-    Ok(())
-}
-
-/// Appends the seats of `range` from `first_seat` that are unsold at `height`, until `seats` has `limit`.
+/// Appends the seats of `range` from `first_seat` that are unsold, until `seats` has `limit`.
 fn collect_unsold_seats(
     state: &mut impl EventReader,
     event: EventId,
@@ -133,7 +100,7 @@ pub fn mark_seats_sold(
 }
 
 pub fn read_event(state: &mut impl EventReader, event: EventId) -> Option<Event> {
-    let EventRow { ranges, is_cancelled } = state.load_event(event)?;
+    let EventRow { ranges, is_cancelled } = load_event(state, event)?;
     let count_unsold = |range: &SeatRange| {
         let progress = state.load_range_progress(event, range.first_seat);
         u64::from(range.seat_count - progress.sold_count)
@@ -148,7 +115,7 @@ pub fn list_unsold_seats(
     first_seat: u32,
     limit: usize,
 ) -> Vec<u32> {
-    let row = state.load_event(event).unwrap_or_default();
+    let row = load_event(state, event).unwrap_or_default();
     let mut seats = Vec::new();
     for range in &row.ranges {
         collect_unsold_seats(state, event, range, first_seat, limit, &mut seats);

@@ -2,11 +2,12 @@
 
 use mojave_types::{Account, AccountId, EventId, TicketId};
 
-use crate::rows::{EventRow, RangeProgress, SeatPage, TicketRow};
+use crate::rows::{CancellationQuota, EventRow, RangeProgress, SeatPage, TicketRow};
+use crate::step::Environment;
 
 /// The rows of events, at the newest or at an earlier height.
 pub trait EventReader {
-    fn load_event(&mut self, event: EventId) -> Option<EventRow>;
+    fn load_event_page(&mut self, event: EventId, page_index: u8) -> Option<EventRow>;
     /// Returns the progress of the range that starts at `first_seat`, or the default.
     fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress;
     /// Returns the page, or the default.
@@ -24,6 +25,10 @@ pub trait LedgerState: EventReader {
     /// Creates the absent account `id`. The balance in `account` is 0.
     fn create_account(&mut self, id: AccountId, account: &Account);
 
+    /// Returns the highest ledger time that any owner of `account` has had. Unlike ledger time, it never decreases
+    /// when the account moves.
+    fn get_account_time_ms(&self, environment: &Environment<'_>, account: AccountId) -> u64;
+
     fn load_ticket(&mut self, holder: AccountId, ticket: TicketId) -> Option<TicketRow>;
     fn write_ticket(&mut self, holder: AccountId, ticket: TicketId, row: TicketRow);
     fn delete_ticket(&mut self, holder: AccountId, ticket: TicketId);
@@ -32,9 +37,15 @@ pub trait LedgerState: EventReader {
     /// Adds to the supply of tickets.
     fn count_issued_tickets(&mut self, seat_count: u32);
 
-    fn write_event(&mut self, event: EventId, row: &EventRow);
+    fn write_event_page(&mut self, event: EventId, page_index: u8, row: &EventRow);
     fn write_range_progress(&mut self, event: EventId, first_seat: u32, progress: RangeProgress);
     fn write_seat_page(&mut self, event: EventId, page_index: u32, page: &SeatPage);
+
+    fn load_cancellation_quota(&mut self, issuer: AccountId) -> CancellationQuota;
+    fn write_cancellation_quota(&mut self, issuer: AccountId, quota: CancellationQuota);
+    /// Returns whether a `Cancellation` of `event` is known here. The caller of the rules must make it known
+    /// everywhere before it applies that receipt.
+    fn is_cancellation_known(&mut self, event: EventId) -> bool;
 
     /// Returns whether a receipt for `account` would join a backlog that is over its limit.
     fn is_congested(&self, account: AccountId) -> bool;

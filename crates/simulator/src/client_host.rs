@@ -111,6 +111,16 @@ impl ClientHost {
         match refusal {
             Refusal::BadSignature if !signed.verify(&self.network) => Some(Counter::BadSignatures),
             Refusal::UnknownKey if may_have_unknown_key(signed) => Some(Counter::UnknownKeys),
+            Refusal::Expired
+                if signed
+                    .request
+                    .expires_at_ms
+                    .is_some_and(|expires_at_ms| expires_at_ms < newest_ledger_time_ms) =>
+            {
+                [Refusal::UnknownKey, Refusal::IdInFuture]
+                    .into_iter()
+                    .find_map(|cause| self.justify_refusal(signed, cause, now))
+            }
             Refusal::OutcomeUnknown if retained_until_ms < newest_ledger_time_ms => Some(Counter::PrunedIds),
             // Under faults, ledger time may trail even an undated id by more than a short lead.
             Refusal::IdInFuture if self.has_short_retention => Some(Counter::FutureIds),

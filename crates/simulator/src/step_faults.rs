@@ -30,11 +30,17 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         ChannelMessage::Ready { .. } => Some(Counter::CrashesAtReady),
         ChannelMessage::Delta { .. } => Some(Counter::CrashesAtDelta),
         ChannelMessage::CaughtUp { .. } => Some(Counter::CrashesAtCaughtUp),
-        ChannelMessage::Epoch { .. } => Some(Counter::CrashesAtEpoch),
+        ChannelMessage::Epoch { .. } | ChannelMessage::ConfiguredEpoch { .. } => {
+            Some(Counter::CrashesAtEpoch)
+        }
         ChannelMessage::Handoff { .. } => Some(Counter::CrashesAtHandoff),
         ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
         ChannelMessage::Abort { .. } | ChannelMessage::ExportLost { .. } => Some(Counter::CrashesAtAbort),
-        ChannelMessage::Receipt(_) | ChannelMessage::Load(_) => None,
+        ChannelMessage::Receipt(_)
+        | ChannelMessage::Load(_)
+        | ChannelMessage::SupportedVersions(_)
+        | ChannelMessage::EventCancelled(_)
+        | ChannelMessage::CancellationConfirmed => None,
     }
 }
 

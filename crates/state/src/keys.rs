@@ -25,6 +25,9 @@ const SHARD_STATE_TABLE: u8 = 0x10;
 const SEGMENT_TABLE: u8 = 0x11;
 const EARLY_SEGMENT_TABLE: u8 = 0x12;
 const PARKED_RECEIPT_TABLE: u8 = 0x13;
+const SYSTEM_STATE_TABLE: u8 = 0x14;
+const CANCELLED_EVENT_TABLE: u8 = 0x15;
+const PENDING_CANCELLATION_TABLE: u8 = 0x16;
 
 /// The only table of a backlog partition. It does not expire, so the store prunes no record in it.
 const BACKLOG_TABLE: u8 = 0x20;
@@ -121,6 +124,15 @@ impl RowKey {
         Self::for_table(partition, EVENT_TABLE).append_event(event)
     }
 
+    pub fn for_event_page(partition: Partition, event: EventId, page_index: u8) -> Self {
+        let key = Self::for_event(partition, event);
+        if page_index == 0 { key } else { key.append(&[page_index]) }
+    }
+
+    pub fn for_cancellation_quota(partition: Partition, issuer: AccountId) -> Self {
+        Self::for_table(partition, EVENT_TABLE).append(&issuer.0)
+    }
+
     pub fn for_range_progress(partition: Partition, event: EventId, first_seat: u32) -> Self {
         Self::for_table(partition, RANGE_PROGRESS_TABLE).append_event(event).append(&first_seat.to_be_bytes())
     }
@@ -140,6 +152,18 @@ impl RowKey {
 
     pub fn for_shard_state() -> Self {
         Self::for_table(Partition::SHARD, SHARD_STATE_TABLE)
+    }
+
+    pub fn for_system_state() -> Self {
+        Self::for_table(Partition::SHARD, SYSTEM_STATE_TABLE)
+    }
+
+    pub fn for_cancelled_event(event: EventId) -> Self {
+        Self::for_table(Partition::SHARD, CANCELLED_EVENT_TABLE).append_event(event)
+    }
+
+    pub fn for_pending_cancellation(index: u64) -> Self {
+        Self::for_queue(PENDING_CANCELLATION_TABLE, 0, index)
     }
 
     pub fn for_segment(destination: ShardId, sequence: u64) -> Self {

@@ -8,8 +8,8 @@ use mojave_types::{AccountId, Amount, BucketId, Height, Value};
 
 use crate::keys::RowKey;
 
-/// The estimated memory of an entry in `BlockUndo::rows`.
-const BYTES_PER_ROW: usize = 160;
+/// The estimated memory of an entry in `BlockUndo::rows`, besides its value.
+const ROW_OVERHEAD_BYTES: usize = 128;
 
 /// An encoded row, or `None` if it was absent.
 pub type OldRow = Option<Box<[u8]>>;
@@ -52,9 +52,11 @@ pub struct BlockUndo {
 
 impl BlockUndo {
     fn get_size_bytes(&self) -> usize {
+        let values = self.rows.entries.iter().filter_map(|(_, value)| value.as_deref());
         size_of_val(self.balances.entries.as_slice())
             + size_of_val(self.bucket_totals.entries.as_slice())
-            + self.rows.entries.len() * BYTES_PER_ROW
+            + self.rows.entries.len() * ROW_OVERHEAD_BYTES
+            + values.map(<[u8]>::len).sum::<usize>()
     }
 }
 

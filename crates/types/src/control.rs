@@ -5,7 +5,10 @@ use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::Partition;
-use crate::{BUCKET_COUNT, BucketId, Epoch, Height, MoveId, Network, ShardId, ValidatorSet, hash_value};
+use crate::{
+    BUCKET_COUNT, BucketId, Epoch, EventId, Height, MoveId, Network, ProtocolVersion, ShardId, SystemConfig,
+    ValidatorId, ValidatorSet, hash_value,
+};
 
 /// The owner of every bucket in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -36,14 +39,46 @@ pub struct BucketMove {
     pub destination: ShardId,
 }
 
-/// Only the operator may send `Pin` and `PausePlanner`.
+/// The planner may send only `Move` and `Abort`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PlanAction {
     Move(Vec<BucketMove>),
     Abort(MoveId),
-    Pin { bucket: BucketId, is_pinned: bool },
-    PausePlanner { is_paused: bool },
+    Pin {
+        bucket: BucketId,
+        is_pinned: bool,
+    },
+    PausePlanner {
+        is_paused: bool,
+    },
+    /// Starts an epoch under `version`. Every validator must have reported its support, except `ignored_validators`,
+    /// and all but f of each committee in any case.
+    ActivateProtocol {
+        version: ProtocolVersion,
+        ignored_validators: Vec<ValidatorId>,
+    },
+    /// Starts an epoch in which validators refuse the client `key`. `expires_at_ms` is the credential's own expiry,
+    /// after which the revocation is forgotten.
+    RevokeCredential {
+        key: PublicKey,
+        expires_at_ms: u64,
+    },
+}
+
+/// The most revocations in a `SystemConfig`. An epoch marker with all of them fits in one segment.
+pub const MAX_REVOKED_CREDENTIALS: usize = 1024;
+
+impl PlanAction {
+    pub fn needs_operator(&self) -> bool {
+        match self {
+            Self::Move(_) | Self::Abort(_) => false,
+            Self::Pin { .. }
+            | Self::PausePlanner { .. }
+            | Self::ActivateProtocol { .. }
+            | Self::RevokeCredential { .. } => true,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -93,7 +128,7 @@ pub enum PlanRejection {
     Unauthorized,
     #[error("the plan number, its expiry or a source shard is out of date")]
     Stale,
-    #[error("the plan is empty, repeats a bucket, or names an invalid bucket or shard")]
+    #[error("the plan is empty, or names an invalid or repeated bucket, shard or validator")]
     Malformed,
     #[error("a bucket is already moving")]
     Conflicting,
@@ -109,6 +144,14 @@ pub enum PlanRejection {
     PlannerPaused,
     #[error("the move is unknown or past its switch")]
     NotAbortable,
+    #[error(
+        "a validator that is not ignored, or more than f of a committee, have not reported support for the version"
+    )]
+    UnsupportedVersion,
+    #[error("the version is not above the active one")]
+    VersionNotHigher,
+    #[error("{MAX_REVOKED_CREDENTIALS} unexpired credentials are revoked already")]
+    TooManyRevocations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -170,6 +213,9 @@ pub struct ControlView {
     pub cooling_down: Vec<(BucketId, u64)>,
     /// The newest verdicts, oldest first.
     pub verdicts: Vec<PlanVerdict>,
+    pub system_config: SystemConfig,
+    /// The highest version that each validator has reported, or else that of genesis. Indexed by shard and validator.
+    pub supported_versions: Vec<Vec<ProtocolVersion>>,
 }
 
 /// What a block did besides its entries.
@@ -187,6 +233,10 @@ pub enum ShardEvent {
     EpochStarted { moves: Vec<(MoveId, BucketMove)> },
     /// On the destination, in the block from which it executes the bucket.
     BucketActivated { id: MoveId, bucket: BucketId, size_bytes: u64 },
+    /// On every shard, in its first block of an epoch whose configuration differs from that of the previous one.
+    SystemConfigChanged(SystemConfig),
+    /// On every shard, in the block in which it learns of the cancellation. It applies from entry `entry_index` on.
+    EventCancelled { event: EventId, entry_index: u32 },
 }
 
 /// Identifies the chunk list of an exported bucket.

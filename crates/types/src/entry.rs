@@ -68,6 +68,8 @@ pub enum RejectCode {
     IssuerCannotPay,
     #[error("a shard that the purchase needs is not accepting messages")]
     RouteCongested,
+    #[error("the issuer has cancelled too many events today")]
+    QuotaExceeded,
 }
 
 /// The state of a request after one hop.
@@ -121,6 +123,9 @@ pub enum Refusal {
     IdInFuture,
     #[error("the request id is older than the retention period, so its outcome is no longer known")]
     OutcomeUnknown,
+    /// It replaces `UnknownKey` and `IdInFuture`. The body has had no effect, and never will.
+    #[error("the request expired before it was executed")]
+    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -155,6 +160,8 @@ pub enum ReceiptBody {
     Royalty { amount: Amount },
     /// The platform's share of a purchase. Like `Royalty`, it is outside the route.
     Fee { amount: Amount },
+    /// Completes a cancellation. It reaches the issuer only once every shard knows of it.
+    Cancellation { event: EventId },
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -172,7 +179,8 @@ impl ReceiptBody {
             Self::Open { .. }
             | Self::Ticket { .. }
             | Self::RefundClaim { .. }
-            | Self::ReturnTicket { .. } => 0,
+            | Self::ReturnTicket { .. }
+            | Self::Cancellation { .. } => 0,
         }
     }
 
@@ -190,7 +198,8 @@ impl ReceiptBody {
             | Self::Refund { .. }
             | Self::Return { .. }
             | Self::Royalty { .. }
-            | Self::Fee { .. } => None,
+            | Self::Fee { .. }
+            | Self::Cancellation { .. } => None,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AccountId, Attestation, Bundle, RequestKey, SignedPlan, SignedRequest};
+use crate::{AccountId, Attestation, Bundle, ProtocolVersion, RequestKey, SignedPlan, SignedRequest};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -17,4 +17,6 @@ pub enum Item {
     Attestation(Attestation),
     /// Does nothing but cause a block, so that ledger time passes a deadline on an otherwise idle shard.
     Tick,
+    /// The highest protocol version that the author of the vertex supports.
+    SupportedVersion(ProtocolVersion),
 }

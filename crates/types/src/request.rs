@@ -12,6 +12,8 @@ pub const MAX_SEATS_PER_PURCHASE: usize = 8;
 pub const MAX_SEATS_PER_ISSUE: u32 = 100_000;
 /// The most seat ranges in one event.
 pub const MAX_RANGES_PER_EVENT: usize = 256;
+/// The most events that one issuer may cancel in one UTC day of ledger time. Every shard stores each of them.
+pub const MAX_CANCELLATIONS_PER_DAY: u32 = 10_000;
 /// The denominator of royalties and fees.
 pub const BASIS_POINTS: u16 = 10_000;
 
@@ -120,10 +122,10 @@ impl Operation {
         }
     }
 
-    /// Returns whether the last hop is always on the sender's account, after a hop on the counterparty's.
+    /// Returns whether the last hop is always on the sender's account, and may follow work on other shards.
     pub fn is_round_trip(&self) -> bool {
         match self {
-            Self::Purchase { .. } | Self::RefundTicket { .. } => true,
+            Self::Purchase { .. } | Self::RefundTicket { .. } | Self::CancelEvent { .. } => true,
             Self::OpenAccount { .. }
             | Self::Transfer { .. }
             | Self::IssueTickets { .. }
@@ -131,7 +133,6 @@ impl Operation {
             | Self::CancelListing { .. }
             | Self::TransferTicket { .. }
             | Self::RedeemTicket { .. }
-            | Self::CancelEvent { .. }
             | Self::RotateKey { .. }
             | Self::FreezeAccount
             | Self::UnfreezeAccount => false,

@@ -73,12 +73,43 @@ pub struct ProtocolConfig {
     /// Whether a batch with an invalid item is skipped whole. Otherwise its valid items are executed, and finding them
     /// costs several times as much as verifying the batch.
     pub voids_invalid_batches: bool,
+    /// A commit starts another block once the entries and events of one reach this size. The last segment or group of
+    /// items may pass it, by far less than the rest of a reply frame.
+    pub block_limit_bytes: usize,
+    /// Whether a commit executes equal `Item::Prove`s once.
+    pub deduplicates_proofs: bool,
+    /// Whether a cancellation reaches every shard before it settles, and stops resales, listings and redemptions.
+    pub has_global_cancellation: bool,
+    /// Whether an event's ranges fill small rows. Otherwise each issue rewrites all of them.
+    pub has_paged_events: bool,
+    /// Whether an expired request stays expired when its bucket moves, which allows `Refusal::Expired`.
+    pub has_final_expiry: bool,
+    /// Whether a channel message that does not decode stops the validator. Otherwise it is skipped and acknowledged.
+    pub halts_on_undecodable_message: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
 const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
-    ProtocolConfig { version: ProtocolVersion::V1, voids_invalid_batches: false },
-    ProtocolConfig { version: ProtocolVersion::V2, voids_invalid_batches: true },
+    ProtocolConfig {
+        version: ProtocolVersion::V1,
+        voids_invalid_batches: false,
+        block_limit_bytes: usize::MAX,
+        deduplicates_proofs: false,
+        has_global_cancellation: false,
+        has_paged_events: false,
+        has_final_expiry: false,
+        halts_on_undecodable_message: false,
+    },
+    ProtocolConfig {
+        version: ProtocolVersion::V2,
+        voids_invalid_batches: true,
+        block_limit_bytes: 8 << 20,
+        deduplicates_proofs: true,
+        has_global_cancellation: true,
+        has_paged_events: true,
+        has_final_expiry: true,
+        halts_on_undecodable_message: true,
+    },
 ];
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.

@@ -21,7 +21,9 @@ fn attach_digest(item: Item) -> VerifiedItem {
 pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
     match item {
         Item::Request(_) | Item::Plan(_) | Item::Bundle(_) => None,
-        Item::Prove { .. } | Item::Attestation(_) | Item::Tick => Some(attach_digest(item)),
+        Item::Prove { .. } | Item::Attestation(_) | Item::Tick | Item::SupportedVersion(_) => {
+            Some(attach_digest(item))
+        }
     }
 }
 
@@ -85,7 +87,7 @@ impl<'a> ItemVerifier<'a> {
                 bundle.verify_contents(self.shard).is_ok()
                     && bundle.certificate.prepare_verification(network, signatures).is_ok()
             }
-            Item::Prove { .. } | Item::Attestation(_) | Item::Tick => true,
+            Item::Prove { .. } | Item::Attestation(_) | Item::Tick | Item::SupportedVersion(_) => true,
         }
     }
 

@@ -224,6 +224,7 @@ export const rejectCode = codec.defineEnum([
   "above_resale_cap",
   "issuer_cannot_pay",
   "route_congested",
+  "quota_exceeded",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 
@@ -239,6 +240,7 @@ export const receiptBody = codec.defineUnion({
   return_ticket: { event: eventId, seat: seat, code: rejectCode },
   royalty: { amount: amount },
   fee: { amount: amount },
+  cancellation: { event: eventId },
 });
 export type ReceiptBody = codec.Decoded<typeof receiptBody>;
 

@@ -21,6 +21,7 @@ pub struct EventState {
     ranges: Vec<IssuedRange>,
     sold_seats: HashSet<u32>,
     pub is_cancelled: bool,
+    pub is_cancellation_announced: bool,
 }
 
 impl EventState {

@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, Amount, BucketId, EventId, ReceiptBody, RejectCode, Status, Ticket, TicketId, Value,
+    AccountId, Amount, BucketId, EventId, ProtocolConfig, ReceiptBody, RejectCode, Status, Ticket, TicketId,
+    Value,
 };
 
 use events::EventState;
@@ -48,6 +49,20 @@ impl Effect {
     }
 }
 
+/// What a hop depends on besides its bucket.
+pub struct Conditions<'a> {
+    pub time_ms: u64,
+    pub protocol: &'a ProtocolConfig,
+    /// Returns whether the shard has learned of the cancellation of an event.
+    pub is_cancellation_known: &'a dyn Fn(EventId) -> bool,
+}
+
+impl Conditions<'_> {
+    fn require_not_cancelled(&self, event: EventId) -> Result<(), RejectCode> {
+        require(!(self.is_cancellation_known)(event), RejectCode::EventCancelled)
+    }
+}
+
 fn require(condition: bool, code: RejectCode) -> Result<(), RejectCode> {
     if condition { Ok(()) } else { Err(code) }
 }
@@ -70,6 +85,8 @@ pub struct Bucket<'a> {
     explicit_accounts: BTreeSet<AccountId>,
     tickets: BTreeMap<(AccountId, TicketId), Ticket>,
     events: BTreeMap<EventId, EventState>,
+    /// Per issuer, the last day on which it cancelled events, and their number.
+    daily_cancellations: BTreeMap<AccountId, (u64, u32)>,
     total: Value,
 }
 
@@ -83,6 +100,7 @@ impl<'a> Bucket<'a> {
             explicit_accounts: BTreeSet::new(),
             tickets: BTreeMap::new(),
             events: BTreeMap::new(),
+            daily_cancellations: BTreeMap::new(),
             total: genesis.compute_bucket_total(id),
         };
         for account in genesis.list_explicit_accounts(id) {
@@ -96,6 +114,10 @@ impl<'a> Bucket<'a> {
 
     pub fn get_total(&self) -> Value {
         self.total
+    }
+
+    pub fn is_cancellation_announced(&self, event: EventId) -> bool {
+        self.events.get(&event).is_some_and(|event| event.is_cancellation_announced)
     }
 
     /// Returns 0 for an unknown account.

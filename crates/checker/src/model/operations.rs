@@ -2,14 +2,26 @@
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, BASIS_POINTS, EventId, MAX_SEATS_PER_ISSUE, Operation, ReceiptBody, RejectCode, Seat,
-    SeatRange, Ticket, TicketId, TicketState,
+    AccountId, BASIS_POINTS, EventId, MAX_CANCELLATIONS_PER_DAY, MAX_SEATS_PER_ISSUE, Operation, ReceiptBody,
+    RejectCode, Seat, SeatRange, Ticket, TicketId, TicketState,
 };
 
-use super::{AccountState, Bucket, Effect, require};
+use super::{AccountState, Bucket, Conditions, Effect, require};
 
 fn is_key_operation(operation: &Operation) -> bool {
-    matches!(operation, Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount)
+    match operation {
+        Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount => true,
+        Operation::OpenAccount { .. }
+        | Operation::Transfer { .. }
+        | Operation::IssueTickets { .. }
+        | Operation::ListTicket { .. }
+        | Operation::CancelListing { .. }
+        | Operation::Purchase { .. }
+        | Operation::TransferTicket { .. }
+        | Operation::RedeemTicket { .. }
+        | Operation::CancelEvent { .. }
+        | Operation::RefundTicket { .. } => false,
+    }
 }
 
 fn require_registrable(key: &PublicKey, recovery_key: &Option<PublicKey>) -> Result<(), RejectCode> {
@@ -35,7 +47,17 @@ impl Bucket<'_> {
             Operation::RotateKey { recovery_key, .. } => {
                 !is_restricted || (!account.is_frozen && recovery_key.is_none())
             }
-            _ => true,
+            Operation::FreezeAccount
+            | Operation::OpenAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::IssueTickets { .. }
+            | Operation::ListTicket { .. }
+            | Operation::CancelListing { .. }
+            | Operation::Purchase { .. }
+            | Operation::TransferTicket { .. }
+            | Operation::RedeemTicket { .. }
+            | Operation::CancelEvent { .. }
+            | Operation::RefundTicket { .. } => true,
         })
     }
 
@@ -45,14 +67,20 @@ impl Bucket<'_> {
         sender: AccountId,
         operation: &Operation,
         is_permitted: bool,
+        conditions: &Conditions,
     ) -> Effect {
         require(is_key_operation(operation) || !self.is_frozen(sender), RejectCode::AccountFrozen)
             .and(require(is_permitted, RejectCode::NotAuthorized))
-            .and_then(|()| self.try_operation(sender, operation))
+            .and_then(|()| self.try_operation(sender, operation, conditions))
             .unwrap_or_else(Effect::reject)
     }
 
-    fn try_operation(&mut self, sender: AccountId, operation: &Operation) -> Result<Effect, RejectCode> {
+    fn try_operation(
+        &mut self,
+        sender: AccountId,
+        operation: &Operation,
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
         match *operation {
             Operation::OpenAccount { account, key, recovery_key } => {
                 require(sender == self.genesis.document.registrar, RejectCode::NotAuthorized)?;
@@ -74,14 +102,11 @@ impl Bucket<'_> {
                 self.issue_tickets(EventId { issuer: sender, number: event_number }, range)
             }
             Operation::CancelEvent { event_number } => {
-                let event = self.events.get_mut(&EventId { issuer: sender, number: event_number });
-                let event = event.ok_or(RejectCode::UnknownEvent)?;
-                require(!event.is_cancelled, RejectCode::EventCancelled)?;
-                event.is_cancelled = true;
-                Ok(Effect::settle())
+                self.cancel_event(EventId { issuer: sender, number: event_number }, conditions)
             }
             Operation::ListTicket { ticket, price } => {
                 let held = self.find_ticket(sender, ticket, false)?;
+                conditions.require_not_cancelled(ticket.event)?;
                 require(sender != ticket.event.issuer, RejectCode::NotAuthorized)?;
                 require(price <= held.terms.resale_cap, RejectCode::AboveResaleCap)?;
                 held.state = TicketState::Listed { price };
@@ -92,7 +117,9 @@ impl Bucket<'_> {
                 Ok(Effect::settle())
             }
             Operation::RedeemTicket { ticket } => {
-                self.find_ticket(sender, ticket, false)?.state = TicketState::Redeemed;
+                let held = self.find_ticket(sender, ticket, false)?;
+                conditions.require_not_cancelled(ticket.event)?;
+                held.state = TicketState::Redeemed;
                 Ok(Effect::settle())
             }
             Operation::TransferTicket { ticket, to } => {
@@ -115,6 +142,21 @@ impl Bucket<'_> {
                 Ok(self.update_account(sender, |account| account.is_frozen = false))
             }
         }
+    }
+
+    fn cancel_event(&mut self, id: EventId, conditions: &Conditions) -> Result<Effect, RejectCode> {
+        let event = self.events.get_mut(&id).ok_or(RejectCode::UnknownEvent)?;
+        if !conditions.protocol.has_global_cancellation {
+            require(!std::mem::replace(&mut event.is_cancelled, true), RejectCode::EventCancelled)?;
+            return Ok(Effect::settle());
+        }
+        require(!event.is_cancellation_announced, RejectCode::EventCancelled)?;
+        let usage = self.daily_cancellations.entry(id.issuer).or_default();
+        *usage = (conditions.time_ms / 86_400_000, 0).max(*usage);
+        require(usage.1 < MAX_CANCELLATIONS_PER_DAY, RejectCode::QuotaExceeded)?;
+        usage.1 += 1;
+        (event.is_cancelled, event.is_cancellation_announced) = (true, true);
+        Ok(Effect::emit(id.issuer, ReceiptBody::Cancellation { event: id }))
     }
 
     fn update_account(&mut self, id: AccountId, update: impl FnOnce(&mut AccountState)) -> Effect {

@@ -5,7 +5,7 @@ use mojave_types::{
     TicketId, TicketState,
 };
 
-use super::{Bucket, Effect, require};
+use super::{Bucket, Conditions, Effect, require};
 
 /// Returns `bps` basis points of `amount`, rounded down. The share is at most `amount`.
 fn compute_share(amount: Amount, bps: u16) -> Amount {
@@ -33,7 +33,7 @@ impl Bucket<'_> {
         sender: AccountId,
         account: AccountId,
         body: &ReceiptBody,
-        time_ms: u64,
+        conditions: &Conditions,
     ) -> Effect {
         let exists = self.find_account(account).is_some();
         let return_money = |amount, code| Effect::emit(sender, ReceiptBody::Return { amount, code });
@@ -61,7 +61,7 @@ impl Bucket<'_> {
             }
             ReceiptBody::Order { event, ref seats, payment } => {
                 let order = Order { buyer: sender, seller: account, event, choice: seats, payment };
-                self.sell_seats(&order, time_ms).unwrap_or_else(|code| return_money(payment, code))
+                self.sell_seats(&order, conditions).unwrap_or_else(|code| return_money(payment, code))
             }
             ReceiptBody::Delivery { event, ref seats, change } => {
                 seats.iter().for_each(|seat| self.insert_seat(account, event, *seat, TicketState::Held));
@@ -80,6 +80,7 @@ impl Bucket<'_> {
                 self.insert_seat(account, event, seat, TicketState::Held);
                 Effect::reject(code)
             }
+            ReceiptBody::Cancellation { .. } => Effect::settle(),
             ReceiptBody::Royalty { amount } | ReceiptBody::Fee { amount } => {
                 self.credit(account, amount);
                 Effect::new(Status::Saved)
@@ -106,12 +107,13 @@ impl Bucket<'_> {
     }
 
     /// Returns each seat that `order` would take, with its price.
-    fn quote_seats(&self, order: &Order, time_ms: u64) -> Result<Vec<(Seat, Amount)>, RejectCode> {
+    fn quote_seats(&self, order: &Order, conditions: &Conditions) -> Result<Vec<(Seat, Amount)>, RejectCode> {
         if order.is_primary() {
             let event = self.events.get(&order.event).ok_or(RejectCode::UnknownEvent)?;
-            let seats = event.select_seats(order.choice, time_ms)?;
+            let seats = event.select_seats(order.choice, conditions.time_ms)?;
             return Ok(seats.into_iter().map(|seat| (seat, seat.terms.face_price)).collect());
         }
+        conditions.require_not_cancelled(order.event)?;
         let SeatChoice::Named(numbers) = order.choice else { return Err(RejectCode::SeatUnavailable) };
         let quote_listing = |&number| match self
             .tickets
@@ -125,9 +127,9 @@ impl Bucket<'_> {
         numbers.iter().map(quote_listing).collect()
     }
 
-    fn sell_seats(&mut self, order: &Order, time_ms: u64) -> Result<Effect, RejectCode> {
+    fn sell_seats(&mut self, order: &Order, conditions: &Conditions) -> Result<Effect, RejectCode> {
         require(!self.is_frozen(order.seller), RejectCode::SeatUnavailable)?;
-        let quotes = self.quote_seats(order, time_ms)?;
+        let quotes = self.quote_seats(order, conditions)?;
         let total = quotes.iter().try_fold(0, |total: Amount, (_, price)| total.checked_add(*price));
         let total = total.filter(|total| *total <= order.payment).ok_or(RejectCode::PriceTooHigh)?;
         let seats: Vec<_> = quotes.iter().map(|(seat, _)| *seat).collect();

@@ -17,10 +17,20 @@ pub struct Records {
 }
 
 fn is_one_way(step: &Step) -> bool {
-    matches!(
-        step,
-        Step::Receipt(ReceiptBody::Open { .. } | ReceiptBody::Credit { .. } | ReceiptBody::Ticket { .. })
-    )
+    use ReceiptBody::*;
+    let Step::Receipt(body) = step else { return false };
+    match body {
+        Open { .. } | Credit { .. } | Ticket { .. } => true,
+        Order { .. }
+        | Delivery { .. }
+        | RefundClaim { .. }
+        | Refund { .. }
+        | Return { .. }
+        | ReturnTicket { .. }
+        | Royalty { .. }
+        | Fee { .. }
+        | Cancellation { .. } => false,
+    }
 }
 
 /// Returns whether `receipt`, which directly follows its request in `position`'s block, may have been parked.
@@ -34,8 +44,8 @@ fn build_record(logs: &Logs, position: Position) -> Record {
     let entry = logs.get_entry(position);
     let next_hop = match &entry.step {
         _ if entry.status.is_final() => None,
-        Step::Request { operation, .. } => operation.get_counterparty(),
-        _ => Some(entry.key.account),
+        Step::Request { operation, .. } => operation.get_counterparty().or(Some(entry.key.account)),
+        Step::Receipt(_) | Step::Replay => Some(entry.key.account),
     };
     let height = logs.get_header(position.block).height;
     Record { digest: entry.digest, status: entry.status, height, next_hop, seats: entry.seats }

@@ -5,4 +5,5 @@ mod files;
 mod logs;
 mod moves;
 mod script;
+mod system;
 mod value;

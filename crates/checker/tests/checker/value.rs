@@ -70,7 +70,11 @@ fn sale_resale_and_refund_pass() {
 
     let cancel = script.send(issuer, Operation::CancelEvent { event_number: 0 });
     let royalty = create_receipt_entry(&resale, issuer, ReceiptBody::Royalty { amount: 600 }, Saved, 600);
-    script.commit(1, [royalty, create_request_entry(&cancel, Settled, 0)]);
+    let announce_at = |entry_index| [ShardEvent::EventCancelled { event: get_event(), entry_index }];
+    script.commit_events(1, announce_at(2), [royalty, create_request_entry(&cancel, Saved, 0)]);
+    script.commit_events(0, announce_at(0), []);
+    let confirmation = ReceiptBody::Cancellation { event: get_event() };
+    script.commit(1, [create_receipt_entry(&cancel, issuer, confirmation, Settled, 0)]);
     let refund = script.send(buyer, Operation::RefundTicket { ticket: get_ticket() });
     script.commit(0, [create_request_entry(&refund, Saved, 0)]);
     let claim = ReceiptBody::RefundClaim { event: get_event(), seat: SEAT };
@@ -87,7 +91,7 @@ fn sale_resale_and_refund_pass() {
     script.observe_read(block, Query::Accounts { bucket: issuer.bucket(), after: None, limit: 9 }, answer);
     script.assert_violations(&[]);
     let report = script.check();
-    assert_eq!((report.requests_checked, report.entries_checked, report.reads_checked), (5, 14, 4));
+    assert_eq!((report.requests_checked, report.entries_checked, report.reads_checked), (5, 15, 4));
     assert_eq!(report.unresolved_applied_count, 4);
 }
 

@@ -39,14 +39,34 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
             operation: Operation::TransferTicket { .. } | Operation::RefundTicket { .. },
             ..
         } => (0, is_travelling.into()),
-        Step::Request { .. } => (0, 0),
+        Step::Request {
+            operation:
+                Operation::OpenAccount { .. }
+                | Operation::Transfer { .. }
+                | Operation::IssueTickets { .. }
+                | Operation::ListTicket { .. }
+                | Operation::CancelListing { .. }
+                | Operation::Purchase { .. }
+                | Operation::RedeemTicket { .. }
+                | Operation::CancelEvent { .. }
+                | Operation::RotateKey { .. }
+                | Operation::FreezeAccount
+                | Operation::UnfreezeAccount,
+            ..
+        } => (0, 0),
         Step::Receipt(ReceiptBody::Open { .. } | ReceiptBody::Credit { .. }) => (1, 0),
         Step::Receipt(ReceiptBody::Ticket { .. }) => (1, is_travelling.into()),
         Step::Receipt(ReceiptBody::Order { .. }) => (1, entry.seats.len() as u64),
         Step::Receipt(ReceiptBody::RefundClaim { .. }) => (1, (entry.balance_change == 0).into()),
         // These branch off the route, so they leave the order's tickets in flight.
         Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }) => (1, 0),
-        Step::Receipt(_) => (2, 0),
+        Step::Receipt(ReceiptBody::Cancellation { .. }) => (1, 0),
+        Step::Receipt(
+            ReceiptBody::Delivery { .. }
+            | ReceiptBody::Refund { .. }
+            | ReceiptBody::Return { .. }
+            | ReceiptBody::ReturnTicket { .. },
+        ) => (2, 0),
     })
 }
 

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_control::LoadReport;
 use mojave_state::BucketSummary;
 use mojave_types::{
-    AccountId, BucketMove, Epoch, ManifestId, MoveId, Receipt, ValidatorSet, decode, encode_into,
+    AccountId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt, SystemConfig,
+    ValidatorSet, decode, encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -63,6 +64,17 @@ pub enum Message {
     ExportLost {
         id: MoveId,
     },
+    /// Replaces `Epoch` for an epoch that changes the configuration.
+    ConfiguredEpoch {
+        moves: Vec<(MoveId, BucketMove)>,
+        config: SystemConfig,
+    },
+    /// To the control shard: the highest version that each validator of the sender supports.
+    SupportedVersions(Vec<ProtocolVersion>),
+    /// From the shard that executed `CancelEvent` to every other.
+    EventCancelled(EventId),
+    /// The answer to each `EventCancelled`.
+    CancellationConfirmed,
 }
 
 impl Message {
@@ -87,14 +99,38 @@ pub fn append_message(segment: &mut Vec<u8>, epoch: Epoch, message: &Message) ->
     offset
 }
 
-/// Returns the epoch of `segment` and its messages. It skips what does not decode, so nothing blocks a channel.
-pub fn parse_segment(segment: &[u8]) -> (Epoch, impl Iterator<Item = Message>) {
-    let (epoch, mut remainder) = segment.split_first_chunk().unwrap_or((&[0; size_of::<Epoch>()], &[]));
-    let frames = std::iter::from_fn(move || {
-        let (length, tail) = remainder.split_first_chunk()?;
-        let frame;
-        (frame, remainder) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Some(frame)
-    });
-    (Epoch(u64::from_le_bytes(*epoch)), frames.filter_map(|frame| decode(frame).ok()))
+/// The messages of a segment that decode.
+pub struct Messages<'a> {
+    remainder: &'a [u8],
+    has_skipped: bool,
+}
+
+impl Messages<'_> {
+    /// Returns whether the whole segment has been decoded.
+    pub fn is_fully_decoded(&self) -> bool {
+        self.remainder.is_empty() && !self.has_skipped
+    }
+}
+
+impl Iterator for Messages<'_> {
+    type Item = Message;
+
+    #[inline]
+    fn next(&mut self) -> Option<Message> {
+        loop {
+            let (length, tail) = self.remainder.split_first_chunk()?;
+            let frame;
+            (frame, self.remainder) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            match decode(frame) {
+                Ok(message) => return Some(message),
+                Err(_) => self.has_skipped = true,
+            }
+        }
+    }
+}
+
+/// Returns the epoch of `segment` and its messages.
+pub fn parse_segment(segment: &[u8]) -> (Epoch, Messages<'_>) {
+    let (epoch, remainder) = segment.split_first_chunk().unwrap_or((&[0; size_of::<Epoch>()], &[]));
+    (Epoch(u64::from_le_bytes(*epoch)), Messages { remainder, has_skipped: false })
 }

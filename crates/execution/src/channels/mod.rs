@@ -69,6 +69,10 @@ impl Channels {
         self[peer].get_backlog_bytes() > self.max_backlog_bytes
     }
 
+    pub fn is_any_congested(&self) -> bool {
+        self.list_shards().any(|peer| self.is_congested(peer))
+    }
+
     /// Returns whether a per-block limit left segments to send or to execute.
     pub fn has_work(&self) -> bool {
         self.peers.iter().any(Channel::has_work)

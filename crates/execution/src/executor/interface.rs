@@ -1,11 +1,12 @@
 //! What a validator asks of the executor between commits. Nothing here changes the replicated state.
 
 use mojave_types::{
-    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, Query, Record, Refusal,
-    RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
+    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolVersion, Query,
+    Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
 };
 
 use super::Executor;
+use crate::block::ExecutionError;
 use crate::channels::{Channel, ChannelProgress};
 use crate::hops::RecordKeeper;
 use crate::prefetch::{PrefetchPlan, Prefetched};
@@ -29,6 +30,16 @@ impl Executor {
     /// Returns the configuration under which the next commit starts.
     pub fn get_system_config(&self) -> &SystemConfig {
         &self.system_config
+    }
+
+    /// Returns the last version that `validator` of this shard has reported, or else that of genesis.
+    pub fn get_reported_version(&self, validator: ValidatorIndex) -> ProtocolVersion {
+        self.version_reports.get_version(validator)
+    }
+
+    /// Returns why nothing more can be executed. It is set from the start if a newer release wrote the snapshot.
+    pub fn get_error(&self) -> Option<ExecutionError> {
+        self.error
     }
 
     /// Returns the consensus position of the newest commit, or `None` at genesis.
@@ -84,7 +95,7 @@ impl Executor {
     /// Returns the refusal that execution would give for the route or a channel backlog. It reads no rows.
     pub fn check_admission(&self, signed: &SignedRequest) -> Result<(), Refusal> {
         self.check_route(signed.request.key.account.bucket())?;
-        routing::check_backlog(&self.channels, &self.ownership, &signed.request.operation)
+        routing::check_backlog(&self.channels, &self.ownership, self.protocol, &signed.request.operation)
     }
 
     /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.
@@ -98,6 +109,9 @@ impl Executor {
     /// Answers `query` at `height`, exactly as every honest validator does. Returns `None` if that height is not
     /// executed yet or no longer readable.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
+        if self.error.is_some() {
+            return None;
+        }
         self.state.evict_loaded_rows();
         self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query)
     }

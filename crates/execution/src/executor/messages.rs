@@ -4,42 +4,48 @@ use std::sync::Arc;
 
 use mojave_control::{ControlEffect, ControlState};
 use mojave_state::TOUCH_BATCH_SIZE;
-use mojave_types::{BucketMove, Bundle, Epoch, MoveId, ShardEvent, ShardId, SignedPlan};
+use mojave_types::{BucketMove, Bundle, Epoch, MoveId, ShardEvent, ShardId, SignedPlan, SystemConfig};
 
 use super::Executor;
+use crate::block::ExecutionError;
+use crate::cancellations::store_cancellation;
 use crate::channels::{Message, parse_segment};
 
 impl Executor {
-    pub(super) fn execute_bundle(&mut self, bundle: &Bundle) {
+    pub(super) fn execute_bundle(&mut self, bundle: &Bundle) -> Result<(), ExecutionError> {
         if !self.channels.accept_bundle(&mut self.state, bundle) {
-            return;
+            return Ok(());
         }
         let (source, run) = (bundle.source(), &bundle.run);
         for (sequence, segment) in (run.first_sequence..run.end_sequence()).zip(&run.segments) {
             if self.channels.accept_segment(&mut self.state, source, sequence, segment) {
-                self.execute_segment(source, segment);
-                self.execute_early_segments(source);
+                self.execute_segment(source, segment)?;
+                self.execute_early_segments(source)?;
             }
         }
+        Ok(())
     }
 
     /// Continues with the segments that the previous commit's limit left in the windows.
-    pub(super) fn resume_early_segments(&mut self) {
+    pub(super) fn resume_early_segments(&mut self) -> Result<(), ExecutionError> {
         // The first source rotates, so that no channel starves the others.
         let shard_count = self.network.shard_count() as u64;
         let first_index = self.state.journal.get_open_height().0;
         for index in first_index..first_index + shard_count {
-            self.execute_early_segments(ShardId((index % shard_count) as u16));
+            self.execute_early_segments(ShardId((index % shard_count) as u16))?;
         }
+        Ok(())
     }
 
-    fn execute_early_segments(&mut self, source: ShardId) {
+    fn execute_early_segments(&mut self, source: ShardId) -> Result<(), ExecutionError> {
         while let Some(segment) = self.channels.take_early_segment(&mut self.state, source) {
-            self.execute_segment(source, &segment);
+            self.execute_segment(source, &segment)?;
         }
+        Ok(())
     }
 
-    fn execute_segment(&mut self, source: ShardId, segment: &[u8]) {
+    fn execute_segment(&mut self, source: ShardId, segment: &[u8]) -> Result<(), ExecutionError> {
+        self.finish_full_block();
         let (epoch, mut messages) = parse_segment(segment);
         let mut batch = Vec::with_capacity(TOUCH_BATCH_SIZE.min(segment.len() / 64));
         loop {
@@ -49,29 +55,50 @@ impl Executor {
             }
             self.state.accounts.touch(batch.iter().filter_map(Message::get_addressee));
             for message in batch.drain(..) {
-                self.execute_message(source, epoch, message);
+                self.execute_message(source, epoch, message)?;
             }
+        }
+        if self.protocol.halts_on_undecodable_message && !messages.is_fully_decoded() {
+            // The acknowledgement of a skipped message would destroy the value in it.
+            let sequence = self.channels[source].get_state(source).received_count;
+            return Err(ExecutionError::UndecodableMessage { sender: source, sequence });
         }
         // After the messages, so that a segment that starts an epoch counts in that epoch's block.
         self.channels.finish_segment(source);
-        self.deliver_local_messages();
+        self.deliver_local_messages()
     }
 
-    pub(super) fn deliver_local_messages(&mut self) {
+    pub(super) fn deliver_local_messages(&mut self) -> Result<(), ExecutionError> {
         while let Some(message) = self.channels.take_local_message() {
-            self.execute_message(self.shard, self.block.header.epoch, message);
+            self.execute_message(self.shard, self.block.header.epoch, message)?;
         }
+        Ok(())
     }
 
     /// `epoch` is the one in which `sender` sent `message`.
     #[inline]
-    fn execute_message(&mut self, sender: ShardId, epoch: Epoch, message: Message) {
+    fn execute_message(
+        &mut self,
+        sender: ShardId,
+        epoch: Epoch,
+        message: Message,
+    ) -> Result<(), ExecutionError> {
         let Self { state, source, destination, .. } = self;
         match message {
             Message::Receipt(receipt) => self.create_hop_executor().accept_receipt(receipt),
-            Message::Epoch { moves } => {
-                if epoch > self.block.header.epoch {
-                    self.start_epoch(epoch, moves);
+            Message::Epoch { .. } | Message::ConfiguredEpoch { .. } if epoch <= self.block.header.epoch => {}
+            Message::Epoch { moves } => self.start_epoch(epoch, moves, None)?,
+            Message::ConfiguredEpoch { moves, config } => self.start_epoch(epoch, moves, Some(config))?,
+            Message::SupportedVersions(versions) => {
+                self.update_control(|control, _| control.system.apply_version_report(sender, versions));
+            }
+            Message::EventCancelled(event) => {
+                store_cancellation(state, &mut self.block, event);
+                self.channels.send_message(state, sender, Message::CancellationConfirmed);
+            }
+            Message::CancellationConfirmed => {
+                if let Some(receipt) = self.cancellations.count_confirmation(state, sender) {
+                    self.create_hop_executor().route_receipt(receipt);
                 }
             }
             Message::Prepare { id, route } => source.prepare_move(state, id, route),
@@ -92,22 +119,33 @@ impl Executor {
                 self.update_control(|control, time_ms| control.apply_activated(id, time_ms));
             }
             Message::ExportLost { id } => {
-                self.run_control(|control, time_ms, effects| control.abort_move(id, time_ms, effects));
+                self.run_control(|control, time_ms, effects| control.abort_move(id, time_ms, effects))?;
             }
             Message::Load(report) => {
                 self.update_control(|control, time_ms| control.apply_load_report(sender, report, time_ms));
             }
         }
+        Ok(())
     }
 
-    /// Ends the current block and starts the first one of `epoch`. That boundary is the cut of `moves`.
-    fn start_epoch(&mut self, epoch: Epoch, moves: Vec<(MoveId, BucketMove)>) {
+    /// Ends the current block and starts the first one of `epoch`. That boundary is the cut of `moves`, and
+    /// `config` applies from it on.
+    fn start_epoch(
+        &mut self,
+        epoch: Epoch,
+        moves: Vec<(MoveId, BucketMove)>,
+        config: Option<SystemConfig>,
+    ) -> Result<(), ExecutionError> {
         self.finish_block();
         let Self { state, channels, block, .. } = self;
         block.header.epoch = epoch;
         let ownership = Arc::make_mut(&mut self.ownership);
         ownership.epoch = epoch;
-        channels.start_epoch(state, epoch, &Message::Epoch { moves: moves.clone() });
+        let marker = match config.clone() {
+            Some(config) => Message::ConfiguredEpoch { moves: moves.clone(), config },
+            None => Message::Epoch { moves: moves.clone() },
+        };
+        channels.start_epoch(state, epoch, &marker);
         for &(id, route) in &moves {
             ownership.owners[route.bucket.index()] = route.destination;
             self.destination.discard_moves(state, route.bucket, id);
@@ -119,19 +157,25 @@ impl Executor {
             }
         }
         block.events.push(ShardEvent::EpochStarted { moves });
+        if let Some(config) = config {
+            block.events.push(ShardEvent::SystemConfigChanged(config.clone()));
+            self.system_config = config;
+        }
+        self.select_protocol()
     }
 
-    pub(super) fn execute_plan(&mut self, plan: &SignedPlan) {
+    pub(super) fn execute_plan(&mut self, plan: &SignedPlan) -> Result<(), ExecutionError> {
         let network = self.network.clone();
-        self.run_control(|control, time_ms, effects| control.apply_plan(&network, plan, time_ms, effects));
+        self.run_control(|control, time_ms, effects| control.apply_plan(&network, plan, time_ms, effects))
     }
 
     /// Lets the control state start an epoch at the end of a commit that changed it.
-    pub(super) fn switch_epoch(&mut self) {
+    pub(super) fn switch_epoch(&mut self) -> Result<(), ExecutionError> {
         if self.has_control_changed {
-            self.run_control(ControlState::end_block);
+            self.run_control(ControlState::end_block)?;
             self.has_control_changed = false;
         }
+        Ok(())
     }
 
     /// Calls `update` with the control state and ledger time if this is the control shard.
@@ -143,16 +187,19 @@ impl Executor {
     }
 
     /// Like `update_control`, for a `transition` that has effects.
-    fn run_control(&mut self, transition: impl FnOnce(&mut ControlState, u64, &mut Vec<ControlEffect>)) {
+    fn run_control(
+        &mut self,
+        transition: impl FnOnce(&mut ControlState, u64, &mut Vec<ControlEffect>),
+    ) -> Result<(), ExecutionError> {
         let mut effects = Vec::new();
         self.update_control(|control, time_ms| transition(control, time_ms, &mut effects));
         for effect in effects {
-            self.apply_control_effect(effect);
+            self.apply_control_effect(effect)?;
         }
-        self.deliver_local_messages();
+        self.deliver_local_messages()
     }
 
-    fn apply_control_effect(&mut self, effect: ControlEffect) {
+    fn apply_control_effect(&mut self, effect: ControlEffect) -> Result<(), ExecutionError> {
         let Self { state, channels, .. } = self;
         match effect {
             ControlEffect::Prepare { id, route } => {
@@ -162,8 +209,9 @@ impl Executor {
                 channels.send_message(state, route.source, Message::Abort { id, route });
                 channels.send_message(state, route.destination, Message::Abort { id, route });
             }
-            ControlEffect::Switch { epoch, moves } => self.start_epoch(epoch, moves),
+            ControlEffect::Switch { epoch, moves, config } => self.start_epoch(epoch, moves, config)?,
             ControlEffect::Event(event) => self.block.events.push(event),
         }
+        Ok(())
     }
 }

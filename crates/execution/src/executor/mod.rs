@@ -3,6 +3,7 @@
 mod interface;
 mod messages;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_control::ControlState;
@@ -11,12 +12,13 @@ use mojave_state::keys::RowKey;
 use mojave_state::{BucketTable, CacheConfig, State, TOUCH_BATCH_SIZE};
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
 use mojave_types::{
-    Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ShardId, SystemConfig,
-    ValidatorIndex,
+    AccountId, Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ProtocolVersion,
+    RequestKey, ShardId, SystemConfig, ValidatorIndex,
 };
 
-use crate::block::{BlockInput, ExecutedBlock, Execution, RefusedItem, VerifiedItem};
+use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem, VerifiedItem};
 use crate::block_builder::BlockBuilder;
+use crate::cancellations::CancellationQueue;
 use crate::channels::{Channels, Message};
 use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
@@ -25,9 +27,14 @@ use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
 use crate::snapshot::SnapshotSchedule;
+use crate::system_row::SystemRow;
+use crate::version_reports::VersionReports;
 
 /// The most parked receipts that one commit applies.
 const MAX_PARKED_RECEIPTS_PER_COMMIT: usize = 20_000;
+
+/// A commit allocates space for at most this many entries in advance.
+const MAX_RESERVED_ENTRIES: usize = 1 << 17;
 
 /// The deterministic state machine of one shard. It does no I/O but reads of the store.
 ///
@@ -37,6 +44,9 @@ pub struct Executor {
     shard: ShardId,
     system_config: SystemConfig,
     protocol: &'static ProtocolConfig,
+    supported_version: ProtocolVersion,
+    /// Once it is set, the state is that of an unfinished commit.
+    error: Option<ExecutionError>,
     /// The consensus position of the newest commit.
     position: Option<Vec<u8>>,
     /// Shared with the readable versions and copied on write, like `control`.
@@ -49,6 +59,8 @@ pub struct Executor {
     source: MigrationSource,
     destination: MigrationDestination,
     load: LoadMeter,
+    version_reports: VersionReports,
+    cancellations: CancellationQueue,
     snapshots: SnapshotSchedule,
     history: VersionHistory,
     preloads: PreloadQueue,
@@ -56,18 +68,27 @@ pub struct Executor {
     // The remaining fields are empty between commits.
     finished_blocks: Vec<ExecutedBlock>,
     has_control_changed: bool,
+    proven_records: BTreeSet<(RequestKey, AccountId)>,
 }
 
 impl Executor {
     /// Resumes from the snapshot in `store`, or from genesis if it has only the rows of `genesis::plan_rows`.
     pub fn open(network: Arc<Network>, shard: ShardId, store: SharedReader, config: CacheConfig) -> Self {
         let (row, buckets) = ShardRow::load(&network, shard, &*store);
-        let ShardRow { header, position, ownership, control, channels, source, destination, load } = row;
-        let protocol_version = network.genesis.protocol_version;
+        let ShardRow { header, position, ownership, mut control, channels, source, destination, load } = row;
+        let system = SystemRow::load(&network, shard, &*store);
+        if let Some((control, system)) = control.as_mut().zip(system.control) {
+            Arc::make_mut(control).system = system;
+        }
         let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
         let mut executor = Self {
-            system_config: SystemConfig { protocol_version, ..SystemConfig::default() },
-            protocol: protocol_version.get_config(),
+            system_config: system.config,
+            protocol: ProtocolVersion::LATEST.get_config(),
+            supported_version: ProtocolVersion::LATEST,
+            error: None,
+            version_reports: system.version_reports,
+            cancellations: system.cancellations,
+            proven_records: BTreeSet::new(),
             state: State::open(store, config, BucketTable::new(buckets, header.totals.held), header.height),
             channels: Channels::new(shard, header.epoch, max_backlog_bytes, channels),
             block: BlockBuilder::new(network.id, header),
@@ -87,35 +108,60 @@ impl Executor {
         };
         executor.preloads.add_copies(executor.destination.list_live_copies());
         executor.publish_version();
+        executor.error = executor.select_protocol().err();
         executor
     }
 
+    /// Makes the executor behave like a release that supports at most `version`. Call it before the first commit.
+    pub fn set_supported_version(&mut self, version: ProtocolVersion) {
+        self.supported_version = version.min(ProtocolVersion::LATEST);
+        self.error = self.select_protocol().err();
+    }
+
+    /// Switches to the rules that `system_config` names.
+    fn select_protocol(&mut self) -> Result<(), ExecutionError> {
+        let (active, supported) = (self.system_config.protocol_version, self.supported_version);
+        let protocol = active.find_config().filter(|_| active <= supported);
+        self.protocol = protocol.ok_or(ExecutionError::UnsupportedVersion { active, supported })?;
+        Ok(())
+    }
+
     pub fn execute(&mut self, input: BlockInput<'_>) -> Execution {
-        self.advance_ledger_time(input.timestamp_ms);
-        self.block.header.eligible = input.eligible;
-        self.position = Some(input.position.to_vec());
-        self.block.entries.reserve(2 * input.items.len());
-
-        self.channels.start_commit();
-        self.resume_early_segments();
-        for items in input.items.chunks(TOUCH_BATCH_SIZE) {
-            self.touch_accounts(items);
-            for (author, item) in items {
-                self.execute_item(*author, item);
-            }
+        self.error = self.error.or_else(|| self.execute_commit(input).err());
+        let blocks = std::mem::take(&mut self.finished_blocks);
+        if self.error.is_some() {
+            return Execution { blocks: Vec::new(), snapshot: None, error: self.error };
         }
-        self.advance_moves();
-        self.send_reports();
-        self.deliver_local_messages();
-        self.switch_epoch();
-        self.finish_block();
-
         let snapshot = self.take_snapshot_if_due();
         let ledger_time_ms = self.block.header.ledger_time_ms;
         self.preloads.add_copies(self.destination.take_new_copies());
         self.history.prune_versions(&mut self.state, ledger_time_ms);
         self.state.evict(ledger_time_ms);
-        Execution { blocks: std::mem::take(&mut self.finished_blocks), snapshot }
+        Execution { blocks, snapshot, error: None }
+    }
+
+    fn execute_commit(&mut self, input: BlockInput<'_>) -> Result<(), ExecutionError> {
+        self.advance_ledger_time(input.timestamp_ms);
+        self.block.header.eligible = input.eligible;
+        self.position = Some(input.position.to_vec());
+        self.block.entries.reserve(MAX_RESERVED_ENTRIES.min(2 * input.items.len()));
+
+        self.channels.start_commit();
+        self.resume_early_segments()?;
+        for items in input.items.chunks(TOUCH_BATCH_SIZE) {
+            self.finish_full_block();
+            self.touch_accounts(items);
+            for (author, item) in items {
+                self.execute_item(*author, item)?;
+            }
+        }
+        self.advance_moves();
+        self.send_reports();
+        self.deliver_local_messages()?;
+        self.switch_epoch()?;
+        self.finish_block();
+        self.proven_records.clear();
+        Ok(())
     }
 
     fn advance_ledger_time(&mut self, timestamp_ms: u64) {
@@ -153,10 +199,11 @@ impl Executor {
             records: RecordKeeper::new(&genesis.parameters, ledger_time_ms),
             destination: &mut self.destination,
             load: &mut self.load,
+            cancellations: &mut self.cancellations,
         }
     }
 
-    fn execute_item(&mut self, author: ValidatorIndex, item: &VerifiedItem) {
+    fn execute_item(&mut self, author: ValidatorIndex, item: &VerifiedItem) -> Result<(), ExecutionError> {
         match &item.item {
             Item::Request(signed) => {
                 if let Err(refusal) = self.create_hop_executor().execute_request(signed, item.digest) {
@@ -165,16 +212,22 @@ impl Executor {
                 }
             }
             &Item::Prove { key, account } => {
-                if let Err(refusal) = self.create_hop_executor().replay_record(key, account, account.bucket())
+                let is_repeated =
+                    self.protocol.deduplicates_proofs && !self.proven_records.insert((key, account));
+                if !is_repeated
+                    && let Err(refusal) =
+                        self.create_hop_executor().replay_record(key, account, account.bucket())
                 {
                     self.block.refusals.push(RefusedItem { key, account, signature: None, refusal });
                 }
             }
-            Item::Bundle(bundle) => self.execute_bundle(bundle),
-            Item::Plan(plan) => self.execute_plan(plan),
+            Item::Bundle(bundle) => self.execute_bundle(bundle)?,
+            Item::Plan(plan) => self.execute_plan(plan)?,
             Item::Attestation(attestation) => self.execute_attestation(author, *attestation),
             Item::Tick => {}
+            Item::SupportedVersion(version) => self.version_reports.apply_report(author, *version),
         }
+        Ok(())
     }
 
     fn execute_attestation(&mut self, author: ValidatorIndex, attestation: Attestation) {
@@ -199,6 +252,7 @@ impl Executor {
                 && let Some(receipt) = self.destination.take_parked_receipt(&mut self.state, id)
             {
                 remaining_count -= 1;
+                self.finish_full_block();
                 self.create_hop_executor().accept_parked_receipt(receipt);
             }
             let ledger_time_ms = self.block.header.ledger_time_ms;
@@ -212,6 +266,15 @@ impl Executor {
             (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
         if let Some(report) = self.load.take_report(&mut self.state.buckets, parameters, ledger_time_ms) {
             self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
+        }
+        self.version_reports.forward_reports(&mut self.state, &mut self.channels, self.shard);
+    }
+
+    /// Closes the current block if it has reached its size limit. It runs only between items and between segments, so
+    /// that a block has all local hops of a request, and a header counts exactly the segments that it has applied.
+    fn finish_full_block(&mut self) {
+        if self.block.measure_bytes() >= self.protocol.block_limit_bytes {
+            self.finish_block();
         }
     }
 
@@ -235,12 +298,19 @@ impl Executor {
     /// Runs after the last block of a commit.
     fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
         let header = self.block.get_finished_header();
-        let State { buckets, journal, .. } = &mut self.state;
         let has_new_exports = self.source.start_exports(header.height);
-        if !has_new_exports && !self.snapshots.finish_commit(&self.network, header, journal) {
+        if !has_new_exports && !self.snapshots.finish_commit(&self.network, header, &self.state.journal) {
             return None;
         }
         self.snapshots = SnapshotSchedule::default();
+        let system = SystemRow {
+            config: self.system_config.clone(),
+            version_reports: self.version_reports.clone(),
+            control: self.control.as_ref().map(|control| control.system.clone()),
+            cancellations: self.cancellations.clone(),
+        };
+        system.write_row(&self.network, self.shard, &mut self.state);
+        let State { buckets, journal, .. } = &mut self.state;
         let row = ShardRow {
             header: header.clone(),
             position: self.position.clone(),

@@ -1,7 +1,9 @@
 //! The shard's stores, as the rules of `mojave-ledger` see them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_ledger::{EventReader, EventRow, LedgerState, RangeProgress, SeatPage, TicketRow};
+use mojave_ledger::{
+    CancellationQuota, Environment, EventReader, EventRow, LedgerState, RangeProgress, SeatPage, TicketRow,
+};
 use mojave_state::keys::RowKey;
 use mojave_state::{AccountSlot, State};
 use mojave_types::storage::Partition;
@@ -9,7 +11,7 @@ use mojave_types::{Account, AccountId, EventId, Height, Ownership, TicketId, Val
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::Channels;
-use crate::routing;
+use crate::{cancellations, routing};
 
 /// The rows of the active buckets at one height. The open height gives the newest values.
 pub struct RowReader<'a> {
@@ -35,8 +37,8 @@ impl RowReader<'_> {
 }
 
 impl EventReader for RowReader<'_> {
-    fn load_event(&mut self, event: EventId) -> Option<EventRow> {
-        self.load_row(event.issuer, |partition| RowKey::for_event(partition, event))
+    fn load_event_page(&mut self, event: EventId, page_index: u8) -> Option<EventRow> {
+        self.load_row(event.issuer, |partition| RowKey::for_event_page(partition, event, page_index))
     }
 
     fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress {
@@ -78,8 +80,8 @@ impl ShardLedger<'_> {
 }
 
 impl EventReader for ShardLedger<'_> {
-    fn load_event(&mut self, event: EventId) -> Option<EventRow> {
-        self.get_reader().load_event(event)
+    fn load_event_page(&mut self, event: EventId, page_index: u8) -> Option<EventRow> {
+        self.get_reader().load_event_page(event, page_index)
     }
 
     fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress {
@@ -135,8 +137,12 @@ impl LedgerState for ShardLedger<'_> {
         totals.issued_tickets = totals.issued_tickets.wrapping_add(seat_count.into());
     }
 
-    fn write_event(&mut self, event: EventId, row: &EventRow) {
-        self.write_row(event.issuer, |partition| RowKey::for_event(partition, event), Some(row));
+    fn write_event_page(&mut self, event: EventId, page_index: u8, row: &EventRow) {
+        self.write_row(
+            event.issuer,
+            |partition| RowKey::for_event_page(partition, event, page_index),
+            Some(row),
+        );
     }
 
     fn write_range_progress(&mut self, event: EventId, first_seat: u32, progress: RangeProgress) {
@@ -147,6 +153,27 @@ impl LedgerState for ShardLedger<'_> {
     fn write_seat_page(&mut self, event: EventId, page_index: u32, page: &SeatPage) {
         let build_key = |partition| RowKey::for_seat_page(partition, event, page_index);
         self.write_row(event.issuer, build_key, Some(page));
+    }
+
+    fn load_cancellation_quota(&mut self, issuer: AccountId) -> CancellationQuota {
+        let build_key = |partition| RowKey::for_cancellation_quota(partition, issuer);
+        self.get_reader().load_row(issuer, build_key).unwrap_or_default()
+    }
+
+    fn write_cancellation_quota(&mut self, issuer: AccountId, quota: CancellationQuota) {
+        self.write_row(issuer, |partition| RowKey::for_cancellation_quota(partition, issuer), Some(&quota));
+    }
+
+    fn is_cancellation_known(&mut self, event: EventId) -> bool {
+        cancellations::is_cancellation_known(self.state, event)
+    }
+
+    fn get_account_time_ms(&self, environment: &Environment<'_>, account: AccountId) -> u64 {
+        // A handoff carries the previous owner's time as its watermark.
+        let watermark_ms = self.state.buckets[account.bucket()].summary.watermark_ms;
+        let retention_ms =
+            if watermark_ms == 0 { 0 } else { environment.genesis.parameters.record_retention_ms };
+        environment.ledger_time_ms.max(watermark_ms.saturating_add(retention_ms))
     }
 
     fn is_congested(&self, account: AccountId) -> bool {

@@ -7,13 +7,14 @@ use mojave_crypto::Digest;
 use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
-    AccountId, Amount, BucketId, Entry, RECEIPT_COST, REQUEST_COST, Receipt, Refusal, RequestKey,
-    SignedRequest, Step,
+    AccountId, Amount, BucketId, Entry, EventId, RECEIPT_COST, REQUEST_COST, Receipt, ReceiptBody, Refusal,
+    RequestKey, SignedRequest, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger};
 pub use self::records::RecordKeeper;
 use self::records::build_replay_entry;
+use crate::cancellations::{CancellationQueue, store_cancellation};
 use crate::channels::Message;
 use crate::load::LoadMeter;
 use crate::moves::MigrationDestination;
@@ -26,6 +27,7 @@ pub struct HopExecutor<'a> {
     pub records: RecordKeeper,
     pub destination: &'a mut MigrationDestination,
     pub load: &'a mut LoadMeter,
+    pub cancellations: &'a mut CancellationQueue,
 }
 
 impl HopExecutor<'_> {
@@ -43,7 +45,12 @@ impl HopExecutor<'_> {
         }
         let slot = self.load_account(bucket, account);
         let sender = mojave_ledger::authenticate_sender(&self.ledger, &self.environment, signed, slot)?;
-        check_backlog(self.ledger.channels, self.ledger.ownership, &request.operation)?;
+        check_backlog(
+            self.ledger.channels,
+            self.ledger.ownership,
+            self.environment.protocol,
+            &request.operation,
+        )?;
         self.add_cost(bucket, REQUEST_COST);
 
         let RequestEffects { status, balance_change, receipt } =
@@ -57,10 +64,24 @@ impl HopExecutor<'_> {
         self.records.start_request(status);
         let counterparty = receipt.as_ref().map(|receipt| receipt.account);
         if let Some(AddressedReceipt { account, body }) = receipt {
-            self.route_receipt(Receipt { key, digest, account, body });
+            let receipt = Receipt { key, digest, account, body };
+            if let ReceiptBody::Cancellation { event } = receipt.body {
+                self.announce_cancellation(event, receipt);
+            } else {
+                self.route_receipt(receipt);
+            }
         }
         self.records.finish_request(self.ledger.state, bucket, key, digest, counterparty);
         Ok(())
+    }
+
+    #[cold]
+    fn announce_cancellation(&mut self, event: EventId, receipt: Receipt) {
+        let ShardLedger { state, block, channels, .. } = &mut self.ledger;
+        store_cancellation(state, block, event);
+        if let Some(receipt) = self.cancellations.announce_cancellation(state, channels, event, receipt) {
+            self.route_receipt(receipt);
+        }
     }
 
     /// Emits the record of `key` in `bucket`, the bucket of `account`. Returns whether there is one.
@@ -96,7 +117,7 @@ impl HopExecutor<'_> {
 
     /// Applies, parks or sends `receipt`, depending on where its bucket is.
     #[inline]
-    fn route_receipt(&mut self, receipt: Receipt) {
+    pub fn route_receipt(&mut self, receipt: Receipt) {
         let ShardLedger { state, block, channels, ownership } = &mut self.ledger;
         let (bucket, totals) = (receipt.account.bucket(), &mut block.header.totals);
         match state.buckets[bucket].status {

@@ -90,7 +90,8 @@ impl RecordKeeper {
             ReceiptBody::Delivery { .. }
             | ReceiptBody::Refund { .. }
             | ReceiptBody::Return { .. }
-            | ReceiptBody::ReturnTicket { .. } => {
+            | ReceiptBody::ReturnTicket { .. }
+            | ReceiptBody::Cancellation { .. } => {
                 self.record_sender_hop(state, bucket, receipt.key, Outcome { status, seats: seats.to_vec() });
             }
             ReceiptBody::Order { .. }

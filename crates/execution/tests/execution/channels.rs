@@ -52,8 +52,8 @@ fn replayed_bundle_changes_nothing_on_any_shard() {
 }
 
 #[test]
-fn malformed_message_does_not_block_its_channel() {
-    let mut test = TestNetwork::new(2);
+fn malformed_message_is_skipped_under_protocol_1() {
+    let mut test = TestNetwork::with_protocol(2, ProtocolVersion::V1);
     (0..3).for_each(|_| send_transfers(&mut test, 2));
     let Item::Bundle(mut bundle) = test.build_bundle(0, 1, 0, MAX_BUNDLE_SEGMENT_BYTES) else {
         unreachable!()

@@ -3,7 +3,11 @@
 #![allow(clippy::unwrap_used)]
 
 mod accounts;
+mod block_size;
+mod cancellations;
 mod channels;
+mod events;
+mod expiry;
 mod format;
 mod genesis;
 mod harness;
@@ -12,3 +16,4 @@ mod random_traffic;
 mod reads;
 mod records;
 mod tickets;
+mod versions;

@@ -114,6 +114,8 @@ impl Verdict {
             PlanAction::Pin { bucket, is_pinned: false } => format!("Unpin bucket {bucket}"),
             PlanAction::PausePlanner { is_paused: true } => "Pause the planner".to_owned(),
             PlanAction::PausePlanner { is_paused: false } => "Resume the planner".to_owned(),
+            PlanAction::ActivateProtocol { version, .. } => format!("Activate protocol {version}"),
+            PlanAction::RevokeCredential { key, .. } => format!("Revoke credential {key}"),
         };
         Self {
             ledger_time_ms: verdict.ledger_time_ms,

@@ -50,6 +50,7 @@ enum EntryKind {
     ReturnTicket,
     Royalty,
     Fee,
+    Cancellation,
 }
 
 impl EntryKind {
@@ -65,7 +66,7 @@ impl EntryKind {
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
                 CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount)),
             Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
-                Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee)),
+                Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation)),
             Step::Replay => None,
         }
     }

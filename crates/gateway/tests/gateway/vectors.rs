@@ -109,6 +109,7 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
         ReceiptBody::ReturnTicket { event, seat, code },
         ReceiptBody::Royalty { amount },
         ReceiptBody::Fee { amount },
+        ReceiptBody::Cancellation { event },
     ];
     entries.extend(receipts.map(|body| Entry {
         seats: vec![3, 17],

@@ -132,6 +132,7 @@ impl Chain {
             ShardEvent::BucketActivated { id, size_bytes, .. } => {
                 self.activations.insert(id, (now, size_bytes));
             }
+            ShardEvent::SystemConfigChanged(_) | ShardEvent::EventCancelled { .. } => {}
         }
     }
 

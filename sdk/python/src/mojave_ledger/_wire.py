@@ -212,6 +212,7 @@ RejectCode = Literal[
     "above_resale_cap",
     "issuer_cannot_pay",
     "route_congested",
+    "quota_exceeded",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 
@@ -292,6 +293,12 @@ class FeeReceiptBody:
     amount: Amount
 
 
+@dataclass(frozen=True, slots=True)
+class CancellationReceiptBody:
+    """Completes a cancellation. It reaches the issuer only once every shard knows of it."""
+    event: EventId
+
+
 ReceiptBody = (
     OpenReceiptBody
     | CreditReceiptBody
@@ -304,6 +311,7 @@ ReceiptBody = (
     | ReturnTicketReceiptBody
     | RoyaltyReceiptBody
     | FeeReceiptBody
+    | CancellationReceiptBody
 )
 """What a receipt carries. The hop that applies it is final unless it is marked otherwise."""
 

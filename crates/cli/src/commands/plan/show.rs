@@ -28,6 +28,8 @@ pub fn describe_verdict(verdict: &PlanVerdict) -> String {
         PlanAction::Pin { bucket, is_pinned } => {
             format!("{} bucket {bucket}", if *is_pinned { "pin" } else { "unpin" })
         }
+        PlanAction::ActivateProtocol { version, .. } => format!("activate protocol {version}"),
+        PlanAction::RevokeCredential { key, .. } => format!("revoke credential {key}"),
         PlanAction::PausePlanner { is_paused } => {
             format!("{} the planner", if *is_paused { "pause" } else { "resume" })
         }

@@ -9,7 +9,7 @@ use crate::{ClientError, Outcome};
 
 /// Returns whether `refusal` ends a submission once f+1 validators have sent it.
 fn is_permanent(refusal: Refusal) -> bool {
-    matches!(refusal, Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown)
+    matches!(refusal, Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown | Refusal::Expired)
 }
 
 impl Submission {

@@ -59,6 +59,10 @@ impl TestNetwork {
         Self::with_parameters(shard_count, Parameters::default())
     }
 
+    pub fn with_protocol(shard_count: u16, protocol_version: ProtocolVersion) -> Self {
+        Self::from_genesis(Genesis { protocol_version, ..build_test_genesis(shard_count, 24) })
+    }
+
     pub fn with_parameters(shard_count: u16, parameters: Parameters) -> Self {
         Self::from_genesis(Genesis { parameters, ..build_test_genesis(shard_count, 24) })
     }
@@ -140,6 +144,9 @@ impl TestNetwork {
             }
         }
         let [primary, secondary] = [&state.primary.executor, &state.secondary.executor];
+        if secondary.get_error().is_some() {
+            return;
+        }
         assert_eq!(primary.get_tick_deadline_ms(), secondary.get_tick_deadline_ms());
         assert_eq!(primary.list_move_tasks(ValidatorIndex(1)), secondary.list_move_tasks(ValidatorIndex(1)));
     }

@@ -136,8 +136,39 @@ impl TestNetwork {
 
     /// Returns the operator's next plan.
     pub fn build_plan(&mut self, action: PlanAction) -> Item {
-        let plan = Plan { number: self.get_control_view().next_plan_number, expires_at_ms: u64::MAX, action };
+        let view = self.get_control_view();
+        // A plan that equals a rejected one would get no new verdict.
+        let expires_at_ms =
+            u64::MAX - view.verdicts.iter().filter(|verdict| verdict.rejection.is_some()).count() as u64;
+        let plan = Plan { number: view.next_plan_number, expires_at_ms, action };
         Item::Plan(Box::new(plan.sign(&self.network, &derive_key("operator"))))
+    }
+
+    /// Commits the operator's next plan, and returns its rejection.
+    pub fn decide_plan(&mut self, action: PlanAction) -> Option<PlanRejection> {
+        let plan = self.build_plan(action);
+        match &self.commit(0, vec![plan])[0].events[..] {
+            [ShardEvent::PlanDecided(verdict), ..] => verdict.rejection,
+            events => panic!("the plan caused the events {events:?}"),
+        }
+    }
+
+    pub fn report_version(&mut self, shard: u16, validators: std::ops::Range<u8>, version: ProtocolVersion) {
+        self.commit_from(
+            shard,
+            validators.map(|index| (ValidatorIndex(index), Item::SupportedVersion(version))).collect(),
+        );
+    }
+
+    /// Activates protocol 2 on the control shard. The other shards follow with their next bundle.
+    pub fn start_activation(&mut self) {
+        let version = ProtocolVersion::V2;
+        (0..self.shards.len() as u16).for_each(|shard| self.report_version(shard, 0..4, version));
+        self.drain();
+        assert_eq!(
+            self.decide_plan(PlanAction::ActivateProtocol { version, ignored_validators: Vec::new() }),
+            None
+        );
     }
 
     /// Commits a plan that moves `bucket` to `destination`, and returns the id of the move.

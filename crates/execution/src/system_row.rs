@@ -1,0 +1,52 @@
+//! The replicated state outside buckets that release 0.1.0 did not have. Its row exists once it differs from genesis.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_control::SystemControl;
+use mojave_state::State;
+use mojave_state::keys::{RowKey, decode_row};
+use mojave_types::storage::StateReader;
+use mojave_types::{CONTROL_SHARD, Network, ProtocolVersion, ShardId, SystemConfig, encode};
+
+use crate::cancellations::CancellationQueue;
+use crate::version_reports::VersionReports;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SystemRow {
+    /// Its first field, the protocol version, selects the format of everything after it.
+    pub config: SystemConfig,
+    pub version_reports: VersionReports,
+    /// Present on the control shard.
+    pub control: Option<SystemControl>,
+    pub cancellations: CancellationQueue,
+}
+
+impl SystemRow {
+    fn for_genesis(network: &Network, shard: ShardId) -> Self {
+        Self {
+            config: SystemConfig {
+                protocol_version: network.genesis.protocol_version,
+                ..SystemConfig::default()
+            },
+            version_reports: VersionReports::new(network),
+            control: (shard == CONTROL_SHARD).then(|| SystemControl::new(network)),
+            cancellations: CancellationQueue::new(network, shard),
+        }
+    }
+
+    /// If this release does not know the stored protocol version, only that is loaded.
+    pub fn load(network: &Network, shard: ShardId, store: &dyn StateReader) -> Self {
+        let mut row = Self::for_genesis(network, shard);
+        let Some(bytes) = store.get(RowKey::for_system_state().as_bytes()) else { return row };
+        row.config.protocol_version = decode_row(&bytes[..size_of::<ProtocolVersion>()]);
+        if row.config.protocol_version.find_config().is_some() { decode_row(&bytes) } else { row }
+    }
+
+    /// Adds the row to the snapshot being taken.
+    pub fn write_row(&self, network: &Network, shard: ShardId, state: &mut State) {
+        let (key, bytes) = (RowKey::for_system_state(), encode(self));
+        if bytes != state.rows.get_uncached(key).unwrap_or_else(|| encode(&Self::for_genesis(network, shard)))
+        {
+            state.write_unversioned_row(key, Some(bytes));
+        }
+    }
+}
