@@ -65,6 +65,7 @@ impl PrefetchPlan {
                 Item::Prove { .. }
                 | Item::Plan(_)
                 | Item::Attestation(_)
+                | Item::Witness(_)
                 | Item::Tick
                 | Item::SupportedVersion(_) => {}
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use mojave_control::ControlState;
 use mojave_ledger::{TicketRow, list_unsold_seats, read_event};
-use mojave_state::State;
 use mojave_state::keys::{RowKey, decode_row};
+use mojave_state::{FrozenRecord, State};
 use mojave_types::{
     AccountId, Answer, BlockHeader, CONTROL_SHARD, Height, MAX_PAGE_SIZE, Ownership, Parameters, Query,
     Refusal, Ticket, TicketId,
@@ -94,7 +94,10 @@ impl VersionHistory {
                 if is_pruned_at(self.versions.back()?.header.ledger_time_ms) {
                     return None;
                 }
-                Answer::Record(state.records.get_at(&state.buckets, &mut state.journal, height, bucket, key))
+                Answer::Record(match FrozenRecord::find(state, bucket, key) {
+                    Some(frozen) => frozen.get_at(state, height)?,
+                    None => state.records.get_at(&state.buckets, &mut state.journal, height, bucket, key),
+                })
             }
             Query::Ticket { holder, ticket } => {
                 Answer::Ticket(reader.load_ticket(holder, ticket).map(|row| row.to_ticket(ticket)))

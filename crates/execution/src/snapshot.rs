@@ -18,7 +18,7 @@ pub struct SnapshotSchedule {
 
 /// Returns the index of the snapshot interval at `time_ms`. The intervals of the shards are staggered, so that
 /// validators on one machine do not all flush at once.
-fn get_interval_index(network: &Network, shard: ShardId, time_ms: u64) -> u64 {
+pub fn get_interval_index(network: &Network, shard: ShardId, time_ms: u64) -> u64 {
     let interval_ms = network.genesis.parameters.snapshot_interval_ms.max(1);
     let offset_ms = interval_ms / network.shard_count() as u64 * u64::from(shard.0);
     time_ms.saturating_add(offset_ms) / interval_ms

@@ -168,7 +168,7 @@ pub enum ErrorResponses {
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         let (code, delay_ms) = match refusal {
-            Refusal::WrongShard { .. } => (Code::Unavailable, None),
+            Refusal::WrongShard { .. } | Refusal::RecordUnavailable => (Code::Unavailable, None),
             Refusal::Migrating { retry_after_ms } => (Code::Unavailable, Some(retry_after_ms)),
             Refusal::Overloaded { retry_after_ms, .. } => (Code::Overloaded, Some(retry_after_ms)),
             Refusal::UnknownKey => (Code::UnknownKey, None),

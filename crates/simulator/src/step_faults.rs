@@ -33,7 +33,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         ChannelMessage::Epoch { .. } | ChannelMessage::ConfiguredEpoch { .. } => {
             Some(Counter::CrashesAtEpoch)
         }
-        ChannelMessage::Handoff { .. } => Some(Counter::CrashesAtHandoff),
+        ChannelMessage::Handoff { .. } | ChannelMessage::SealBounds { .. } => Some(Counter::CrashesAtHandoff),
         ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
         ChannelMessage::Abort { .. } | ChannelMessage::ExportLost { .. } => Some(Counter::CrashesAtAbort),
         ChannelMessage::Receipt(_)

@@ -57,6 +57,11 @@ impl Journal {
         self.request_snapshot();
     }
 
+    /// Returns whether the next snapshot would have deleted `partition`.
+    pub(crate) fn cancel_drop(&mut self, partition: Partition) -> bool {
+        self.dropped_partitions.remove(&partition)
+    }
+
     /// Returns the rows written and the partitions dropped since the previous snapshot.
     pub fn take_changes(&mut self) -> (Box<dyn ChangeSet>, Vec<Partition>) {
         self.is_snapshot_requested = false;

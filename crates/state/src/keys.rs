@@ -19,6 +19,9 @@ const TICKET_TABLE: u8 = 5;
 /// A row here overrides the balance in the account's row, so that a transfer does not rewrite the keys.
 pub const BALANCE_TABLE: u8 = 6;
 pub const RECORD_TABLE: u8 = FIRST_EXPIRING_TABLE;
+const LATE_RECORD_TABLE: u8 = FIRST_EXPIRING_TABLE + 1;
+const LATE_COUNT_TABLE: u8 = FIRST_EXPIRING_TABLE + 2;
+const SEALED_RANGE_TABLE: u8 = FIRST_EXPIRING_TABLE + 3;
 
 // The tables of `Partition::SHARD`.
 const SHARD_STATE_TABLE: u8 = 0x10;
@@ -28,6 +31,7 @@ const PARKED_RECEIPT_TABLE: u8 = 0x13;
 const SYSTEM_STATE_TABLE: u8 = 0x14;
 const CANCELLED_EVENT_TABLE: u8 = 0x15;
 const PENDING_CANCELLATION_TABLE: u8 = 0x16;
+const SEALS_TABLE: u8 = 0x18;
 
 /// The only table of a backlog partition. It does not expire, so the store prunes no record in it.
 const BACKLOG_TABLE: u8 = 0x20;
@@ -86,6 +90,10 @@ impl RowKey {
         self
     }
 
+    fn append_time(self, time_ms: u64) -> Self {
+        self.append(&time_ms.min((1 << 48) - 1).to_be_bytes()[2..])
+    }
+
     fn append_event(self, event: EventId) -> Self {
         self.append(&event.issuer.0).append(&event.number.to_be_bytes())
     }
@@ -103,7 +111,7 @@ impl RowKey {
     /// Returns the start and the end of the records whose id time is at least `from_ms`.
     pub fn get_record_range(partition: Partition, from_ms: u64) -> (Self, Self) {
         let prefix = Self::for_table(partition, RECORD_TABLE);
-        (prefix.append(&from_ms.to_be_bytes()[2..]), prefix.get_prefix_end())
+        (prefix.append_time(from_ms), prefix.get_prefix_end())
     }
 
     /// Returns the start and the end of the events, seats and tickets.
@@ -118,6 +126,24 @@ impl RowKey {
     #[inline]
     pub fn for_record(partition: Partition, key: RequestKey) -> Self {
         Self::for_table(partition, RECORD_TABLE).append(&key.id.0).append(&key.account.0)
+    }
+
+    pub(crate) fn for_late_record(partition: Partition, key: RequestKey) -> Self {
+        Self::for_table(partition, LATE_RECORD_TABLE).append(&key.id.0).append(&key.account.0)
+    }
+
+    /// The row counts late requests with id times up to `last_ms`.
+    pub(crate) fn for_late_count(partition: Partition, last_ms: u64, sender: AccountId) -> Self {
+        Self::for_table(partition, LATE_COUNT_TABLE).append_time(last_ms).append(&sender.0)
+    }
+
+    /// `last_ms` is the highest id time in the range.
+    pub(crate) fn for_sealed_range(partition: Partition, last_ms: u64) -> Self {
+        Self::for_table(partition, SEALED_RANGE_TABLE).append_time(last_ms)
+    }
+
+    pub(crate) fn for_seals() -> Self {
+        Self::for_table(Partition::SHARD, SEALS_TABLE)
     }
 
     pub fn for_event(partition: Partition, event: EventId) -> Self {

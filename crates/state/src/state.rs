@@ -14,6 +14,8 @@ use crate::planted_bugs::{self, PlantedBug};
 use crate::preload::{BucketRows, MAX_PRELOADED_ROWS};
 use crate::records::RecordStore;
 use crate::rows::RowStore;
+use crate::seals::Seals;
+use crate::witnesses::Witnesses;
 
 pub struct State {
     pub store: SharedReader,
@@ -23,6 +25,8 @@ pub struct State {
     pub accounts: AccountStore,
     pub records: RecordStore,
     pub rows: RowStore,
+    pub seals: Seals,
+    pub witnesses: Witnesses,
     /// The newest flushed height that is not above the oldest readable one.
     evictable_height: Height,
     /// The flushed heights above `evictable_height`.
@@ -31,12 +35,20 @@ pub struct State {
 
 impl State {
     /// `store` holds the state at `height`.
-    pub fn open(store: SharedReader, config: CacheConfig, buckets: BucketTable, height: Height) -> Self {
+    pub fn open(
+        store: SharedReader,
+        config: CacheConfig,
+        buckets: BucketTable,
+        seals: Seals,
+        height: Height,
+    ) -> Self {
         let mut state = Self {
             journal: Journal::new(height),
             accounts: AccountStore::new(store.clone(), config.account_bytes),
             records: RecordStore::new(store.clone(), &buckets),
             rows: RowStore::new(store.clone(), config.row_bytes),
+            seals,
+            witnesses: Witnesses::default(),
             evictable_height: height,
             flushed_heights: VecDeque::new(),
             store,

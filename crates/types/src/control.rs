@@ -286,4 +286,9 @@ pub enum Attestation {
     ExportLost {
         id: MoveId,
     },
+    /// The validator has durably stored the volume of the seal that started at `height`.
+    Sealed {
+        height: Height,
+        root: Digest,
+    },
 }

@@ -126,6 +126,8 @@ pub enum Refusal {
     /// It replaces `UnknownKey` and `IdInFuture`. The body has had no effect, and never will.
     #[error("the request expired before it was executed")]
     Expired,
+    #[error("the record of this old request id cannot be read or written now; retry later")]
+    RecordUnavailable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

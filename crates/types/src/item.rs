@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::volume::RecordWitness;
 use crate::{AccountId, Attestation, Bundle, ProtocolVersion, RequestKey, SignedPlan, SignedRequest};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,4 +20,6 @@ pub enum Item {
     Tick,
     /// The highest protocol version that the author of the vertex supports.
     SupportedVersion(ProtocolVersion),
+    /// Makes a sealed record, or its absence, known to the later items of the same commit.
+    Witness(Box<RecordWitness>),
 }

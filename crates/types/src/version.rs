@@ -70,6 +70,8 @@ impl fmt::Display for ProtocolVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProtocolConfig {
     pub version: ProtocolVersion,
+    /// Whether old request records leave the state for volumes.
+    pub seals_records: bool,
     /// Whether a batch with an invalid item is skipped whole. Otherwise its valid items are executed, and finding them
     /// costs several times as much as verifying the batch.
     pub voids_invalid_batches: bool,
@@ -92,6 +94,7 @@ pub struct ProtocolConfig {
 const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
     ProtocolConfig {
         version: ProtocolVersion::V1,
+        seals_records: false,
         voids_invalid_batches: false,
         block_limit_bytes: usize::MAX,
         deduplicates_proofs: false,
@@ -102,6 +105,7 @@ const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
     },
     ProtocolConfig {
         version: ProtocolVersion::V2,
+        seals_records: false,
         voids_invalid_batches: true,
         block_limit_bytes: 8 << 20,
         deduplicates_proofs: true,

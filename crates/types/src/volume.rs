@@ -10,6 +10,9 @@ use mojave_crypto::{Digest, MerklePath, MerkleTree, hash_leaf};
 use crate::storage::Partition;
 use crate::{BucketId, Height, RequestKey, ShardId};
 
+/// It is above the size of every page.
+const MAX_PAGE_BYTES: usize = 4096;
+
 /// `bucket (2, big-endian) || request id (16) || sender (16)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct VolumeKey(pub [u8; 34]);
@@ -74,6 +77,10 @@ pub struct ProvenPages {
 }
 
 impl ProvenPages {
+    pub fn is_single_page(&self) -> bool {
+        matches!(&self.pages[..], [page] if page.len() <= MAX_PAGE_BYTES)
+    }
+
     /// Returns the pages from the one that covers `key` on. They are not verified.
     pub fn iter_from(&self, key: VolumeKey) -> impl Iterator<Item = Page<'_>> {
         self.pages.iter().filter_map(|page| Page::parse(page)).skip_while(move |page| !page.covers(&key))

@@ -21,9 +21,11 @@ fn attach_digest(item: Item) -> VerifiedItem {
 pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
     match item {
         Item::Request(_) | Item::Plan(_) | Item::Bundle(_) => None,
-        Item::Prove { .. } | Item::Attestation(_) | Item::Tick | Item::SupportedVersion(_) => {
-            Some(attach_digest(item))
-        }
+        Item::Prove { .. }
+        | Item::Attestation(_)
+        | Item::Tick
+        | Item::SupportedVersion(_)
+        | Item::Witness(_) => Some(attach_digest(item)),
     }
 }
 
@@ -88,6 +90,7 @@ impl<'a> ItemVerifier<'a> {
                     && bundle.certificate.prepare_verification(network, signatures).is_ok()
             }
             Item::Prove { .. } | Item::Attestation(_) | Item::Tick | Item::SupportedVersion(_) => true,
+            Item::Witness(witness) => witness.proof.is_single_page(),
         }
     }
 

@@ -14,8 +14,6 @@ const FIRST_SOURCE_TIMEOUT: Micros = 200_000;
 const COMMITTEE_TIMEOUT: Micros = 1_000_000;
 /// This many look-ups that timed out still accept a reply, so they succeed under any delay.
 const MAX_TIMED_OUT_LOOKUPS: usize = 4096;
-/// It is above the size of every page.
-const MAX_PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -86,10 +84,7 @@ impl Lookups {
         let Some(&Lookup { bucket, key, range, phase, deadline }) = self.lookups.get(&volume_key) else {
             return;
         };
-        let is_valid = |proof: &ProvenPages| {
-            matches!(&proof.pages[..], [page] if page.len() <= MAX_PAGE_BYTES)
-                && proof.verify(&range.root, volume_key)
-        };
+        let is_valid = |proof: &ProvenPages| proof.is_single_page() && proof.verify(&range.root, volume_key);
         if let Some(proof) = proof.filter(is_valid) {
             self.lookups.remove(&volume_key);
             self.deadlines.remove(&(deadline, volume_key));

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_control::LoadReport;
-use mojave_state::BucketSummary;
+use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::{
     AccountId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt, SystemConfig,
     ValidatorSet, decode, encode_into,
@@ -75,6 +75,11 @@ pub enum Message {
     EventCancelled(EventId),
     /// The answer to each `EventCancelled`.
     CancellationConfirmed,
+    /// From the source to the destination, right before `Handoff`, unless nothing of the bucket is frozen.
+    SealBounds {
+        id: MoveId,
+        bounds: SealBounds,
+    },
 }
 
 impl Message {

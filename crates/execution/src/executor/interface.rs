@@ -1,5 +1,6 @@
 //! What a validator asks of the executor between commits. Nothing here changes the replicated state.
 
+use mojave_types::volume::RecordWitness;
 use mojave_types::{
     AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolVersion, Query,
     Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
@@ -11,6 +12,7 @@ use crate::channels::{Channel, ChannelProgress};
 use crate::hops::RecordKeeper;
 use crate::prefetch::{PrefetchPlan, Prefetched};
 use crate::routing;
+use crate::sealed_lookup::SealedLookup;
 
 impl Executor {
     /// Tells the executor that the snapshot at `height` is in the store, so that its rows may leave memory.
@@ -102,8 +104,34 @@ impl Executor {
     pub fn get_record(&mut self, key: RequestKey, account: AccountId) -> Result<Option<Record>, Refusal> {
         let bucket = account.bucket();
         self.check_route(bucket)?;
+        let SealedLookup { state, records } = self.borrow_sealed();
+        match records.find_sealed(state, bucket, key) {
+            Some(sealed) => sealed.get(state, state.witnesses.find_fetched_record(bucket, key)),
+            None => records.find_record(state, bucket, key),
+        }
+    }
+
+    #[inline]
+    pub fn borrow_sealed(&self) -> SealedLookup<'_> {
         let records = RecordKeeper::new(&self.network.genesis.parameters, self.get_header().ledger_time_ms);
-        records.find_record(&self.state, bucket, key)
+        SealedLookup { state: &self.state, records }
+    }
+
+    /// Keeps a fetched `witness` for reads and proposals, if it is valid.
+    pub fn insert_witness(&mut self, witness: RecordWitness) {
+        if let Some(record) = self.borrow_sealed().records.verify_witness(&self.state, &witness) {
+            self.state.witnesses.insert_fetched(witness, record);
+        }
+    }
+
+    /// Estimates the size of the active buckets in a snapshot.
+    pub fn estimate_state_bytes(&self) -> u64 {
+        let (buckets, retention_ms) =
+            (&self.state.buckets, self.network.genesis.parameters.record_retention_ms);
+        let summaries = buckets.list_active().map(|bucket| buckets[bucket].summary);
+        summaries
+            .map(|summary| summary.estimate_size_bytes(self.get_header().ledger_time_ms, retention_ms))
+            .sum()
     }
 
     /// Answers `query` at `height`, exactly as every honest validator does. Returns `None` if that height is not

@@ -109,6 +109,7 @@ impl Executor {
             }
             Message::Ready { id } => source.start_catch_up(id),
             Message::Delta { id, suffix, value } => destination.apply_delta(state, id, &suffix, value),
+            Message::SealBounds { id, bounds } => destination.apply_seal_bounds(state, id, bounds),
             Message::CaughtUp { id } => self.update_control(|control, _| control.apply_caught_up(id)),
             Message::Handoff { id, summary } => {
                 let parameters = &self.network.genesis.parameters;

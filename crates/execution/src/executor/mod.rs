@@ -9,11 +9,11 @@ use std::sync::Arc;
 use mojave_control::ControlState;
 use mojave_ledger::Environment;
 use mojave_state::keys::RowKey;
-use mojave_state::{BucketTable, CacheConfig, State, TOUCH_BATCH_SIZE};
+use mojave_state::{BucketTable, CacheConfig, Seals, State, TOUCH_BATCH_SIZE};
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
 use mojave_types::{
     AccountId, Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ProtocolVersion,
-    RequestKey, ShardId, SystemConfig, ValidatorIndex,
+    Refusal, RequestKey, ShardId, SystemConfig, ValidatorIndex,
 };
 
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem, VerifiedItem};
@@ -26,7 +26,7 @@ use crate::moves::{MigrationDestination, MigrationSource};
 use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
-use crate::snapshot::SnapshotSchedule;
+use crate::snapshot::{SnapshotSchedule, get_interval_index};
 use crate::system_row::SystemRow;
 use crate::version_reports::VersionReports;
 
@@ -81,6 +81,7 @@ impl Executor {
             Arc::make_mut(control).system = system;
         }
         let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
+        let seals = Seals::load(&network, shard, &*store);
         let mut executor = Self {
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
@@ -89,7 +90,13 @@ impl Executor {
             version_reports: system.version_reports,
             cancellations: system.cancellations,
             proven_records: BTreeSet::new(),
-            state: State::open(store, config, BucketTable::new(buckets, header.totals.held), header.height),
+            state: State::open(
+                store,
+                config,
+                BucketTable::new(buckets, header.totals.held),
+                seals,
+                header.height,
+            ),
             channels: Channels::new(shard, header.epoch, max_backlog_bytes, channels),
             block: BlockBuilder::new(network.id, header),
             snapshots: SnapshotSchedule::default(),
@@ -155,6 +162,7 @@ impl Executor {
                 self.execute_item(*author, item)?;
             }
         }
+        self.state.witnesses.ordered.clear();
         self.advance_moves();
         self.send_reports();
         self.deliver_local_messages()?;
@@ -218,12 +226,24 @@ impl Executor {
                     && let Err(refusal) =
                         self.create_hop_executor().replay_record(key, account, account.bucket())
                 {
+                    if refusal == Refusal::RecordUnavailable {
+                        // A later copy may follow its witness.
+                        self.proven_records.remove(&(key, account));
+                    }
                     self.block.refusals.push(RefusedItem { key, account, signature: None, refusal });
                 }
             }
             Item::Bundle(bundle) => self.execute_bundle(bundle)?,
             Item::Plan(plan) => self.execute_plan(plan)?,
             Item::Attestation(attestation) => self.execute_attestation(author, *attestation),
+            Item::Witness(witness) => {
+                if let Some(record) =
+                    RecordKeeper::new(&self.network.genesis.parameters, self.block.header.ledger_time_ms)
+                        .verify_witness(&self.state, witness)
+                {
+                    self.state.witnesses.ordered.insert((witness.bucket, witness.key), record);
+                }
+            }
             Item::Tick => {}
             Item::SupportedVersion(version) => self.version_reports.apply_report(author, *version),
         }
@@ -238,6 +258,12 @@ impl Executor {
             }
             Attestation::Staged { id } => {
                 self.destination.count_staged_copy(network, self.block.header.ledger_time_ms, author, id);
+            }
+            Attestation::Sealed { height, root } => {
+                if state.seals.count_attestation(author, height, root) >= network.committee_size.quorum() {
+                    let State { seals, buckets, rows, journal, .. } = state;
+                    seals.finish_seal(buckets, rows, journal, self.shard, root);
+                }
             }
             Attestation::ExportLost { id } => {
                 self.source.count_lost_export(state, channels, network.committee_size, author, id);
@@ -310,7 +336,7 @@ impl Executor {
             cancellations: self.cancellations.clone(),
         };
         system.write_row(&self.network, self.shard, &mut self.state);
-        let State { buckets, journal, .. } = &mut self.state;
+        let State { buckets, journal, seals, .. } = &mut self.state;
         let row = ShardRow {
             header: header.clone(),
             position: self.position.clone(),
@@ -327,20 +353,28 @@ impl Executor {
             (buckets.list_active().map(|bucket| buckets[bucket].partition))
                 .chain(self.source.list_partitions())
                 .chain(self.destination.list_live_copies().map(|(_, partition)| partition))
+                .chain(seals.retain_sources(journal))
                 .chain([Partition::SHARD])
                 .collect();
         live_partitions.sort_unstable();
         live_partitions.dedup();
+        let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        let mut record_watermarks_ms = Vec::new();
+        if self.protocol.seals_records {
+            let interval_index = get_interval_index(&self.network, self.shard, header.ledger_time_ms);
+            seals.start_if_due(buckets, header, interval_index, retention_ms);
+            record_watermarks_ms = seals.write_row(journal, &live_partitions);
+        }
         let (rows, dropped_partitions) = journal.take_changes();
         let watermark_ms =
-            header.ledger_time_ms.saturating_sub(self.network.genesis.parameters.record_retention_ms);
+            header.ledger_time_ms.saturating_sub(retention_ms).min(seals.get_max_watermark_ms());
         Some(StateChanges {
             height: header.height,
             rows,
             live_partitions,
             dropped_partitions,
             watermark_ms,
-            record_watermarks_ms: Default::default(),
+            record_watermarks_ms,
         })
     }
 }

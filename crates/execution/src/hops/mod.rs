@@ -51,6 +51,7 @@ impl HopExecutor<'_> {
             self.environment.protocol,
             &request.operation,
         )?;
+        self.records.reserve_record(self.ledger.state, bucket, key)?;
         self.add_cost(bucket, REQUEST_COST);
 
         let RequestEffects { status, balance_change, receipt } =

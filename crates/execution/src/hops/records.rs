@@ -1,7 +1,8 @@
 //! Checks a request against its record, and decides which records each hop writes.
 
 use mojave_crypto::Digest;
-use mojave_state::State;
+use mojave_state::{FrozenRecord, State};
+use mojave_types::volume::RecordWitness;
 use mojave_types::{
     AccountId, BucketId, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, RequestKey, Status, Step,
 };
@@ -26,6 +27,14 @@ pub fn build_replay_entry(key: RequestKey, account: AccountId, record: Record) -
     Entry { key, digest, account, step: Step::Replay, status, balance_change: 0, balance: 0, seats }
 }
 
+#[inline]
+fn insert_record(state: &mut State, bucket: BucketId, key: RequestKey, record: &Record) {
+    match FrozenRecord::find(state, bucket, key) {
+        None => state.records.insert(&mut state.buckets, &mut state.journal, bucket, key, record),
+        Some(frozen) => frozen.write(state, record),
+    }
+}
+
 impl RecordKeeper {
     #[inline]
     pub fn new(parameters: &Parameters, ledger_time_ms: u64) -> Self {
@@ -48,7 +57,34 @@ impl RecordKeeper {
         if self.is_pruned(state, bucket, key) {
             return Err(Refusal::OutcomeUnknown);
         }
-        Ok(state.records.get(&state.buckets, bucket, key))
+        match FrozenRecord::find(state, bucket, key) {
+            None => Ok(state.records.get(&state.buckets, bucket, key)),
+            Some(frozen) => frozen.get(state, state.witnesses.ordered.get(&(bucket, key))),
+        }
+    }
+
+    /// Returns `None` unless the id of `key` is sealed and unexpired in `bucket`, which may have any value.
+    #[inline]
+    pub fn find_sealed(&self, state: &State, bucket: BucketId, key: RequestKey) -> Option<FrozenRecord> {
+        let frozen = state.buckets.is_active(bucket).then(|| FrozenRecord::find(state, bucket, key))?;
+        frozen.filter(|frozen| frozen.is_sealed && !self.is_pruned(state, bucket, key))
+    }
+
+    /// Returns the sealed record, or its absence, that the untrusted `witness` proves.
+    pub fn verify_witness(&self, state: &State, witness: &RecordWitness) -> Option<Option<Record>> {
+        self.find_sealed(state, witness.bucket, witness.key)?.verify_witness(state, witness)
+    }
+
+    /// The last check before a request writes: the late records of one sender are limited.
+    #[inline]
+    pub fn reserve_record(
+        &self,
+        state: &mut State,
+        bucket: BucketId,
+        key: RequestKey,
+    ) -> Result<(), Refusal> {
+        FrozenRecord::find(state, bucket, key)
+            .map_or(Ok(()), |frozen| frozen.count_late_request(state, self.retention_ms))
     }
 
     /// Starts a request whose own hop gave `status`. Until `finish_request`, hops only update its outcome.
@@ -70,7 +106,7 @@ impl RecordKeeper {
         let Outcome { status, seats } = self.request_outcome.take().expect("the request was started");
         let next_hop = counterparty.filter(|_| !status.is_final());
         let record = Record { digest, status, height: state.journal.get_open_height(), next_hop, seats };
-        state.records.insert(&mut state.buckets, &mut state.journal, bucket, key, &record);
+        insert_record(state, bucket, key, &record);
     }
 
     /// Records that `receipt` was applied in `bucket`, with `status` and `seats` as the result.
@@ -92,7 +128,7 @@ impl RecordKeeper {
             | ReceiptBody::Return { .. }
             | ReceiptBody::ReturnTicket { .. }
             | ReceiptBody::Cancellation { .. } => {
-                self.record_sender_hop(state, bucket, receipt.key, Outcome { status, seats: seats.to_vec() });
+                self.record_sender_hop(state, bucket, receipt, Outcome { status, seats: seats.to_vec() });
             }
             ReceiptBody::Order { .. }
             | ReceiptBody::RefundClaim { .. }
@@ -116,19 +152,30 @@ impl RecordKeeper {
             let height = state.journal.get_open_height();
             let next_hop = (!status.is_final()).then_some(receipt.key.account);
             let record = Record { digest: receipt.digest, status, height, next_hop, seats: Vec::new() };
-            state.records.insert(&mut state.buckets, &mut state.journal, bucket, receipt.key, &record);
+            insert_record(state, bucket, receipt.key, &record);
         }
     }
 
     /// Records the last hop of a request on its sender.
-    fn record_sender_hop(&mut self, state: &mut State, bucket: BucketId, key: RequestKey, outcome: Outcome) {
+    fn record_sender_hop(
+        &mut self,
+        state: &mut State,
+        bucket: BucketId,
+        receipt: &Receipt,
+        outcome: Outcome,
+    ) {
         if self.request_outcome.is_some() {
             self.request_outcome = Some(outcome);
-        } else if let Ok(Some(old_record)) = self.find_record(state, bucket, key) {
+        } else if !self.is_pruned(state, bucket, receipt.key) {
+            let Receipt { key, digest, .. } = *receipt;
             let Outcome { status, seats } = outcome;
             let height = state.journal.get_open_height();
-            let record = Record { digest: old_record.digest, status, height, next_hop: None, seats };
-            state.records.replace(&state.buckets, &mut state.journal, bucket, key, &old_record, &record);
+            let record = Record { digest, status, height, next_hop: None, seats };
+            if let Some(frozen) = FrozenRecord::find(state, bucket, key) {
+                frozen.write(state, &record);
+            } else if let Some(old_record) = state.records.get(&state.buckets, bucket, key) {
+                state.records.replace(&state.buckets, &mut state.journal, bucket, key, &old_record, &record);
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_state::keys::{RowKey, decode_row};
-use mojave_state::{BucketSummary, State};
+use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, Receipt,
@@ -173,6 +173,11 @@ impl MigrationDestination {
         if let Some(route) = self.enter_phase(state, id, Phase::Live) {
             state.apply_delta(route.bucket, RowKey::from_suffix(Partition::for_move(id), suffix), value);
         }
+    }
+
+    pub fn apply_seal_bounds(&mut self, state: &mut State, id: MoveId, bounds: SealBounds) {
+        self.enter_phase(state, id, Phase::Live);
+        state.seals.inherit_bounds(Partition::for_move(id), bounds);
     }
 
     pub fn apply_handoff(

@@ -323,6 +323,10 @@ impl MigrationSource {
             ),
             ..state.buckets[route.bucket].summary
         };
+        let bounds = state.seals.get_bounds(outgoing.partition);
+        if bounds.frozen_before_ms > 0 {
+            channels.send_message(state, route.destination, Message::SealBounds { id, bounds });
+        }
         if !planted_bugs::is_selected(PlantedBug::CutOffByOneBlock) {
             state.deactivate_bucket(route.bucket);
         }

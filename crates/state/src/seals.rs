@@ -1,0 +1,233 @@
+//! The replicated state of sealing: which records are frozen or sealed, the seal in progress, and the volumes.
+//!
+//! A seal starts at a snapshot and *freezes* the records below its end time: later writes under such ids go to another
+//! table. Every later snapshot therefore has the same frozen rows, from which each validator builds the same volume.
+//! The records are *sealed*, and leave the state, once 2f+1 validators have attested to that volume.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::Digest;
+use mojave_types::storage::{Partition, StateReader};
+use mojave_types::volume::{SealSource, SealTask, SealedRange, Volume};
+use mojave_types::{BlockHeader, Height, Network, ShardId, ValidatorIndex, encode};
+
+use crate::bucket::BucketTable;
+use crate::journal::Journal;
+use crate::keys::{RowKey, decode_row};
+use crate::rows::RowStore;
+
+/// A seal starts after this many snapshot intervals with blocks, and ends at the ledger time of the previous start.
+/// Idle time does not count, so the requests that clients queued during an outage are not frozen at once.
+const INTERVALS_PER_SEAL: u8 = 5;
+/// Records from before sealing was activated are sealed in spans of this length, while they exceed this size.
+const CATCH_UP_SPAN_MS: u64 = 600_000;
+const MAX_UNSEALED_BYTES: u64 = 256 << 20;
+
+/// The progress of sealing in one copy of a bucket. It travels with the handoff.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealBounds {
+    pub frozen_before_ms: u64,
+    pub sealed_before_ms: u64,
+    /// The size of the records written before `Seals::next_end_ms`.
+    next_seal_bytes: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PendingSeal {
+    task: Arc<SealTask>,
+    /// The size of the records of each source.
+    source_bytes: Vec<u64>,
+    /// The store's watermark stays here, so that no frozen row expires.
+    watermark_ms: u64,
+    attested_roots: BTreeMap<ValidatorIndex, Digest>,
+    /// Sources that have moved away. They are dropped when the seal ends.
+    retained_partitions: BTreeSet<Partition>,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Seals {
+    bounds: BTreeMap<Partition, SealBounds>,
+    /// The highest `frozen_before_ms` of any bucket.
+    max_frozen_before_ms: u64,
+    pending: Option<PendingSeal>,
+    /// The unexpired volumes that this shard has sealed, oldest first.
+    volumes: Arc<Vec<Volume>>,
+    next_end_ms: u64,
+    interval_index: u64,
+    interval_count: u8,
+    /// While older records than usual are unsealed: the end of the previous seal.
+    catch_up_ms: Option<u64>,
+}
+
+impl Seals {
+    pub fn load(network: &Network, shard: ShardId, store: &dyn StateReader) -> Self {
+        let genesis = &network.genesis;
+        let initial = Self {
+            // Shards seal in different intervals, so that validators on one machine do not all write at once.
+            interval_count: (shard.0 % u16::from(INTERVALS_PER_SEAL)) as u8,
+            catch_up_ms: (!genesis.protocol_version.get_config().seals_records)
+                .then_some(genesis.created_at_ms),
+            ..Self::default()
+        };
+        store.get(RowKey::for_seals().as_bytes()).map_or(initial, |row| decode_row(&row))
+    }
+
+    /// Returns false only if no bucket has frozen the ids of `time_ms`.
+    #[inline]
+    pub fn may_be_frozen(&self, time_ms: u64) -> bool {
+        time_ms < self.max_frozen_before_ms
+    }
+
+    pub fn get_bounds(&self, partition: Partition) -> SealBounds {
+        self.bounds.get(&partition).copied().unwrap_or_default()
+    }
+
+    pub fn inherit_bounds(&mut self, partition: Partition, bounds: SealBounds) {
+        self.max_frozen_before_ms = self.max_frozen_before_ms.max(bounds.frozen_before_ms);
+        self.bounds.insert(partition, bounds);
+    }
+
+    pub fn get_task(&self) -> Option<&Arc<SealTask>> {
+        self.pending.as_ref().map(|pending| &pending.task)
+    }
+
+    pub fn get_volumes(&self) -> &Arc<Vec<Volume>> {
+        &self.volumes
+    }
+
+    pub(crate) fn get_newest_volume_height(&self) -> Height {
+        self.volumes.last().map_or(Height(0), |volume| volume.height)
+    }
+
+    /// Runs at each snapshot. `interval_index` is that of the snapshot interval of `header`.
+    pub fn start_if_due(
+        &mut self,
+        buckets: &BucketTable,
+        header: &BlockHeader,
+        interval_index: u64,
+        retention_ms: u64,
+    ) {
+        let (ledger_time_ms, watermark_ms) =
+            (header.ledger_time_ms, header.ledger_time_ms.saturating_sub(retention_ms));
+        let is_new_interval = std::mem::replace(&mut self.interval_index, interval_index) != interval_index;
+        self.interval_count = self.interval_count.saturating_add(is_new_interval.into());
+        if self.volumes.first().is_some_and(|volume| volume.end_ms <= watermark_ms) {
+            Arc::make_mut(&mut self.volumes).retain(|volume| volume.end_ms > watermark_ms);
+        }
+        let get_unsealed_bytes = |bucket| buckets[bucket].summary.record_bytes.iter().sum::<u64>();
+        self.catch_up_ms = self.catch_up_ms.map(|start_ms| start_ms.max(watermark_ms)).filter(|start_ms| {
+            start_ms.saturating_add(2 * CATCH_UP_SPAN_MS) < ledger_time_ms
+                && buckets.list_active().map(get_unsealed_bytes).sum::<u64>() > MAX_UNSEALED_BYTES
+        });
+        if self.pending.is_some() || self.interval_count < INTERVALS_PER_SEAL && self.catch_up_ms.is_none() {
+            return;
+        }
+        self.interval_count = 0;
+        let remaining_span_count =
+            self.catch_up_ms.map(|start_ms| (ledger_time_ms - start_ms) / CATCH_UP_SPAN_MS);
+        self.catch_up_ms = self.catch_up_ms.map(|start_ms| start_ms + CATCH_UP_SPAN_MS);
+        let end_ms = self.catch_up_ms.unwrap_or(std::mem::replace(&mut self.next_end_ms, ledger_time_ms));
+
+        let (mut sources, mut source_bytes) = (Vec::new(), Vec::new());
+        for bucket in buckets.list_active() {
+            let (partition, record_end_ms) =
+                (buckets[bucket].partition, buckets[bucket].summary.record_end_ms);
+            let start_ms = (self.get_bounds(partition).sealed_before_ms).max(buckets.get_watermark_ms(
+                bucket,
+                ledger_time_ms,
+                retention_ms,
+            ));
+            if record_end_ms <= start_ms {
+                continue;
+            }
+            let (bounds, unsealed_bytes) =
+                (self.bounds.entry(partition).or_default(), get_unsealed_bytes(bucket));
+            let size_bytes = std::mem::replace(&mut bounds.next_seal_bytes, unsealed_bytes);
+            if start_ms < end_ms {
+                bounds.frozen_before_ms = bounds.frozen_before_ms.max(end_ms);
+                sources.push(SealSource { bucket, partition, start_ms });
+                source_bytes.push(remaining_span_count.map_or(size_bytes, |count| unsealed_bytes / count));
+            }
+        }
+        if !sources.is_empty() {
+            self.max_frozen_before_ms = self.max_frozen_before_ms.max(end_ms);
+            self.pending = Some(PendingSeal {
+                task: Arc::new(SealTask { height: header.height, end_ms, sources }),
+                source_bytes,
+                watermark_ms,
+                attested_roots: BTreeMap::new(),
+                retained_partitions: BTreeSet::new(),
+            });
+        }
+    }
+
+    /// Counts the first attestation of `author` to the seal at `height`, and returns how many name `root`.
+    pub fn count_attestation(&mut self, author: ValidatorIndex, height: Height, root: Digest) -> usize {
+        let Some(pending) = self.pending.as_mut().filter(|pending| pending.task.height == height) else {
+            return 0;
+        };
+        pending.attested_roots.entry(author).or_insert(root);
+        pending.attested_roots.values().filter(|attested| **attested == root).count()
+    }
+
+    /// Ends the pending seal of `shard` with the volume `root`. A bucket that has moved away is sealed by its new owner.
+    pub fn finish_seal(
+        &mut self,
+        buckets: &mut BucketTable,
+        rows: &mut RowStore,
+        journal: &mut Journal,
+        shard: ShardId,
+        root: Digest,
+    ) {
+        let Some(PendingSeal { task, source_bytes, retained_partitions, .. }) = self.pending.take() else {
+            return;
+        };
+        let (height, end_ms) = (task.height, task.end_ms);
+        for (&SealSource { bucket, partition, start_ms }, size_bytes) in task.sources.iter().zip(source_bytes)
+        {
+            if !buckets.is_active(bucket) || buckets[bucket].partition != partition {
+                continue;
+            }
+            let range = SealedRange { start_ms, end_ms, shard, root };
+            rows.write_unversioned(
+                journal,
+                RowKey::for_sealed_range(partition, end_ms - 1),
+                Some(encode(&range)),
+            );
+            let (bounds, summary) =
+                (self.bounds.entry(partition).or_default(), buckets.get_summary_mut(bucket));
+            let size_bytes = if summary.record_end_ms <= end_ms { u64::MAX } else { size_bytes };
+            bounds.sealed_before_ms = end_ms;
+            bounds.next_seal_bytes = bounds.next_seal_bytes.saturating_sub(size_bytes);
+            summary.record_bytes = [summary.record_bytes.iter().sum::<u64>().saturating_sub(size_bytes), 0];
+        }
+        retained_partitions.into_iter().for_each(|partition| journal.drop_partition(partition));
+        Arc::make_mut(&mut self.volumes).push(Volume { height, end_ms, root });
+    }
+
+    /// Keeps the sources of the pending seal that `journal` would drop, and returns all that are kept so.
+    pub fn retain_sources(&mut self, journal: &mut Journal) -> Vec<Partition> {
+        let Some(pending) = &mut self.pending else { return Vec::new() };
+        let partitions = pending.task.sources.iter().map(|source| source.partition);
+        pending.retained_partitions.extend(partitions.filter(|partition| journal.cancel_drop(*partition)));
+        pending.retained_partitions.iter().copied().collect()
+    }
+
+    /// Returns the highest watermark that the store may apply.
+    pub fn get_max_watermark_ms(&self) -> u64 {
+        self.pending.as_ref().map_or(u64::MAX, |pending| pending.watermark_ms)
+    }
+
+    /// Adds this state to a snapshot of `live_partitions`, which ascend. Returns `StateChanges::record_watermarks_ms`.
+    pub fn write_row(
+        &mut self,
+        journal: &mut Journal,
+        live_partitions: &[Partition],
+    ) -> Vec<(Partition, u64)> {
+        self.bounds.retain(|partition, _| live_partitions.binary_search(partition).is_ok());
+        journal.write_log.append(&RowKey::for_seals(), Some(&encode(self)));
+        self.bounds.iter().map(|(partition, bounds)| (*partition, bounds.sealed_before_ms)).collect()
+    }
+}
