@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::parameters::Strictness;
 use crate::{
-    AccountId, Amount, BASIS_POINTS, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE,
+    AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE, Parameters,
     Population, ProtocolVersion, ShardId, ValidatorId, hash_value,
 };
 
@@ -32,50 +33,6 @@ pub struct GenesisAccount {
     pub key: PublicKey,
     pub recovery_key: Option<PublicKey>,
     pub balance: Amount,
-}
-
-/// Limits that execution depends on, and that all validators must therefore share.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Parameters {
-    /// How long request records are kept after the time in their id.
-    pub record_retention_ms: u64,
-    /// How far the time in a request id may be ahead of ledger time.
-    pub max_id_lead_ms: u64,
-    /// The platform's share of each purchase, rounded down.
-    pub fee_bps: u16,
-    /// A shard flushes and pins a snapshot after this much ledger time with entries...
-    pub snapshot_interval_ms: u64,
-    /// ...or after this many entries.
-    pub snapshot_interval_entries: u64,
-    /// The unacknowledged bytes above which a channel takes no new requests.
-    pub max_channel_backlog_bytes: u64,
-    pub load_report_interval_ms: u64,
-    pub max_concurrent_moves: u32,
-    /// The most bytes in concurrent moves. One bucket alone may be larger.
-    pub max_moving_bytes: u64,
-    /// How long the planner may not move a bucket again.
-    pub move_cooldown_ms: u64,
-    /// How long a destination waits for its remaining validators after 2f+1 have staged a bucket.
-    pub staging_grace_ms: u64,
-}
-
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            record_retention_ms: 24 * 3_600_000,
-            max_id_lead_ms: 60_000,
-            fee_bps: 0,
-            snapshot_interval_ms: 15_000,
-            snapshot_interval_entries: 1_000_000,
-            max_channel_backlog_bytes: 16 << 20,
-            load_report_interval_ms: 500,
-            max_concurrent_moves: 128,
-            max_moving_bytes: 4 << 30,
-            move_cooldown_ms: 30_000,
-            staging_grace_ms: 300,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -112,6 +69,40 @@ pub struct GenesisError(String);
 
 fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), GenesisError> {
     if condition { Ok(()) } else { Err(GenesisError(describe())) }
+}
+
+/// The highest time that a request id can hold.
+const MAX_REQUEST_TIME_MS: u64 = (1 << 48) - 1;
+/// How far the clock of the host that chose `created_at_ms` may be ahead of the one that checks it.
+const MAX_CREATION_SKEW_MS: u64 = 60_000;
+
+fn validate_settings(
+    parameters: &Parameters,
+    strictness: Strictness,
+    created_at_ms: u64,
+    max_time_ms: u64,
+) -> Result<(), GenesisError> {
+    parameters.validate(strictness).map_err(GenesisError)?;
+    require(created_at_ms <= max_time_ms, || {
+        format!(
+            "created_at_ms must be a past time in milliseconds since 1970, at most {max_time_ms}, got {created_at_ms}"
+        )
+    })
+}
+
+/// Checks the settings of a network that is being created. It is stricter than [`Network::new`], which has no clock and
+/// must load every network that exists.
+pub fn validate_new_settings(
+    parameters: &Parameters,
+    created_at_ms: u64,
+    now_ms: u64,
+) -> Result<(), GenesisError> {
+    validate_settings(
+        parameters,
+        Strictness::Practical,
+        created_at_ms,
+        now_ms.saturating_add(MAX_CREATION_SKEW_MS),
+    )
 }
 
 impl Genesis {
@@ -163,10 +154,16 @@ impl Genesis {
         require(supply <= i64::MAX as u128, || {
             format!("the supply must be at most {}, got {supply}", i64::MAX)
         })?;
-        let fee_bps = self.parameters.fee_bps;
-        require(fee_bps <= BASIS_POINTS, || {
-            format!("fee_bps must be at most {BASIS_POINTS}, got {fee_bps}")
-        })?;
+        if let Some(population) = &self.population {
+            for bucket in population.promoter_accounts.iter().map(|promoter| promoter.bucket) {
+                require(bucket.index() < BUCKET_COUNT, || {
+                    format!("a promoter's bucket must be below {BUCKET_COUNT}, got {bucket}")
+                })?;
+            }
+            for id in ids {
+                require(!population.contains(id), || format!("account {id} is also in the population"))?;
+            }
+        }
         require(self.is_test_network || self.population.is_none(), || {
             "only a test network may have a derived population".to_owned()
         })
@@ -196,6 +193,12 @@ impl Network {
         })?;
         let committee_size = genesis.validate_committees()?;
         genesis.validate_state()?;
+        let strictness = match genesis.protocol_version {
+            ProtocolVersion::V1 => Strictness::Released,
+            _ if genesis.is_test_network => Strictness::Simulated,
+            _ => Strictness::Practical,
+        };
+        validate_settings(&genesis.parameters, strictness, genesis.created_at_ms, MAX_REQUEST_TIME_MS)?;
         let id = hash_value("mojave/genesis:", &genesis);
         Ok(Self {
             genesis,

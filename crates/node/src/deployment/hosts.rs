@@ -122,7 +122,13 @@ impl HostsFile {
             host.validate()?;
             ensure!(names.insert(host.get_name()), "host {} is listed twice", host.get_name());
         }
+        file.validate_settings()?;
         Ok(file)
+    }
+
+    fn validate_settings(&self) -> Result<()> {
+        let now_ms = mojave_network::Clock::new().now() / 1000;
+        Ok(mojave_types::validate_new_settings(&self.parameters, self.created_at_ms, now_ms)?)
     }
 
     pub fn get_committee_size(&self) -> CommitteeSize {
@@ -136,6 +142,7 @@ impl HostsFile {
     }
 
     pub(super) fn build_genesis(&self, committees: Vec<Committee>, is_test_network: bool) -> Result<Genesis> {
+        self.validate_settings()?;
         let describe = |key: &str| format!("the hosts file of a real network must set {key}");
         Ok(Genesis {
             format_version: DOCUMENT_VERSION,
