@@ -1,6 +1,6 @@
 //! The moving average of each bucket's cost, which keeps the noise of one report out of decisions.
 
-use mojave_types::{BUCKET_COUNT, BucketId, ControlView, ShardId};
+use mojave_types::{BUCKET_COUNT, BucketId, ControlView, Parameters, REQUEST_COST, ShardId};
 
 /// The time constant of the average.
 const SMOOTHING_MS: f64 = 3000.0;
@@ -9,43 +9,78 @@ const SMOOTHED_VARIANCE_RATIO: f64 = 1.0 / 6.0;
 /// Poisson noise has a dispersion of 1.
 const MAX_NOISE_DISPERSION: f64 = 3.0;
 
-/// Indexed by bucket.
+/// A report this many standard deviations from the average is not noise.
+const NOISE_DEVIATIONS: f64 = 4.0;
+/// A bucket's cost is taken as certain up to this many standard deviations below its average.
+const CONFIDENCE_DEVIATIONS: f64 = 2.5;
+
 #[derive(Clone)]
-pub struct BucketCosts(Vec<f64>);
+pub struct BucketCosts {
+    /// Indexed by bucket.
+    averages: Vec<f64>,
+}
+
+/// Returns the Poisson variance of a reported cost per second, divided by its expected value.
+pub fn compute_variance_per_cost(parameters: &Parameters) -> f64 {
+    f64::from(REQUEST_COST) * 1000.0 / parameters.load_report_interval_ms.max(1) as f64
+}
+
+/// Returns how far a report may differ from the `expected` cost by chance.
+pub fn compute_noise(parameters: &Parameters, expected: f64) -> f64 {
+    NOISE_DEVIATIONS * (compute_variance_per_cost(parameters) * expected).sqrt()
+}
 
 impl Default for BucketCosts {
     fn default() -> Self {
-        Self(vec![0.0; BUCKET_COUNT])
+        Self { averages: vec![0.0; BUCKET_COUNT] }
     }
 }
 
 impl BucketCosts {
     pub fn add_view(&mut self, view: &ControlView, elapsed_ms: u64) {
         let weight = elapsed_ms as f64 / (elapsed_ms as f64 + SMOOTHING_MS);
-        for (smoothed, load) in self.0.iter_mut().zip(&view.loads) {
+        for (smoothed, load) in self.averages.iter_mut().zip(&view.loads) {
             *smoothed += weight * (f64::from(load.cost_per_s) - *smoothed);
         }
     }
 
     pub fn get_cost(&self, bucket: BucketId) -> f64 {
-        self.0[bucket.index()]
+        self.averages[bucket.index()]
+    }
+
+    /// Returns a cost that the bucket very likely has. Among many cold buckets, some averages are high by chance.
+    pub fn compute_lower_bound(&self, parameters: &Parameters, bucket: BucketId) -> f64 {
+        let cost = self.get_cost(bucket);
+        cost - CONFIDENCE_DEVIATIONS
+            * (cost * compute_variance_per_cost(parameters) * SMOOTHED_VARIANCE_RATIO).sqrt()
+    }
+
+    /// Restarts the averages of those of `buckets` whose newest report is too high to be noise.
+    pub fn follow_step(&mut self, parameters: &Parameters, view: &ControlView, buckets: &[BucketId]) {
+        let request_cost = compute_variance_per_cost(parameters);
+        for bucket in buckets {
+            let (average, reported) =
+                (&mut self.averages[bucket.index()], f64::from(view.loads[bucket.index()].cost_per_s));
+            if reported > *average + compute_noise(parameters, average.max(request_cost)) {
+                *average = reported;
+            }
+        }
     }
 
     /// Returns the load of each of `shard_count` shards, given the owner of each bucket.
     pub fn sum_by_owner(&self, owners: &[ShardId], shard_count: usize) -> Vec<f64> {
         let mut loads = vec![0.0; shard_count];
-        owners.iter().zip(&self.0).for_each(|(owner, cost)| loads[owner.index()] += cost);
+        owners.iter().zip(&self.averages).for_each(|(owner, cost)| loads[owner.index()] += cost);
         loads
     }
 
     /// Returns whether the newest report divides the load among `buckets` differently from the averages, by Pearson's
     /// chi-squared statistic. A sale does. A shard that catches up after a stall, or a rise of all traffic, does not.
-    /// A reported cost has the variance `variance_per_cost` times its expected value.
     pub fn has_distribution_changed(
         &self,
+        parameters: &Parameters,
         view: &ControlView,
         buckets: &[BucketId],
-        variance_per_cost: f64,
     ) -> bool {
         let get_reported = |bucket: &BucketId| f64::from(view.loads[bucket.index()].cost_per_s);
         let reported_load: f64 = buckets.iter().map(get_reported).sum();
@@ -60,7 +95,8 @@ impl BucketCosts {
             let expected = self.get_cost(*bucket) * scale;
             (get_reported(bucket) - expected).powi(2) / expected.max(reported_load / bucket_count / 2.0)
         };
-        let variance_per_cost = variance_per_cost * (1.0 + scale * SMOOTHED_VARIANCE_RATIO);
+        let variance_per_cost =
+            compute_variance_per_cost(parameters) * (1.0 + scale * SMOOTHED_VARIANCE_RATIO);
         buckets.iter().map(compute_term).sum::<f64>()
             > MAX_NOISE_DISPERSION * variance_per_cost * bucket_count
     }

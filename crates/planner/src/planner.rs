@@ -3,9 +3,9 @@
 #![deny(clippy::disallowed_methods)]
 
 use mojave_execution::control::{check_plan, project_shard_loads};
-use mojave_types::{ControlView, Network, PlanAction, REQUEST_COST, ShardId, ValidatorId};
+use mojave_types::{ControlView, Network, PlanAction, ShardId, ValidatorId};
 
-use crate::bucket_costs::BucketCosts;
+use crate::bucket_costs::{BucketCosts, compute_noise};
 use crate::buckets::{list_movable_buckets, project_owners};
 use crate::config::PlannerConfig;
 use crate::selection::Selection;
@@ -13,8 +13,6 @@ use crate::stalls::StallDetector;
 use crate::submission::build_plan;
 use crate::trend::{LoadSample, LoadTrend, Urgency};
 
-/// A shard is hot only this many standard deviations of Poisson noise above the mean.
-const NOISE_DEVIATIONS: f64 = 4.0;
 /// A shard that reports again after an outage is ignored this long, while it works off its backlog.
 const RECOVERY_MS: u64 = 5000;
 /// The destination of a stuck move is ignored this long.
@@ -115,9 +113,9 @@ impl Planner {
         };
         let mean_load = compute_mean(&|index| loads[index] as f64);
         let smoothed_mean_load = compute_mean(&|index| smoothed_loads[index]);
-        let report_interval_ms = network.genesis.parameters.load_report_interval_ms.max(1);
-        let variance_per_cost = f64::from(REQUEST_COST) * 1000.0 / report_interval_ms as f64;
-        let noise = NOISE_DEVIATIONS * (variance_per_cost * mean_load).sqrt();
+        let parameters = &network.genesis.parameters;
+        let (report_interval_ms, noise) =
+            (parameters.load_report_interval_ms.max(1), compute_noise(parameters, mean_load));
         let hot_load = (mean_load * self.config.trigger_ratio)
             .max(mean_load + noise)
             .max(self.config.min_hot_cost_per_s as f64);
@@ -134,17 +132,18 @@ impl Planner {
             // A report ends with a commit, so it covers more than its nominal interval.
             let previous_ms = std::mem::replace(&mut history.changed_at_ms, view.ledger_time_ms);
             let interval_ms = (view.ledger_time_ms - previous_ms).min(report_interval_ms.saturating_mul(2));
+            let buckets =
+                if history.load as f64 > hot_load { list_movable_buckets(view, shard) } else { Vec::new() };
+            let is_concentrated = earlier_costs.has_distribution_changed(parameters, view, &buckets);
+            if is_concentrated {
+                self.smoothed_costs.follow_step(parameters, view, &buckets);
+            }
             let sample = LoadSample {
                 ratio: loads[shard.index()] as f64 / mean_load,
                 smoothed_ratio: smoothed_loads[shard.index()] / smoothed_mean_load,
                 hot_ratio: hot_load / mean_load,
                 mean_load,
-                is_concentrated: history.load as f64 > hot_load
-                    && earlier_costs.has_distribution_changed(
-                        view,
-                        &list_movable_buckets(view, shard),
-                        variance_per_cost,
-                    ),
+                is_concentrated,
             };
             hot_shards.extend(history.trend.add_report(sample, interval_ms).map(|urgency| (shard, urgency)));
         }

@@ -84,10 +84,13 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Returns the load that moving `bucket` relieves, divided by the cost of that in moves of an empty bucket.
+    /// Returns the cost of moving `bucket`, in moves of an empty bucket.
+    fn compute_move_cost(&self, bucket: BucketId) -> f64 {
+        1.0 + self.view.loads[bucket.index()].size_bytes as f64 / REFERENCE_SIZE_BYTES
+    }
+
     fn compute_score(&self, bucket: BucketId) -> f64 {
-        let size_bytes = self.view.loads[bucket.index()].size_bytes;
-        self.smoothed_costs.get_cost(bucket) / (1.0 + size_bytes as f64 / REFERENCE_SIZE_BYTES)
+        self.smoothed_costs.get_cost(bucket) / self.compute_move_cost(bucket)
     }
 
     /// Returns the buckets of `source` that are worth moving, in descending order of score.
@@ -97,15 +100,20 @@ impl<'a> Selection<'a> {
         let average_cost = loads.iter().sum::<f64>() / BUCKET_COUNT as f64;
         let owned_count = owners.iter().filter(|owner| **owner == source).count();
         let surplus_count = owned_count.saturating_sub(BUCKET_COUNT.div_ceil(shard_count));
+        let mut buckets = list_movable_buckets(self.view, source);
+        buckets.sort_by(|left, right| self.compute_score(*right).total_cmp(&self.compute_score(*left)));
+        let median_score = buckets.get(buckets.len() / 2).map_or(0.0, |bucket| self.compute_score(*bucket));
         let is_worthwhile = |(rank, bucket): &(usize, BucketId)| {
             let bucket_count =
                 if *rank < surplus_count { MIN_SURPLUS_RELIEF_BUCKETS } else { MIN_RELIEF_BUCKETS };
-            self.compute_score(*bucket)
-                >= (bucket_count * average_cost).min(MIN_RELIEF_SHARE * loads[source.index()])
+            // The highest scores are selected, so a score above the median counts only as far as it is not noise.
+            let lower_bound = self.smoothed_costs.compute_lower_bound(self.parameters, *bucket);
+            let score = self
+                .compute_score(*bucket)
+                .min(median_score.max(lower_bound / self.compute_move_cost(*bucket)));
+            score >= (bucket_count * average_cost).min(MIN_RELIEF_SHARE * loads[source.index()])
         };
-        let mut buckets = list_movable_buckets(self.view, source);
-        buckets.sort_by(|left, right| self.compute_score(*right).total_cmp(&self.compute_score(*left)));
-        buckets.into_iter().enumerate().take_while(is_worthwhile).map(|(_, bucket)| bucket).collect()
+        buckets.into_iter().enumerate().filter(is_worthwhile).map(|(_, bucket)| bucket).collect()
     }
 
     fn try_move(&mut self, bucket: BucketId, source: ShardId, destinations: &[ShardId]) {

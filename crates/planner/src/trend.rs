@@ -45,8 +45,7 @@ struct Period {
     report_count: u32,
     /// The work above the mean, in milliseconds of the mean load.
     excess_ms: f64,
-    /// The work above the mean in the reports with a concentrated load.
-    concentrated_excess_cost: f64,
+    is_concentrated: bool,
 }
 
 impl Period {
@@ -72,13 +71,10 @@ impl LoadTrend {
         let interval_ms = interval_ms as f64;
         let extend_period = |period: Option<Period>| {
             let period = period.unwrap_or_default();
-            let excess_ms = (sample.ratio - 1.0) * interval_ms;
-            let excess_cost =
-                if sample.is_concentrated { excess_ms / 1000.0 * sample.mean_load } else { 0.0 };
             Period {
                 report_count: period.report_count.saturating_add(1),
-                excess_ms: period.excess_ms + excess_ms,
-                concentrated_excess_cost: period.concentrated_excess_cost + excess_cost,
+                excess_ms: period.excess_ms + (sample.ratio - 1.0) * interval_ms,
+                is_concentrated: period.is_concentrated || sample.is_concentrated,
             }
         };
         let baseline_ratio = self.baseline_ratio.clamp(1.0, MAX_BASELINE_RATIO);
@@ -90,8 +86,11 @@ impl LoadTrend {
             let weight = interval_ms / (interval_ms + BASELINE_MS);
             self.baseline_ratio = baseline_ratio + weight * (sample.ratio - baseline_ratio);
         }
-        let is_decisive =
-            |step: Period| step.is_confirmed() || step.concentrated_excess_cost >= DECISIVE_EXCESS_COST;
+        let is_decisive = |step: Period| {
+            step.is_confirmed()
+                || (step.is_concentrated
+                    && step.excess_ms / 1000.0 * sample.mean_load >= DECISIVE_EXCESS_COST)
+        };
         self.follow_up_ms = if self.step.is_some_and(is_decisive) {
             FOLLOW_UP_MS
         } else {

@@ -105,8 +105,10 @@ fn bucket_too_hot_to_move_stays_and_its_neighbors_move() {
 #[test]
 fn one_hot_account_does_not_empty_its_shard() {
     for shard_count in [2, 4, 8, 16] {
-        // The two phases of `workloads/hot-account.toml`.
-        for (wallet_cost, account_cost) in [(75_000.0, 25_000.0), (25_000.0, 75_000.0)] {
+        // The two phases of `workloads/hot-account.toml`, and the first at lower rates, where noise dominates.
+        for (wallet_cost, account_cost) in
+            [(75_000.0, 25_000.0), (25_000.0, 75_000.0), (15_000.0, 5000.0), (3000.0, 1000.0)]
+        {
             let mut model = Model::with_zipf_wallets(shard_count, wallet_cost);
             model.add_promoter_cost(1, account_cost);
             model.run(40_000);
