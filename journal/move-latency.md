@@ -40,7 +40,7 @@ the hops of the purchase, the report and the plan. A move is six hops, two attes
 
 Not built:
 
-- **Acting on two reports** would save about 0.5 s, but a burst of one second would then move 100 buckets.
+- **Acting on two reports** would save about 0.5 s, but a burst of one second would then move 100 buckets. It was [built later](planner.md#planning-a-step-on-its-first-report) for large steps.
 - **Starting the copy on suspicion, and aborting it,** needs a plan that aborts many moves, and makes a recovering shard flush.
 - **Exporting from the previous snapshot** saves the flush, but sends up to 15 s of changes through the channel.
 - **Sending a small bucket through the channel** saves both attestations, but scans on the protocol thread of the hot shard.

@@ -74,3 +74,40 @@ new code uses 6 to 10% more CPU time per request. [The figures](../docs/performa
   never be relieved. The check uses the peak among the shards that a plan touches.
 - **Anyone can replay old plans,** and enough of them would push every real verdict out of a single bounded list. Stale
   verdicts have a quota of their own.
+
+## Relief against the cost of a move
+
+One hot account made the planner move 500 to 780 other buckets. Each plan passed the 5% test, but each move in it removed 0.04% of the shard's load.
+
+| Rule | Moves in the model: 2, 4, 8 and 16 shards | Real processes, 4 shards of 4 validators, 5,000/s |
+|---|---|---|
+| None | 429, 913, 507, 252 | 672 |
+| A move must remove 0.1% of the source's load, or 1.25 average buckets | 0 | 205 |
+| And a score above the shard's median counts only beyond 2.5 standard deviations | 0 | 0 |
+
+A share of the source alone would never relieve a shard whose 1,024 buckets are all hot, hence the comparison with the average bucket. The second row was a
+wrong guess: the model ran at 25,000/s only, and at a bucket's one request per second the planner selected noise. Subtracting the noise from every
+bucket failed too, since it kept 255 neighbors of 0.11% each in place. Only selected maxima are biased.
+
+The price is relief that is forgone: on `hot-account.toml` the hot shard stays at about 1.75 times the mean. At 5,000/s the worst p99 was 483 ms with 672 moves and 474 with 205.
+
+## Planning a step on its first report
+
+Noise allows it: a step to 40% is about 70 standard deviations. The wait was for two other things. A shard that catches up, and one that reports a rise of all traffic
+first, look as hot; but their buckets keep their proportions, which a chi-squared test sees in one report. Without that test both cause plans in the model. A burst cannot
+be told from a step, so the planner waits until the excess has cost about 2,700 requests. That figure is a judgment, and a large burst of one second now moves buckets.
+
+`rebalance-step.toml` with committees of 4 and a million wallets, alternating, on 32 shared cores with a load average of 25 to 70:
+
+| Seconds after the step | 0.1.0 | Now |
+|---|---|---|
+| First plan accepted | 2.04, 2.49, 2.00 | 1.27, 1.23, 1.50 |
+| Last move finished | 3.9, 7.3, 4.7 | 3.2, 4.8, 4.2 |
+
+The target of 3 s is missed. What remains before the plan is one report interval and the hops of the purchase, the report and the plan.
+
+## Stalled moves
+
+The timeout was in ledger time, which stops on an idle network, and assumed 10 MiB/s, so a slower copy was aborted for good. Progress is not in the control state, since that
+would need consensus on byte counts. The planner reads a counter in the validators' status instead. Requiring f+1 validators to report progress would abort a move that waits for one slow
+honest validator, so one suffices.
