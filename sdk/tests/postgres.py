@@ -48,10 +48,10 @@ class Postgres:
         self.run_command("openssl", "req", *options.split(), "-keyout", f"{name}.key", "-out", f"{name}.crt")
 
     @contextlib.contextmanager
-    def lock_tables(self, mode: str) -> Iterator[None]:
+    def hold_transaction(self, sql: str) -> Iterator[None]:
         command = [find_tool("psql"), "-qAt", self.url]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as session:
-            print(f"BEGIN; LOCK progress, entries IN {mode} MODE; SELECT 1;", file=session.stdin, flush=True)
+            print(f"BEGIN; {sql}; SELECT 1;", file=session.stdin, flush=True)
             assert session.stdout.readline() == "1\n"
             yield
 

@@ -72,6 +72,7 @@ def test_dashboard_shows_markup_as_text_and_reports_outages(localnet, page, tmp_
         expect(page.locator("#shards tr").first).to_contain_text("No quorum")
         expect(page.locator("#validator-problems")).to_contain_text("Validator 1-3 is unreachable")
         expect(page.locator("#summary")).to_contain_text("MoneyUnknown")
+        expect(page.get_by_role("alert")).to_contain_text("The gateway's last connection error")
     expect(page.locator("#connection")).to_contain_text("The gateway does not answer")
 
 
@@ -184,9 +185,12 @@ def test_hidden_tab_violation_and_gateway_error_are_stated(localnet: Localnet, p
 
     overview = fetch_overview(localnet)
     overview["conservation"]["money"] = {"expected": "1000", "held": "990", "in_flight": "5", "is_conserved": False}
+    overview["shards"][0]["block_age_ms"] = 180_000
+    overview["shards"][0]["validators"][1]["health"] = "unreliable"
     page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
     expect(alert).to_have_text("Money is not conserved. Run mojave audit.")
     expect(page.locator("#summary")).to_contain_text("Money: NOT conserved995Expected 1,000")
+    expect(page.locator("#validator-problems")).to_contain_text("0-1 was unreliable at the last block, 3 min ago")
     for response, text in [({"json": {"error": {"message": "scripted"}}}, "scripted"), ({"body": ""}, "status 503")]:
         page.route("**/v1/overview", lambda call, _, response=response: call.fulfill(status=503, **response))
         expect(alert).to_contain_text(f"{text}). Retrying.The figures below are from")

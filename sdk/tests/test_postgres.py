@@ -1,12 +1,17 @@
-"""The indexer and the gateway on a PostgreSQL that hangs, or that requires TLS."""
+"""The indexer and the gateway on a PostgreSQL that hangs, that requires TLS, or that release 0.1.0 wrote."""
 
 import contextlib
+import json
+import re
+import socket
+import subprocess
+from pathlib import Path
 from typing import Any
 
 import httpx
 import pytest
-from postgres import Postgres
-from support import TEST_TIMEOUT_S, Localnet, pause_processes, start_server, wait_until
+from postgres import Postgres, run_query
+from support import EXECUTABLE, TEST_TIMEOUT_S, Localnet, pause_processes, start_server, wait_until
 
 
 def get_statement_result(server: Any, account: str) -> int | str:
@@ -30,7 +35,8 @@ def test_paused_or_locked_database_gives_errors_and_does_not_delay_a_stop(
     ):
         [wallet] = localnet.open_wallets(1, 1)
         wait_until(lambda: get_statement_result(gateway, wallet.account) == 2)
-        with postgres.lock_tables(lock_mode) if lock_mode else pause_processes(postgres.list_processes()):
+        lock = f"LOCK progress, entries IN {lock_mode} MODE"
+        with postgres.hold_transaction(lock) if lock_mode else pause_processes(postgres.list_processes()):
             [wallet] = localnet.open_wallets(1, 1)
             wait_until(lambda: message in str(get_statement_result(gateway, wallet.account)))
             with contextlib.suppress(httpx.TimeoutException):
@@ -71,3 +77,38 @@ def test_tls_parameters_of_libpq_are_applied(localnet: Localnet, postgres: Postg
     restart_server("other")
     assert "client certificate" in connect_indexer("localhost", other)
     assert connect_indexer("localhost", f"{other}&sslcert={directory}/mojave.crt&sslkey={directory}/mojave.key") == ""
+
+
+def test_database_of_0_1_0_survives_a_kill_during_its_migration(postgres: Postgres, tmp_path: Path) -> None:
+    fixture = Path(__file__).parents[2] / "crates/indexer/tests/v1"
+    script = (fixture / "index.sql").read_text().replace("INTEGER", "BIGINT").replace("BLOB", "BYTEA")
+    run_query(postgres.url, re.sub(r"X('\w+')", r"decode(\1, 'hex')", script))
+    feed, genesis = (json.loads((fixture / name).read_text()) for name in ("feed.json", "genesis.json"))
+    options = ["--network", tmp_path, "--database", postgres.url, "--listen", "127.0.0.1:0"]
+    with socket.create_server(("127.0.0.1", 0)) as silent_validator:
+        for committee in genesis["committees"]:
+            for validator in committee["validators"]:
+                validator["address"] = f"127.0.0.1:{silent_validator.getsockname()[1]}"
+        (tmp_path / "genesis.json").write_text(json.dumps(genesis))
+        # The row lock stops the migration after it has created its tables.
+        with (
+            postgres.hold_transaction("DO 'BEGIN PERFORM FROM progress FOR UPDATE; END'"),
+            subprocess.Popen([EXECUTABLE, "indexer", *options]) as indexer,
+        ):
+            try:
+                sql = "SELECT query FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+                wait_until(lambda: run_query(postgres.url, sql).startswith("UPDATE progress"))
+            finally:
+                indexer.kill()
+
+        with start_server("gateway", *options) as gateway:
+
+            def list_changes(**query: Any) -> list[dict[str, Any]]:
+                return httpx.get(f"{gateway.url}/v1/changes", params=query, timeout=TEST_TIMEOUT_S).json()["items"]
+
+            assert list_changes(limit=6) == feed["items"]
+            expected = list_changes(cursor=feed["next_cursor"])
+            assert [entry["sequence"] for entry in expected] == list(range(6, 13))
+            next(entry for entry in expected if entry["kind"] == "order")["rejection"] = "unknown_event"
+            with start_server("indexer", *options):
+                wait_until(lambda: list_changes(cursor=feed["next_cursor"]) == expected)

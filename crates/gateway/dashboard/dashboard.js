@@ -28,7 +28,7 @@ function renderStatus(label, problems, isCurrent) {
 }
 
 /** @param {object} overview */
-function listProblems({ shards, conservation }) {
+function listProblems({ shards, conservation, connection_error }) {
   const problems = shards.flatMap(({ height, stalled_for_ms, validators }, index) => {
     if (height === null) {
       const answerCount = validators.filter((validator) => validator.lag_blocks !== null).length;
@@ -41,6 +41,7 @@ function listProblems({ shards, conservation }) {
       ? `Shard ${index} has had waiting requests and no new block for ${formatDuration(stalled_for_ms)}.`
       : [];
   });
+  if (connection_error) problems.push(`The gateway's last connection error: ${connection_error}`);
   if (conservation?.tickets.is_conserved === false) problems.unshift("Tickets are not conserved. Run mojave audit.");
   if (conservation?.money.is_conserved === false) problems.unshift("Money is not conserved. Run mojave audit.");
   return problems;

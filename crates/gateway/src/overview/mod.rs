@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use mojave_client::Client;
-use mojave_types::{CONTROL_SHARD, Height, Network, ValidatorId};
+use mojave_types::{CONTROL_SHARD, Height, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use utoipa::ToSchema;
@@ -35,6 +35,8 @@ pub struct Overview {
     control: Option<ControlOverview>,
     /// Null unless every shard answered.
     conservation: Option<Conservation>,
+    /// Null unless no validator of some shard answers, which may be the gateway's own fault.
+    connection_error: Option<String>,
 }
 
 #[derive(Default)]
@@ -45,7 +47,7 @@ struct History {
 }
 
 pub struct Monitor {
-    network: Arc<Network>,
+    client: Client,
     sampler: Sampler,
     history: Mutex<History>,
 }
@@ -53,10 +55,13 @@ pub struct Monitor {
 impl Monitor {
     /// Samples through `client` until `runtime` stops. `other_clients` contribute the false replies that they get.
     pub fn start(runtime: &Handle, client: Client, other_clients: Vec<Client>) -> Arc<Self> {
-        let network = client.network().clone();
-        let timelines = network.shards().map(|_| ShardTimeline::default()).collect();
+        let timelines = client.network().shards().map(|_| ShardTimeline::default()).collect();
         let history = Mutex::new(History { timelines, ..History::default() });
-        let monitor = Arc::new(Self { network, sampler: Sampler::start(runtime, client.clone()), history });
+        let monitor = Arc::new(Self {
+            client: client.clone(),
+            sampler: Sampler::start(runtime, client.clone()),
+            history,
+        });
         let (recorder, clients) = (monitor.clone(), [other_clients, vec![client]].concat());
         runtime.spawn(async move {
             loop {
@@ -93,7 +98,7 @@ impl Monitor {
     }
 
     pub async fn build_overview(&self) -> Overview {
-        let (network, sample) = (&self.network, self.sampler.take_sample().await);
+        let (network, sample) = (self.client.network(), self.sampler.take_sample().await);
         let History { timelines, plan_loads, false_replies } = &mut *self.lock_history();
         let shards =
             network.shards().zip(&sample.shards).zip(&mut *timelines).map(|((shard, sample), timeline)| {
@@ -104,6 +109,7 @@ impl Monitor {
         let shards = shards.collect();
         let control_timeline = &timelines[CONTROL_SHARD.index()];
         let view_age = control_timeline.get_block_age().unwrap_or_default();
+        let has_silent_shard = sample.shards.iter().any(|shard| shard.list_statuses().next().is_none());
         Overview {
             network_name: network.genesis.name.clone(),
             history_duration_ms: control_timeline.get_sample_count() as u64
@@ -111,6 +117,7 @@ impl Monitor {
             shards,
             control: ControlOverview::new(network, &sample, view_age, plan_loads),
             conservation: Conservation::new(network, &sample),
+            connection_error: self.client.get_connection_error().filter(|_| has_silent_shard),
         }
     }
 }

@@ -11,6 +11,7 @@ use mojave_types::*;
 pub struct ShardState {
     pub header: BlockHeader,
     pub control: ControlView,
+    pub status: ValidatorStatus,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
 }
@@ -25,10 +26,9 @@ impl ShardState {
             _ => Answer::Account(None),
         };
         Some(match message {
-            ClientMessage::GetStatus { id } => ServerMessage::Status {
-                id,
-                status: ValidatorStatus { is_ready: true, ..Default::default() }.into(),
-            },
+            ClientMessage::GetStatus { id } => {
+                ServerMessage::Status { id, status: self.status.clone().into() }
+            }
             ClientMessage::ProbeHeight { id } => ServerMessage::Height { id, executed: self.header.height },
             ClientMessage::Read { id, queries, .. } => {
                 ServerMessage::Answers { id, answers: queries.into_iter().map(answer_query).collect() }
@@ -49,7 +49,8 @@ pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
     let mut header = BlockHeader { height: Height(1), eligible: ValidatorSet::full(4), ..Default::default() };
     header.totals.held.money = network.genesis.compute_supply() as u64;
     let control = mojave_control::ControlState::new(&network).build_view(0);
-    let state = Arc::new(Mutex::new(ShardState { header, control, liar: None }));
+    let status = ValidatorStatus { is_ready: true, ..Default::default() };
+    let state = Arc::new(Mutex::new(ShardState { header, control, status, liar: None }));
     for (id, listener) in network.validators().zip(listeners) {
         let config = EndpointConfig {
             network: network.clone(),

@@ -60,3 +60,21 @@ fn idle_shard_has_no_load_and_its_moves_age() {
     });
     assert!(get_move_age_ms(wait_for_field(&fixture, "/control/loads/7", json!(0))) >= Some(4000));
 }
+
+#[test]
+fn shard_is_stalled_only_while_requests_wait_without_a_block() {
+    let (network, state) = start_committee();
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    assert_eq!(
+        wait_for_field(&fixture, "/shards/0/height", json!(1))["shards"][0]["stalled_for_ms"],
+        Json::Null
+    );
+    state.lock().unwrap().status.pending_request_count = 1;
+    wait_until(|| {
+        fixture.get_path("/v1/overview").body["shards"][0]["stalled_for_ms"].as_u64() >= Some(5000)
+    });
+    wait_until(|| {
+        state.lock().unwrap().header.height += 1;
+        fixture.get_path("/v1/overview").body["shards"][0]["stalled_for_ms"].is_null()
+    });
+}

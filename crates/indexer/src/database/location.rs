@@ -42,6 +42,10 @@ impl FromStr for DatabaseLocation {
 
     fn from_str(text: &str) -> Result<Self, IndexError> {
         match text.split_once("://") {
+            // As a file name, libpq's other format would show its password in errors and in the directory.
+            None if text.split([' ', '=']).any(|word| ["host", "dbname", "password"].contains(&word)) => {
+                Err(IndexError::Database("write the connection parameters as a postgresql:// URL".to_owned()))
+            }
             None => Ok(Self::Sqlite(text.into())),
             Some(("postgres" | "postgresql", _)) => Ok(Self::Postgres(Box::new(parse_postgres_url(text)?))),
             Some((scheme, _)) => Err(IndexError::Database(format!(
@@ -62,6 +66,24 @@ impl std::fmt::Display for DatabaseLocation {
                     location.config.get_dbname().unwrap_or("(default)")
                 )
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_location_is_refused_without_its_password() {
+        for (text, expected) in [
+            ("host=db password=hunter2", "as a postgresql:// URL"),
+            ("mysql://user:hunter2@db", "got the scheme \"mysql\""),
+            ("postgresql://user:hunter2@db?sslmode=verify", "cannot use sslmode=verify: expected"),
+            ("postgresql://user:hunter2@db?sslcrl=file", "unknown option `sslcrl`"),
+        ] {
+            let message = text.parse::<DatabaseLocation>().err().unwrap().to_string();
+            assert!(message.contains(expected) && !message.contains("hunter2"), "{message}");
         }
     }
 }
