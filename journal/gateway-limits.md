@@ -21,3 +21,16 @@ One pool type serves buffers and connections. A connection whose complete call i
 
 The write timeout is `TCP_USER_TIMEOUT`. It counts only time without progress, and unlike a timer in the process it also
 frees the kernel's send buffer.
+
+## Measurements
+
+Resident memory after callers each send an invalid 1 MB body and never read. One run each, on a busy machine; an idle
+gateway has 55 MB.
+
+| Gateway | 200 callers | 2,000 callers |
+|---|---|---|
+| 0.1.0 | 2,270 MB | Not measured |
+| With the pools, and messages cut to 512 bytes | 520 MB | 840 MB |
+| Also refusing strings over 16 KiB before parsing | 290 MB | 540 MB |
+
+Cutting the message seemed enough, but serde had already built it, and the allocator keeps freed memory for ten minutes.

@@ -41,3 +41,9 @@ connection therefore runs the asynchronous driver under a local timeout.
 The seller's entry of a failed order is `Saved`; only the return has the code. A new field in the entry would not help
 old entries, and the feed cannot wait for the return, which may depend on a shard that is down. A table of returns by
 request id is joined at read time. Ids start with a time, so its insertions are nearly sequential.
+
+## Cost
+
+With both new tables, and without prepared statements, one run of `measure_index` with 1 million transfers indexed at
+least 167,000/s on PostgreSQL and 232,000/s on SQLite. A page of 100 had a p99 of 1.8 and 0.3 ms. The old code was not
+run beside it.

@@ -1,16 +1,17 @@
 //! Ownership, bucket loads, moves and plan verdicts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use mojave_crypto::Digest;
 use mojave_types::{
-    BucketMove, ControlView, MovePhase, MoveStatus, Network, PlanAction, PlanRejection, PlanVerdict, ShardId,
+    BucketMove, CONTROL_SHARD, ControlView, MovePhase, MoveStatus, Network, PlanAction, PlanRejection,
+    PlanVerdict, ShardId,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::sample::Sample;
+use super::timeline::ShardTimeline;
 
 /// The control state expires a load report after this many intervals, but only while its ledger time advances.
 const REPORT_LIFETIME_INTERVALS: u64 = 8;
@@ -32,14 +33,15 @@ pub struct PlanLoads {
 }
 
 impl PlanLoads {
-    pub fn record_view(&mut self, view: &ControlView, shard_count: usize) {
+    pub fn record_view(&mut self, view: &ControlView, timelines: &[ShardTimeline]) {
         // A small bucket can have moved since the previous view.
         let owners = std::mem::replace(&mut self.previous_owners, view.ownership.owners.clone());
         let mut costs = BTreeMap::<_, u64>::new();
         for (owner, load) in owners.iter().zip(&view.loads) {
             *costs.entry(owner.index()).or_default() += u64::from(load.cost_per_s);
         }
-        let mean_cost_per_s = costs.values().sum::<u64>() / shard_count as u64;
+        costs.retain(|shard, _| timelines.get(*shard).is_some_and(ShardTimeline::has_recent_entries));
+        let mean_cost_per_s = costs.values().sum::<u64>() / timelines.len() as u64;
         let hottest = costs.into_iter().filter(|(_, cost)| *cost > 0).max_by_key(|(_, cost)| *cost);
         let load = hottest.map(|(hottest_shard, cost_per_s)| PlanLoad {
             hottest_shard,
@@ -148,20 +150,25 @@ pub struct ControlOverview {
 }
 
 impl ControlOverview {
-    /// `view_age` is the time since the control shard's last block, at which its ledger time stopped.
     pub fn new(
         network: &Network,
         sample: &Sample,
-        view_age: Duration,
+        timelines: &[ShardTimeline],
         plan_loads: &PlanLoads,
     ) -> Option<Self> {
         let view = &sample.control.as_ref()?.value;
-        let view_age_ms = view_age.as_millis() as u64;
+        // Ledger time stopped at the control shard's last block.
+        let view_age_ms =
+            timelines[CONTROL_SHARD.index()].get_block_age().unwrap_or_default().as_millis() as u64;
         let report_interval_ms = network.genesis.parameters.load_report_interval_ms;
         let are_loads_current = view_age_ms <= report_interval_ms.saturating_mul(REPORT_LIFETIME_INTERVALS);
         let loads = view.loads.iter().zip(&view.ownership.owners).map(|(load, owner)| {
             sample.shards.get(owner.index())?.header.as_ref()?;
-            Some(if are_loads_current { load.cost_per_s } else { 0 })
+            Some(if are_loads_current && timelines[owner.index()].has_recent_entries() {
+                load.cost_per_s
+            } else {
+                0
+            })
         });
         let convert_move = |&MoveStatus { id, route, phase, started_at_ms }| Move {
             id: id.0,

@@ -77,16 +77,12 @@ impl Monitor {
     }
 
     fn record_sample(&self, sample: &Sample, clients: &[Client]) {
-        let mut history = self.lock_history();
-        history
-            .timelines
-            .iter_mut()
-            .zip(&sample.shards)
-            .for_each(|(timeline, shard)| timeline.record_sample(shard));
+        let History { timelines, plan_loads, false_replies } = &mut *self.lock_history();
+        timelines.iter_mut().zip(&sample.shards).for_each(|(timeline, shard)| timeline.record_sample(shard));
         if let Some(control) = &sample.control {
-            history.plan_loads.record_view(&control.value, sample.shards.len());
+            plan_loads.record_view(&control.value, timelines);
         }
-        history.false_replies.update_counts(clients);
+        false_replies.update_counts(clients);
     }
 
     /// Returns the age of the oldest known block that is above its shard's entry in `heights`.
@@ -107,15 +103,13 @@ impl Monitor {
                 ShardOverview::new(network.committee_size, sample, timeline, count_false_replies)
             });
         let shards = shards.collect();
-        let control_timeline = &timelines[CONTROL_SHARD.index()];
-        let view_age = control_timeline.get_block_age().unwrap_or_default();
+        let sample_count = timelines[CONTROL_SHARD.index()].get_sample_count();
         let has_silent_shard = sample.shards.iter().any(|shard| shard.list_statuses().next().is_none());
         Overview {
             network_name: network.genesis.name.clone(),
-            history_duration_ms: control_timeline.get_sample_count() as u64
-                * SAMPLE_INTERVAL.as_millis() as u64,
+            history_duration_ms: sample_count as u64 * SAMPLE_INTERVAL.as_millis() as u64,
             shards,
-            control: ControlOverview::new(network, &sample, view_age, plan_loads),
+            control: ControlOverview::new(network, &sample, timelines, plan_loads),
             conservation: Conservation::new(network, &sample),
             connection_error: self.client.get_connection_error().filter(|_| has_silent_shard),
         }

@@ -10,6 +10,7 @@ use super::sample::{ShardSample, find_median};
 
 /// Ten minutes of samples.
 const MAX_SAMPLE_COUNT: usize = 600;
+const RECENT_SAMPLE_COUNT: usize = 4;
 const MAX_TREND_POINT_COUNT: usize = 120;
 
 #[derive(Default)]
@@ -51,6 +52,11 @@ impl ShardTimeline {
         }
         self.heights.push_back((header.height, now.checked_sub(age).unwrap_or(now)));
         self.waiting_since = None;
+    }
+
+    /// Without recent entries, a shard's load report is about work from before it went idle.
+    pub fn has_recent_entries(&self) -> bool {
+        self.rates.iter().rev().take(RECENT_SAMPLE_COUNT).any(|rate| *rate > 0)
     }
 
     pub fn get_block_age(&self) -> Option<Duration> {

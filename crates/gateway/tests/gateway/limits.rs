@@ -94,11 +94,16 @@ fn stalled_body_and_unread_responses_time_out() {
 #[test]
 fn error_is_small_whatever_the_input() {
     let fixture = start_gateway(ConnectionLimits::default());
-    let text = "\u{7f}é".repeat(300_000);
-    for body in [json!({"requests": text}), json!({&text: 1}), json!({"requests": [], "wait_for": text})] {
-        let response = fixture.post_json("/v1/batches", &body);
-        assert_eq!(response.get_error(), (400, "invalid_parameter", true));
-        assert!(response.body.to_string().len() < 1500 && response.body.to_string().contains("expected"));
+    for (repeat_count, expected) in [(2000, "..."), (100_000, "has 700000 bytes, expected at most 16384")] {
+        let text = "\u{7f}é\"\\".repeat(repeat_count);
+        for body in
+            [json!({"requests": text}), json!({&text: 1}), json!({"requests": ["\\"], "wait_for": text})]
+        {
+            let response = fixture.post_json("/v1/batches", &body);
+            assert_eq!(response.get_error(), (400, "invalid_parameter", true));
+            let error = response.body.to_string();
+            assert!(error.len() < 1500 && error.contains(expected) && error.contains("expected"), "{error}");
+        }
     }
     let response = fixture.post_json("/v1/batches", &json!("0".repeat((1 << 20) - 1)));
     assert_eq!(response.get_error(), (413, "body_too_large", true));

@@ -56,9 +56,15 @@ fn idle_shard_has_no_load_and_its_moves_age() {
 
     wait_until(|| {
         state.lock().unwrap().header.height += 1;
+        state.lock().unwrap().status.executed_entry_count += 100;
         fixture.get_path("/v1/overview").body["control"]["loads"][7] == 900
     });
-    assert!(get_move_age_ms(wait_for_field(&fixture, "/control/loads/7", json!(0))) >= Some(4000));
+    // Blocks without entries keep the report valid in the control state.
+    wait_until(|| {
+        state.lock().unwrap().header.height += 1;
+        fixture.get_path("/v1/overview").body["control"]["loads"][7] == 0
+    });
+    wait_until(|| get_move_age_ms(fixture.get_path("/v1/overview").body) >= Some(4000));
 }
 
 #[test]
