@@ -1,11 +1,11 @@
-//! Serves well-formed chunks and manifests with altered contents, attests to a false manifest, and claims to have
-//! staged a bucket as soon as it starts to download it.
+//! Serves well-formed chunks and manifests with altered contents, offers snapshots as unchanged, attests to a false
+//! manifest, and claims to have staged a bucket as soon as it starts to download it.
 
 use std::collections::BTreeSet;
 
 use mojave_consensus::Message;
-use mojave_sync::{Manifest, Part, Subject};
-use mojave_types::{Attestation, Item, MoveId, ShardId, ValidatorSet, decode, encode};
+use mojave_sync::{SectionSet, Subject};
+use mojave_types::{Attestation, Item, MoveId, ShardId, ValidatorSet, decode};
 use mojave_validator::PeerMessage;
 
 use crate::context::Context;
@@ -18,16 +18,6 @@ pub(crate) struct CorruptSnapshot {
     lies: Vec<Item>,
 }
 
-fn corrupt_part(part: Part, bytes: &mut Vec<u8>) {
-    match decode::<Manifest>(bytes) {
-        Ok(mut manifest) if part == Part::Manifest => {
-            manifest.chunks.iter_mut().for_each(|chunk| chunk.digest.0[0] ^= 1);
-            *bytes = encode(&manifest);
-        }
-        _ => bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1),
-    }
-}
-
 impl Strategy for CorruptSnapshot {
     fn send_to_peers(
         &mut self,
@@ -37,15 +27,19 @@ impl Strategy for CorruptSnapshot {
         context: &mut Context,
     ) {
         match &mut message {
-            PeerMessage::Sync(mojave_sync::Message::Data { part, bytes, .. }) => {
-                corrupt_part(*part, bytes);
+            PeerMessage::Sync(mojave_sync::Message::Chunk { bytes, .. }) => {
+                bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
                 context.fault_count += 1;
             }
-            PeerMessage::Sync(mojave_sync::Message::Offers { offers, .. }) => {
-                offers.iter_mut().for_each(|offer| offer.manifest.digest.0[0] ^= 1);
+            PeerMessage::Sync(mojave_sync::Message::Manifest { chunks, .. }) => {
+                chunks.iter_mut().for_each(|chunk| chunk.digest.0[0] ^= 1);
                 context.fault_count += 1;
             }
-            PeerMessage::Sync(mojave_sync::Message::Request { subject: Subject::Move(id), .. })
+            PeerMessage::Sync(mojave_sync::Message::Offer { offer: Some(offer), .. }) => {
+                offer.changed_sections = SectionSet::default();
+                context.fault_count += 1;
+            }
+            PeerMessage::Sync(mojave_sync::Message::GetManifest { subject: Subject::Move(id), .. })
                 if self.claimed.insert(*id) =>
             {
                 self.lies.push(Item::Attestation(Attestation::Staged { id: *id }));

@@ -62,7 +62,10 @@ impl Strategy for Withhold {
             )
             | PeerMessage::GetCertificate { .. }
             | PeerMessage::Sync(
-                mojave_sync::Message::GetOffers { .. } | mojave_sync::Message::Request { .. },
+                mojave_sync::Message::GetOffer { .. }
+                | mojave_sync::Message::RenewLease { .. }
+                | mojave_sync::Message::GetManifest { .. }
+                | mojave_sync::Message::GetChunk { .. },
             ) => {
                 context.send(shard, to, message);
             }

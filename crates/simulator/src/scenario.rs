@@ -83,6 +83,8 @@ pub struct Scenario {
     /// A coalition draws new tactics after this many rounds.
     pub phase_round_count: u64,
     pub parameters: Parameters,
+    /// Overrides settings of all validators, for a directed test.
+    pub adjust_tuning: fn(&mut mojave_validator::Tuning),
 }
 
 impl Scenario {
@@ -107,6 +109,7 @@ impl Scenario {
             has_faulty_client: false,
             phase_round_count: 32,
             parameters: Parameters::default(),
+            adjust_tuning: |_| {},
         }
     }
 

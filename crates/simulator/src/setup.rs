@@ -98,8 +98,6 @@ impl Scenario {
             &mut sync.backup_export_delay,
             &mut sync.stall_timeout,
             &mut sync.lease_timeout,
-            &mut sync.max_lease_duration,
-            &mut sync.max_log_lease_duration,
             &mut sync.min_retention,
             &mut tuning.commit_time_bounds.0,
             &mut tuning.commit_time_bounds.1,
@@ -116,10 +114,11 @@ impl Scenario {
         tuning.archive_retention_ms = u64::MAX;
         if self.has_small_limits {
             tuning.min_offloaded_item_count = 2;
-            tuning.sync.chunk_bytes = 600;
+            (tuning.sync.chunk_bytes, tuning.sync.max_buffered_bytes) = (600, 16 * 600);
             let cache = &mut tuning.cache;
             (cache.account_bytes, cache.record_bytes, cache.row_bytes) = (0, 0, 0);
         }
+        (self.adjust_tuning)(&mut tuning);
         tuning
     }
 }

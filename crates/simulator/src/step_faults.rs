@@ -64,7 +64,7 @@ impl World {
                     self.reach_step(step, &victims);
                 }
             }
-            PeerMessage::Sync(mojave_sync::Message::Request { subject, .. }) => match subject {
+            PeerMessage::Sync(mojave_sync::Message::GetChunk { subject, .. }) => match subject {
                 Subject::Move(_) => self.reach_step(Counter::CrashesAtChunk, &[node]),
                 Subject::Snapshot(_) => self.reach_step(Counter::CrashesDuringSync, &[node]),
             },

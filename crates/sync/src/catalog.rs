@@ -6,21 +6,24 @@ use std::sync::Arc;
 use mojave_types::storage::{LogPosition, Partition};
 use mojave_types::{Height, Micros, MoveId};
 
-use crate::checkpoint::{Checkpoint, FlushRecord, Label, Snapshot, StagedBucket, decode_metadata};
-use crate::output::{JobResult, Outbox};
-use crate::{CheckpointId, JobQueue, Manifest, Output, StateStore, Tuning, writes};
+use crate::checkpoint::{Checkpoint, Snapshot};
+use crate::config::Tuning;
+use crate::message::ChunkInfo;
+use crate::metadata::{FlushRecord, Label, StagedBucket, decode_label};
+use crate::output::{JobQueue, JobResult, Outbox, Output};
+use crate::store::{CheckpointId, StateStore};
+use crate::writes;
 
-/// The newest snapshots, which are kept for state sync.
+/// The newest snapshots, which are kept with their log for peers that are behind.
 const RECENT_SNAPSHOT_COUNT: usize = 2;
 
 /// A bucket as it was downloaded, for validators of this committee that stage it late.
 pub struct StagedCopy {
-    pub manifest: Arc<Manifest>,
+    pub manifest: Vec<ChunkInfo>,
     pub checkpoint: Arc<Checkpoint>,
     listed_height: Height,
     /// The executed height and the time at which its task was first missing.
     unlisted_since: Option<(Height, Micros)>,
-    pub requested_at: Micros,
 }
 
 pub struct Catalog {
@@ -35,11 +38,13 @@ pub struct Catalog {
     /// When each recent flush completed, and the log position that it needs.
     flush_history: VecDeque<(Micros, u64)>,
     released_before: u64,
+    /// The height of the last state sync. Earlier snapshots are of no use to a peer, and may share few tables with it.
+    installed_height: Height,
 }
 
 impl Catalog {
     /// Blocks while it completes a flush that a crash interrupted.
-    pub fn open(store: Arc<dyn StateStore>, now: Micros) -> Self {
+    pub fn open(store: Arc<dyn StateStore>, position: Option<&[u8]>, now: Micros) -> Self {
         let mut catalog = Self {
             snapshots: BTreeMap::new(),
             copies: BTreeMap::new(),
@@ -48,6 +53,7 @@ impl Catalog {
             staged_partitions: writes::list_move_partitions(&*store).into_iter().collect(),
             flush_history: VecDeque::new(),
             released_before: 0,
+            installed_height: Height(0),
             store: store.clone(),
         };
         let record = writes::read_flush_record(&*store);
@@ -56,16 +62,19 @@ impl Catalog {
             catalog.next_checkpoint_id = CheckpointId(id.0 + 1);
             let checkpoint = Checkpoint::new(&store, id);
             catalog.checkpoints.insert(id, checkpoint.clone());
-            match decode_metadata(&label) {
+            match decode_label(&label) {
                 // A copy of the directory, made while it was in use, can have a checkpoint ahead of its store.
                 Label::Snapshot(record) if record.scope.height > flushed_height => {}
                 Label::Snapshot(record) => catalog.add_snapshot(Snapshot { record, checkpoint }, now),
-                Label::Staged(buckets) => catalog.add_copies(buckets, checkpoint, now),
+                Label::Staged(buckets) => catalog.add_copies(buckets, checkpoint),
             }
         }
-        if let Some(record) = record {
+        if let Some(mut record) = record {
+            // A record of version 1 lacks the position.
+            position.unwrap_or_default().clone_into(&mut record.position);
             let existing = catalog.snapshots.get(&flushed_height).map(|snapshot| snapshot.checkpoint.clone());
-            let snapshot = writes::finish_flush(&store, record, existing, catalog.allocate_checkpoint_id());
+            let snapshot =
+                writes::finish_flush(&store, Arc::new(record), existing, catalog.allocate_checkpoint_id());
             catalog.add_snapshot(snapshot, now);
         }
         catalog
@@ -81,9 +90,21 @@ impl Catalog {
         self.snapshots.last_key_value().map(|(_, snapshot)| &*snapshot.record)
     }
 
-    /// Returns the heights that state sync may lease, newest first.
-    pub fn list_recent_heights(&self) -> impl Iterator<Item = Height> + '_ {
-        self.snapshots.keys().rev().take(RECENT_SNAPSHOT_COUNT).copied()
+    pub fn get_flushed_height(&self) -> Height {
+        self.get_flushed().map_or(Height(0), |record| record.scope.height)
+    }
+
+    pub fn has_checkpoint(&self, id: CheckpointId) -> bool {
+        self.checkpoints.contains_key(&id)
+    }
+
+    /// Returns the heights of the snapshots that are always kept, newest first.
+    fn list_recent_heights(&self) -> impl Iterator<Item = Height> + '_ {
+        self.snapshots
+            .range(self.installed_height..)
+            .rev()
+            .take(RECENT_SNAPSHOT_COUNT)
+            .map(|(height, _)| *height)
     }
 
     pub fn add_snapshot(&mut self, snapshot: Snapshot, now: Micros) {
@@ -92,16 +113,16 @@ impl Catalog {
         self.snapshots.insert(snapshot.record.scope.height, snapshot);
     }
 
-    pub fn add_copies(&mut self, buckets: Vec<StagedBucket>, checkpoint: Arc<Checkpoint>, now: Micros) {
+    pub fn add_installed_snapshot(&mut self, snapshot: Snapshot, now: Micros) {
+        self.installed_height = snapshot.record.scope.height;
+        self.add_snapshot(snapshot, now);
+    }
+
+    pub fn add_copies(&mut self, buckets: Vec<StagedBucket>, checkpoint: Arc<Checkpoint>) {
         self.checkpoints.insert(checkpoint.id, checkpoint.clone());
         for StagedBucket { id, listed_height, manifest } in buckets {
-            let copy = StagedCopy {
-                manifest,
-                checkpoint: checkpoint.clone(),
-                listed_height,
-                unlisted_since: None,
-                requested_at: now,
-            };
+            let copy =
+                StagedCopy { manifest, checkpoint: checkpoint.clone(), listed_height, unlisted_since: None };
             self.copies.insert(id, copy);
         }
     }
@@ -125,10 +146,8 @@ impl Catalog {
         let oldest_height = self.list_recent_heights().last().unwrap_or(Height(0));
         self.copies.retain(|_, copy| {
             copy.unlisted_since.is_none_or(|(height, time)| {
-                let age = now.saturating_sub(time);
-                let is_in_use = now.saturating_sub(copy.requested_at) < tuning.lease_timeout
-                    && age < tuning.max_lease_duration;
-                oldest_height < height.max(copy.listed_height) || age < tuning.min_retention || is_in_use
+                oldest_height < height.max(copy.listed_height)
+                    || now.saturating_sub(time) < tuning.min_retention
             })
         });
     }
@@ -179,14 +198,8 @@ impl Catalog {
         }
     }
 
-    /// Releases the log that neither a recent snapshot nor one in `leased_heights` needs.
-    pub fn release_log(
-        &mut self,
-        leased_heights: impl Iterator<Item = Height>,
-        tuning: &Tuning,
-        now: Micros,
-        outbox: &mut Outbox,
-    ) {
+    /// Releases the log that no recent snapshot needs, except for its last `leased_bytes`.
+    pub fn release_log(&mut self, leased_bytes: u64, tuning: &Tuning, now: Micros, outbox: &mut Outbox) {
         let is_old = |(time, _): &(Micros, u64)| now.saturating_sub(*time) >= tuning.min_retention;
         while self.flush_history.get(1).is_some_and(is_old) {
             self.flush_history.pop_front();
@@ -194,9 +207,11 @@ impl Catalog {
         let Some(&(_, old_position)) = self.flush_history.front().filter(|flush| is_old(flush)) else {
             return;
         };
-        let snapshots =
-            self.list_recent_heights().chain(leased_heights).filter_map(|height| self.snapshots.get(&height));
-        let before = snapshots.map(|snapshot| snapshot.record.replay_from).fold(old_position, u64::min);
+        let snapshots = self.list_recent_heights().filter_map(|height| self.snapshots.get(&height));
+        let before = snapshots
+            .map(|snapshot| snapshot.record.replay_from)
+            .fold(old_position, u64::min)
+            .saturating_sub(leased_bytes);
         if before > self.released_before {
             self.released_before = before;
             outbox.push(Output::ReleaseLog { before: LogPosition(before) });

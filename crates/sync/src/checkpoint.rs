@@ -1,52 +1,12 @@
-//! Checkpoints and the local metadata that describes them.
+//! Handles to checkpoints, and the blocking reads of their chunks.
 
 use std::sync::{Arc, OnceLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::storage::{ChangeSet, Partition, SharedReader};
-use mojave_types::{Certificate, Height, MoveId, decode, encode};
+use mojave_types::storage::{ChangeSet, SharedReader};
 
-use crate::chunk::Selection;
-use crate::{CheckpointId, Manifest, SnapshotScope, StateStore};
-
-/// The format of a checkpoint's metadata.
-const METADATA_VERSION: u16 = 1;
-
-/// What a flush stores with its rows. It differs between validators, so no snapshot includes it.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct FlushRecord {
-    pub scope: SnapshotScope,
-    pub certificate: Certificate,
-    pub replay_from: u64,
-    /// The snapshots of the Export tasks at this height.
-    pub pinned_heights: Vec<Height>,
-    /// They are deleted after the flush, and again at each start.
-    pub dropped_partitions: Vec<Partition>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct StagedBucket {
-    pub id: MoveId,
-    /// A height at which the move's Stage task was listed.
-    pub listed_height: Height,
-    pub manifest: Arc<Manifest>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub enum Label {
-    Snapshot(Arc<FlushRecord>),
-    /// The checkpoint holds these buckets as they were downloaded.
-    Staged(Vec<StagedBucket>),
-}
-
-pub fn encode_metadata(value: &impl BorshSerialize) -> Vec<u8> {
-    encode(&(METADATA_VERSION, value))
-}
-
-/// The store has verified the checksum of `bytes` and the version of its directory.
-pub fn decode_metadata<T: BorshDeserialize>(bytes: &[u8]) -> T {
-    decode::<(u16, T)>(bytes).expect("local metadata was written in this format version").1
-}
+use crate::chunk::{Chunk, KeyRange, Selection};
+use crate::metadata::{FlushRecord, Label, encode_metadata};
+use crate::store::{CheckpointId, StateStore};
 
 pub struct Checkpoint {
     pub id: CheckpointId,
@@ -94,13 +54,17 @@ pub struct Snapshot {
     pub checkpoint: Arc<Checkpoint>,
 }
 
-impl Snapshot {
-    pub fn select_rows(&self) -> Selection {
-        let scope = &self.record.scope;
-        Selection {
-            partitions: scope.live_partitions.as_slice().into(),
-            watermark_ms: scope.watermark_ms,
-            omitted_prefix: Vec::new(),
-        }
+/// The rows of one subject that this validator can serve.
+#[derive(Clone)]
+pub struct ServedRows {
+    pub checkpoint: Arc<Checkpoint>,
+    pub selection: Selection,
+}
+
+impl ServedRows {
+    /// Blocks, and returns `None` if the checkpoint is damaged.
+    pub fn read_chunk(&self, start_key: Vec<u8>, target_bytes: usize) -> Option<Chunk> {
+        let reader = self.checkpoint.get_reader()?;
+        Some(self.selection.read_chunk(&**reader, &KeyRange::starting_at(start_key), target_bytes))
     }
 }

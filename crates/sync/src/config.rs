@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::{Micros, Network, ValidatorId};
+use mojave_types::{Micros, Network, ShardId, ValidatorId, compute_backoff};
 
 pub struct Config {
     pub network: Arc<Network>,
@@ -11,31 +11,45 @@ pub struct Config {
     pub seed: [u8; 32],
 }
 
+impl Config {
+    /// Returns the validators of `shard`, without this one.
+    pub(crate) fn list_peers(&self, shard: ShardId) -> impl Iterator<Item = ValidatorId> + use<> {
+        let own_id = self.id;
+        let members = self.network.committee_size.members().iter();
+        members.map(move |index| ValidatorId { shard, index }).filter(move |id| *id != own_id)
+    }
+
+    pub(crate) fn get_backup_export_delay(&self) -> Micros {
+        let interval = self.network.genesis.parameters.snapshot_interval_ms.saturating_mul(1000);
+        self.tuning.backup_export_delay.min(interval / 4)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// A chunk ends with the row that reaches this size. Manifests match only if the committee agrees on it.
     pub chunk_bytes: usize,
-    /// The download rate of all buckets that execution does not wait for.
-    pub max_staging_bytes_per_s: u64,
-    /// The rate at which one peer is served.
+    /// The size of the chunks that may be requested, received or being ingested.
+    pub max_buffered_bytes: usize,
+    /// The highest rate of bulk traffic in each direction. The measured queueing delay lowers it.
+    pub max_bulk_bytes_per_s: u64,
+    /// The rate at which one peer may have rows scanned and served.
     pub max_served_bytes_per_s: u64,
-    /// How long a small reply may take before another source is asked. It doubles with each miss of a source.
+    /// How much more of the log is kept while a peer has a lease.
+    pub max_leased_log_bytes: u64,
+    /// How long a reply may take, beyond the measured reply time, before the request is repeated.
     pub request_timeout: Micros,
     /// How long a source that lacks a download's subject is not asked for it again.
     pub retry_delay: Micros,
     /// How long a small bucket waits for others that are being downloaded, to share one ingestion with them.
     pub max_batch_delay: Micros,
-    /// How long a validator that is not among the first f+1 exporters waits before it flushes an exported snapshot.
-    /// At most a quarter of the snapshot interval applies.
+    /// How long the first f+1 exporters of a bucket work alone. At most a quarter of the snapshot interval applies.
     pub backup_export_delay: Micros,
-    /// How long a download that blocks execution may receive nothing before a newer snapshot is sought.
+    /// How long a download that blocks execution may receive nothing before a newer snapshot is sought. It doubles
+    /// each time.
     pub stall_timeout: Micros,
-    /// How long a checkpoint is kept for a peer after its last request.
+    /// How long a lease lasts without renewal. It doubles for a peer whose lease has expired.
     pub lease_timeout: Micros,
-    /// How long requests can keep an outdated checkpoint.
-    pub max_lease_duration: Micros,
-    /// How long requests for a snapshot can keep the log that follows it.
-    pub max_log_lease_duration: Micros,
     /// The log and staged copies outlive their snapshots by this long, for peers that are briefly behind.
     pub min_retention: Micros,
 }
@@ -43,49 +57,26 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            chunk_bytes: 4 << 20,
-            max_staging_bytes_per_s: 100_000_000,
-            max_served_bytes_per_s: 200_000_000,
+            chunk_bytes: 256 << 10,
+            max_buffered_bytes: 64 << 20,
+            max_bulk_bytes_per_s: 500_000_000,
+            max_served_bytes_per_s: 250_000_000,
+            max_leased_log_bytes: 1 << 30,
             request_timeout: 500_000,
             retry_delay: 200_000,
             max_batch_delay: 100_000,
             backup_export_delay: 2_000_000,
             stall_timeout: 5_000_000,
             lease_timeout: 15_000_000,
-            max_lease_duration: 3_600_000_000,
-            max_log_lease_duration: 120_000_000,
             min_retention: 10_000_000,
         }
     }
 }
 
-/// Timers are at least this long, so that one set to zero neither spins nor stays zero when it doubles.
-const MIN_TIMER: Micros = 1000;
+/// A small request is repeated after at most two to this power request timeouts. Its reply counts however late it is.
+pub const MAX_REPEAT_DOUBLING_COUNT: u32 = 3;
 
 /// Returns the time `timer` times two to the power of `doubling_count` after `now`.
 pub fn compute_deadline(now: Micros, timer: Micros, doubling_count: u32) -> Micros {
-    now.saturating_add(timer.max(MIN_TIMER).saturating_mul(2_u64.saturating_pow(doubling_count)))
-}
-
-/// Returns how long `byte_count` takes at `bytes_per_s`.
-pub fn compute_transfer_time(byte_count: usize, bytes_per_s: u64) -> Micros {
-    (byte_count as u64).saturating_mul(1_000_000) / bytes_per_s.max(1)
-}
-
-/// A token bucket, kept as the time at which all spent bytes are paid for.
-#[derive(Clone, Copy, Default)]
-pub struct RateLimiter {
-    paid_at: Micros,
-}
-
-impl RateLimiter {
-    const BURST: Micros = 50_000;
-
-    pub fn get_ready_time(&self) -> Micros {
-        self.paid_at.saturating_sub(Self::BURST)
-    }
-
-    pub fn spend_bytes(&mut self, byte_count: usize, bytes_per_s: u64, now: Micros) {
-        self.paid_at = self.paid_at.max(now).saturating_add(compute_transfer_time(byte_count, bytes_per_s));
-    }
+    now.saturating_add(compute_backoff(timer, doubling_count, Micros::MAX))
 }

@@ -1,81 +1,132 @@
-//! Finds a snapshot that f+1 peers vouch for. One of them is honest, so its manifest is the true state.
+//! Finds a snapshot that f+1 peers offer. One of them is honest, so its scope and its position are true.
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Certificate, Height, ManifestId, Micros, Network, ValidatorId};
+use mojave_types::{Height, Micros, Network, ValidatorId};
 use rand::CryptoRng;
 
-use crate::Offer;
-
-/// An honest peer offers at most its lease.
-const MAX_OFFER_COUNT: usize = 2;
-
-struct Reply {
-    manifests: Vec<(Height, ManifestId)>,
-    has_pending: bool,
-}
+use crate::config::{Config, MAX_REPEAT_DOUBLING_COUNT, compute_deadline};
+use crate::message::{Message, Offer};
+use crate::output::Outbox;
+use crate::sections::SectionSet;
 
 pub struct Discovery {
-    /// When the question is repeated.
-    pub deadline: Micros,
-    /// The newest reply of each peer.
-    replies: BTreeMap<ValidatorId, Reply>,
-    /// The shortest verified certificate for each height in `replies`.
-    certificates: BTreeMap<Height, Certificate>,
+    pub search_id: u64,
+    pub started_at: Micros,
+    /// The flushed height, from which peers list their changes.
+    pub base: Height,
+    above: Height,
+    /// Peers that get the request at different times lease different snapshots. The request then names a height that
+    /// is further ahead with each attempt, until f+1 peers get it before they pass that height.
+    min_height: Height,
+    attempt_count: u32,
+    /// When the attempt fails. It is set once f+1 peers have reached `min_height`.
+    attempt_deadline: Option<Micros>,
+    request_count: u32,
+    next_request_at: Micros,
+    /// The highest offered height at the last two requests. If they are equal, the shard may never reach `min_height`.
+    observed_heights: [Height; 2],
+    /// The newest reply of each peer. Its certificate is verified.
+    replies: BTreeMap<ValidatorId, Option<Box<Offer>>>,
 }
 
 impl Discovery {
-    pub fn new(deadline: Micros) -> Self {
-        Self { deadline, replies: BTreeMap::new(), certificates: BTreeMap::new() }
+    pub fn new(search_id: u64, base: Height, above: Height, started_at: Micros) -> Self {
+        Self {
+            search_id,
+            started_at,
+            base,
+            above,
+            min_height: above + 1,
+            attempt_count: 0,
+            attempt_deadline: None,
+            request_count: 0,
+            next_request_at: started_at,
+            observed_heights: [above; 2],
+            replies: BTreeMap::new(),
+        }
+    }
+
+    fn list_offers(&self) -> impl Iterator<Item = &Offer> {
+        self.replies.values().filter_map(Option::as_deref)
+    }
+
+    pub fn poll(&mut self, config: &Config, now: Micros, outbox: &mut Outbox) {
+        let timeout = config.tuning.request_timeout;
+        let highest = self.list_offers().map(|offer| offer.scope.height).max().unwrap_or(self.above);
+        let leased_count = self.list_offers().filter(|offer| offer.scope.height >= self.min_height).count();
+        if leased_count >= config.network.committee_size.weak_quorum() {
+            self.attempt_deadline.get_or_insert(compute_deadline(now, timeout, self.attempt_count));
+        }
+        if self.attempt_deadline.take_if(|deadline| outbox.poll_timer(*deadline, now)).is_some() {
+            let margin = (1 << self.attempt_count.min(32)) - 1;
+            self.min_height = highest.saturating_add(margin).max(self.min_height.saturating_add(1));
+            self.attempt_count += 1;
+            (self.request_count, self.next_request_at) = (0, now);
+        }
+        if self.next_request_at <= now {
+            let Self { search_id, base, above, min_height, .. } = *self;
+            for peer in config.list_peers(config.id.shard) {
+                outbox.send(peer, Message::GetOffer { search_id, base, above, min_height });
+            }
+            self.next_request_at = compute_deadline(now, timeout, self.request_count);
+            self.request_count = (self.request_count + 1).min(MAX_REPEAT_DOUBLING_COUNT);
+            self.observed_heights = [highest, self.observed_heights[0]];
+        }
+        outbox.schedule_poll(self.next_request_at);
     }
 
     /// `from` must be in this validator's committee.
     pub fn add_reply(
         &mut self,
         from: ValidatorId,
-        offers: Vec<Offer>,
-        has_pending: bool,
+        offer: Option<Box<Offer>>,
         network: &Network,
         rng: &mut impl CryptoRng,
     ) {
-        let mut manifests = Vec::new();
-        for Offer { certificate, manifest } in offers.into_iter().take(MAX_OFFER_COUNT) {
-            let height = certificate.header.height;
-            let descendant_count = certificate.descendants.len();
-            if self.certificates.get(&height).is_none_or(|known| descendant_count < known.descendants.len()) {
-                if certificate.header.shard != from.shard || certificate.verify(network, rng).is_err() {
-                    continue;
-                }
-                self.certificates.insert(height, certificate);
-            }
-            manifests.push((height, manifest));
+        let is_valid = offer.as_deref().is_none_or(|Offer { certificate, scope, .. }| {
+            let is_known = self.list_offers().any(|known| known.certificate == *certificate);
+            scope.height > self.above
+                && certificate.header.shard == from.shard
+                && (is_known || certificate.verify(network, rng).is_ok())
+        });
+        if is_valid {
+            self.replies.insert(from, offer);
         }
-        self.replies.insert(from, Reply { manifests, has_pending });
-        let offered = self.replies.values().flat_map(|reply| &reply.manifests);
-        self.certificates
-            .retain(|height, _| offered.clone().any(|(offered_height, _)| offered_height == height));
     }
 
-    /// Returns the newest snapshot above `height` that enough peers vouch for.
-    pub fn find_vouched_offer(&self, above: Height, network: &Network) -> Option<Offer> {
-        let count_peers =
-            |offer| self.replies.values().filter(|reply| reply.manifests.contains(offer)).count();
-        let offered = self.replies.values().flat_map(|reply| &reply.manifests);
-        let (height, manifest) = offered
-            .filter(|offer| offer.0 > above && count_peers(*offer) >= network.committee_size.weak_quorum())
-            .max()?;
-        Some(Offer { certificate: self.certificates.get(height)?.clone(), manifest: *manifest })
-    }
-
-    /// Returns whether peers have replied, and none of them is still computing a manifest.
-    pub fn are_offers_complete(&self) -> bool {
-        !self.replies.is_empty() && self.replies.values().all(|reply| !reply.has_pending)
+    /// Returns the newest snapshot that f+1 peers offer. Its changed sections omit those that f+1 of them omit.
+    pub fn find_vouched_offer(&self, network: &Network) -> Option<Offer> {
+        let weak_quorum = network.committee_size.weak_quorum();
+        let list_matches = |offer: &Offer| -> Vec<&Offer> {
+            let is_match = |other: &&Offer| other.scope == offer.scope && other.position == offer.position;
+            self.list_offers().filter(is_match).collect()
+        };
+        let is_shard_idle = self.observed_heights[0] == self.observed_heights[1];
+        let usable =
+            self.list_offers().filter(|offer| is_shard_idle || offer.scope.height >= self.min_height);
+        let offers = (usable.map(list_matches))
+            .filter(|offers| offers.len() >= weak_quorum)
+            .max_by_key(|offers| offers[0].scope.height)?;
+        // A faulty peer could otherwise have the whole state scanned, by listing every section in an early reply.
+        let count_equal = |offer: &Offer| {
+            offers.iter().filter(|other| other.changed_sections == offer.changed_sections).count()
+        };
+        if self.attempt_count == 0 && offers.iter().all(|offer| count_equal(offer) < weak_quorum) {
+            return None;
+        }
+        let offer = offers.iter().min_by_key(|offer| offer.certificate.descendants.len())?;
+        let live_sections = SectionSet::from_partitions(&offer.scope.live_partitions);
+        let listed = offers.iter().flat_map(|offer| offer.changed_sections.iter_from(0));
+        let changed =
+            SectionSet::find_covered(listed, offers.len() + 1 - weak_quorum).intersect(&live_sections);
+        let changed_sections = if changed.is_well_formed() { changed } else { live_sections };
+        Some(Offer { changed_sections, ..Offer::clone(offer) })
     }
 
     /// Returns whether so many peers have no newer snapshot that the rest cannot vouch for one.
     pub fn is_futile(&self, network: &Network) -> bool {
-        let empty_count =
-            self.replies.values().filter(|reply| reply.manifests.is_empty() && !reply.has_pending).count();
+        let empty_count = self.replies.values().filter(|offer| offer.is_none()).count();
         empty_count >= 2 * network.committee_size.max_faulty()
     }
 }

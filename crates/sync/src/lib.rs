@@ -1,7 +1,7 @@
 //! Snapshots, bucket copies and state sync, without I/O.
 //!
 //! [`SyncService`] flushes state, keeps checkpoints of it, serves them as chunks, and downloads chunks: a moving
-//! bucket into the live store, or a whole snapshot into a replacement of the store. All disk work leaves as jobs.
+//! bucket into the live store, or the changed part of a snapshot into a copy of the store. All disk work leaves as jobs.
 
 #![deny(clippy::disallowed_methods)]
 
@@ -12,8 +12,14 @@ mod config;
 mod discovery;
 mod download;
 mod export_order;
+mod flusher;
+mod history;
+mod ingestion;
 mod message;
+mod metadata;
 mod output;
+mod pacer;
+mod sections;
 mod server;
 mod service;
 mod staging;
@@ -22,7 +28,9 @@ mod store;
 mod writes;
 
 pub use config::{Config, Tuning};
-pub use message::{ChunkInfo, Manifest, Message, Offer, Part, SnapshotScope, Subject};
+pub use flusher::FlushRequest;
+pub use message::{ChunkInfo, Message, Offer, SnapshotId, SnapshotScope, Subject};
 pub use output::{Completion, JobQueue, Output};
+pub use sections::SectionSet;
 pub use service::SyncService;
 pub use store::{CheckpointId, RowStore, StateStore, find_first_key};

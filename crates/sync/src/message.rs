@@ -1,67 +1,46 @@
-//! The messages between sync services, and the manifest that lists a subject's chunks.
+//! The messages between sync services.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::{Digest, hash_bulk};
-use mojave_types::storage::Partition;
-use mojave_types::{Certificate, Height, ManifestId, MoveId, encode};
+use mojave_crypto::Digest;
+use mojave_types::storage::{Partition, Watermarks};
+use mojave_types::{Certificate, Height, Lane, Micros, MoveId};
 
-/// A set of rows that can be downloaded.
+use crate::sections::SectionSet;
+
+/// The most chunks in one [`Message::Manifest`].
+pub const MAX_PAGE_CHUNK_COUNT: usize = 1024;
+/// The chunk requests that one peer may have waiting at another. Further ones are dropped.
+pub const MAX_OPEN_REQUEST_COUNT: usize = 64;
+/// A chunk spans at most this many ranges of sections, which bounds the seeks of one request.
+pub const MAX_CHUNK_RANGE_COUNT: usize = 128;
+/// Above the size of every state key.
+const MAX_KEY_BYTES: usize = 255;
+
+/// Some sections of a snapshot of the sender's shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotId {
+    pub height: Height,
+    /// The digest of the [`SectionSet`].
+    pub sections: Digest,
+}
+
+/// A set of rows that can be downloaded. Moves are in the order of their plans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Subject {
-    /// The whole state of the sender's shard.
-    Snapshot(Height),
+    Snapshot(SnapshotId),
     /// A bucket as it was at the start of a move. Its keys omit the partition.
     Move(MoveId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Part {
-    Manifest,
-    Chunk(u32),
-}
-
-/// A validator's statement that its snapshot at the certificate's height has `manifest`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Offer {
-    pub certificate: Certificate,
-    pub manifest: ManifestId,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    /// Asks for snapshots above a height, and leases them.
-    GetOffers {
-        above: Height,
-        /// The earlier offers are complete and none has f+1 peers, so the recipient should offer its newest snapshots.
-        is_renewal: bool,
-    },
-    /// `has_pending` holds while the manifest of a further snapshot is being computed.
-    Offers {
-        offers: Vec<Offer>,
-        has_pending: bool,
-    },
-    Request {
-        subject: Subject,
-        part: Part,
-    },
-    /// An encoded [`Manifest`], or the rows of a chunk.
-    Data {
-        subject: Subject,
-        part: Part,
-        bytes: Vec<u8>,
-    },
-    /// The sender does not have the subject, or not yet.
-    Unavailable {
-        subject: Subject,
-        part: Part,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChunkInfo {
-    pub first_key: Vec<u8>,
-    pub size_bytes: u32,
-    pub digest: Digest,
+impl Subject {
+    pub fn get_move_id(self) -> Option<MoveId> {
+        match self {
+            Self::Snapshot(_) => None,
+            Self::Move(id) => Some(id),
+        }
+    }
 }
 
 /// Which rows make up a snapshot.
@@ -69,21 +48,143 @@ pub struct ChunkInfo {
 pub struct SnapshotScope {
     pub height: Height,
     pub live_partitions: Vec<Partition>,
-    pub watermark_ms: u64,
+    pub watermarks: Arc<Watermarks>,
 }
 
-/// A function of a subject's rows alone, and so the same on all honest validators.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Manifest {
-    /// `None` for a move.
-    pub scope: Option<SnapshotScope>,
-    /// In ascending order of keys.
-    pub chunks: Vec<ChunkInfo>,
+/// A snapshot that the sender has. Honest validators agree on `scope` and `position` at each height.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    pub certificate: Certificate,
+    pub scope: SnapshotScope,
+    /// The state of consensus after the snapshot's block.
+    pub position: Vec<u8>,
+    /// The sections that may have changed since the `base` of the request.
+    pub changed_sections: SectionSet,
 }
 
-impl Manifest {
-    pub fn compute_id(&self) -> ManifestId {
-        let size_bytes = self.chunks.iter().map(|chunk| u64::from(chunk.size_bytes)).sum();
-        ManifestId { digest: hash_bulk(&encode(self)), size_bytes }
+/// An entry of a manifest, which is a function of a subject's rows and so the same on all honest validators.
+/// A chunk starts where the previous one ends, and the first one at the empty key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkInfo {
+    /// `None` for the last chunk.
+    pub end_key: Option<Vec<u8>>,
+    pub size_bytes: u32,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Asks for a snapshot above `above`. The recipient leases its newest one, or else its first from `min_height` on.
+    GetOffer {
+        search_id: u64,
+        base: Height,
+        above: Height,
+        min_height: Height,
+    },
+    Offer {
+        search_id: u64,
+        offer: Option<Box<Offer>>,
+    },
+    /// The sender needs the recipient's log, and the snapshot at `height` if it names one.
+    RenewLease {
+        height: Option<Height>,
+    },
+    EndLease,
+    /// The reply waits until the chunk at `first_index` is scanned. `sections` starts the scan of a snapshot.
+    GetManifest {
+        subject: Subject,
+        first_index: u32,
+        sections: Option<SectionSet>,
+    },
+    Manifest {
+        subject: Subject,
+        first_index: u32,
+        chunks: Vec<ChunkInfo>,
+    },
+    /// The recipient needs no manifest to answer. For a snapshot, `sections` has those that the chunk spans.
+    GetChunk {
+        subject: Subject,
+        index: u32,
+        start_key: Vec<u8>,
+        sections: SectionSet,
+    },
+    Chunk {
+        subject: Subject,
+        index: u32,
+        bytes: Vec<u8>,
+    },
+    /// The sender cannot serve the chunk at `index`, or without one the manifest, at this time.
+    Unavailable {
+        subject: Subject,
+        index: Option<u32>,
+    },
+    /// Measures the round trip of consensus messages during bulk traffic.
+    Probe {
+        sent_at: Micros,
+    },
+    ProbeReply {
+        sent_at: Micros,
+    },
+}
+
+impl Message {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Probe { .. } | Self::ProbeReply { .. } | Self::RenewLease { .. } | Self::EndLease => {
+                Lane::Control
+            }
+            _ => Lane::Bulk,
+        }
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Offer { offer: Some(offer), .. } => {
+                offer.changed_sections.is_well_formed()
+                    && offer.scope.height == offer.certificate.header.height
+            }
+            Self::GetManifest { sections: Some(sections), .. } => sections.is_well_formed(),
+            Self::Manifest { chunks, .. } => {
+                chunks.len() <= MAX_PAGE_CHUNK_COUNT
+                    && chunks.iter().flat_map(|chunk| &chunk.end_key).all(|key| key.len() <= MAX_KEY_BYTES)
+            }
+            Self::GetChunk { start_key, sections, .. } => {
+                start_key.len() <= MAX_KEY_BYTES
+                    && sections.count_ranges() <= MAX_CHUNK_RANGE_COUNT + 1
+                    && sections.is_well_formed()
+            }
+            _ => true,
+        }
+    }
+
+    /// Returns whether a validator of another shard may send it.
+    pub(crate) fn concerns_move(&self) -> bool {
+        match self {
+            Self::GetManifest { subject, .. }
+            | Self::Manifest { subject, .. }
+            | Self::GetChunk { subject, .. }
+            | Self::Chunk { subject, .. }
+            | Self::Unavailable { subject, .. } => subject.get_move_id().is_some(),
+            _ => false,
+        }
+    }
+
+    /// Estimates the time that the protocol thread spends on it.
+    pub(crate) fn estimate_cost(&self) -> Micros {
+        const BASE_COST: usize = 10;
+        const OFFER_COST: usize = 2000;
+        let cost = match self {
+            Self::GetOffer { .. } => OFFER_COST,
+            Self::Offer { offer: Some(offer), .. } => {
+                let size_bytes = offer.position.len()
+                    + size_of_val(&offer.scope.live_partitions[..])
+                    + size_of_val(&offer.scope.watermarks.record_watermarks_ms[..]);
+                OFFER_COST + offer.certificate.descendants.len() + size_bytes / 1000
+            }
+            Self::GetManifest { sections: Some(sections), .. } => sections.count_ranges() / 50,
+            Self::Manifest { chunks, .. } => chunks.len() / 10,
+            _ => 0,
+        };
+        (BASE_COST + cost) as Micros
     }
 }

@@ -1,11 +1,11 @@
 //! What the service asks of its validator, and the results of its jobs.
 
-use mojave_types::storage::{Job, LogPosition};
-use mojave_types::{Attestation, Height, ValidatorId};
+use mojave_types::storage::{Job, LogPosition, Partition};
+use mojave_types::{Attestation, Height, Micros, ValidatorId};
 
 use crate::checkpoint::Snapshot;
-use crate::download::IngestionResult;
-use crate::{ChunkInfo, Message, Subject};
+use crate::ingestion::IngestionResult;
+use crate::message::{ChunkInfo, Message, Subject};
 
 /// Each queue runs its jobs in order, on a thread of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub enum JobQueue {
 }
 
 pub enum Output {
-    /// It travels on `Lane::Bulk`.
+    /// It travels on [`Message::get_lane`].
     Send { to: ValidatorId, message: Message },
     /// A crash may drop queued jobs and their completions.
     Run { queue: JobQueue, job: Job<Completion> },
@@ -25,6 +25,9 @@ pub enum Output {
     ReleaseLog { before: LogPosition },
     /// Emitted once per process while a task needs it. The validator orders it.
     Attest(Attestation),
+    /// The download of a snapshot starts, and consensus must continue from its `position` meanwhile. Execution is
+    /// blocked until this snapshot or a later one has replaced the state.
+    SnapshotChosen { height: Height, position: Vec<u8> },
     /// State sync has finished. The validator must reopen its executor and set the move tasks.
     StateReplaced,
 }
@@ -34,27 +37,34 @@ pub struct Completion(pub(crate) JobResult);
 
 pub(crate) enum JobResult {
     Flushed(Snapshot),
-    Installed(Snapshot),
-    Scanned { subject: Subject, step: Option<ScanStep> },
-    Served { to: ValidatorId, message: Message },
+    Installed { snapshot: Snapshot, move_partitions: Vec<Partition> },
+    Scanned(ScanStep),
+    ChunkRead { requester: ValidatorId, cost_bytes: usize },
     Ingested(IngestionResult),
     Deleted,
 }
 
-/// One more chunk of a manifest, unless there were no rows, and the key at which the next one starts.
+/// The next entries of a manifest.
 pub(crate) struct ScanStep {
-    pub chunk: Option<ChunkInfo>,
-    pub next_key: Option<Vec<u8>>,
-    /// The chunk itself, if it is a whole small bucket.
-    pub small_bucket: Option<Box<[u8]>>,
+    pub subject: Subject,
+    /// The peer whose budget pays for the scan of a snapshot.
+    pub requester: Option<ValidatorId>,
+    pub first_index: usize,
+    /// Each entry with its chunk. There is none if the checkpoint is damaged.
+    pub chunks: Vec<(ChunkInfo, Vec<u8>)>,
+    pub cost_bytes: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct Outbox(pub Vec<Output>);
+pub(crate) struct Outbox {
+    pub outputs: Vec<Output>,
+    /// When the service next has work.
+    pub deadline: Option<Micros>,
+}
 
 impl Outbox {
     pub fn push(&mut self, output: Output) {
-        self.0.push(output);
+        self.outputs.push(output);
     }
 
     pub fn send(&mut self, to: ValidatorId, message: Message) {
@@ -63,5 +73,19 @@ impl Outbox {
 
     pub fn run(&mut self, queue: JobQueue, job: impl FnOnce() -> JobResult + Send + 'static) {
         self.push(Output::Run { queue, job: Box::new(|| Completion(job())) });
+    }
+
+    pub fn schedule_poll(&mut self, time: Micros) {
+        if time < self.deadline.unwrap_or(Micros::MAX) {
+            self.deadline = Some(time);
+        }
+    }
+
+    /// Returns whether `time` has come, and otherwise schedules a poll for then.
+    pub fn poll_timer(&mut self, time: Micros, now: Micros) -> bool {
+        if time > now {
+            self.schedule_poll(time);
+        }
+        time <= now
     }
 }

@@ -1,75 +1,61 @@
-//! The sync service: its inputs, the flushes, and the order in which its parts run.
+//! The sync service: its inputs, and the order in which its parts run.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::storage::{Job, LogPosition, StateChanges};
-use mojave_types::{Certificate, Height, Micros, MoveId, MoveTask, ShardId, ValidatorId};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+use mojave_types::{Certificate, Height, Micros, MoveTask, RateLimiters, ValidatorId};
 
 use crate::catalog::Catalog;
-use crate::checkpoint::{FlushRecord, Snapshot};
-use crate::download::{Downloader, IngestionResult};
-use crate::export_order::compute_flush_delay;
-use crate::output::{JobResult, Outbox};
+use crate::checkpoint::Snapshot;
+use crate::config::Config;
+use crate::download::Downloader;
+use crate::flusher::{FlushRequest, Flusher};
+use crate::ingestion::IngestionResult;
+use crate::message::{Message, Subject};
+use crate::output::{Completion, JobResult, Outbox, Output};
+use crate::pacer::Pacer;
 use crate::server::Server;
-use crate::staging::Stage;
-use crate::state_sync::Phase;
-use crate::{Completion, Config, JobQueue, Message, Output, SnapshotScope, StateStore, Subject, writes};
+use crate::staging::Stager;
+use crate::state_sync::StateSync;
+use crate::store::StateStore;
 
+/// The estimated time per second that one peer's messages may take on the protocol thread. Further ones are dropped.
+const MESSAGE_BUDGET_PER_S: Micros = 50_000;
+
+/// Inputs only record what has happened. [`Self::poll`] acts on them, once for all inputs of a turn.
 pub struct SyncService {
-    pub(crate) config: Config,
-    pub(crate) store: Arc<dyn StateStore>,
-    pub(crate) rng: ChaCha20Rng,
-    pub(crate) outbox: Outbox,
-    pub(crate) catalog: Catalog,
-    pub(crate) server: Server,
-    pub(crate) downloader: Downloader,
-
-    pub(crate) executed_height: Height,
-    pub(crate) tasks: Vec<MoveTask>,
-    pub(crate) needs_task_update: bool,
-    pub(crate) stages: BTreeMap<MoveId, Stage>,
-
-    /// The height of the store once all queued jobs have run.
-    pub(crate) submitted_height: Height,
-    pending_flush_count: usize,
-    /// The start time and the job of the newest flush, while this validator waits for its turn to export.
-    delayed_flush: Option<(Micros, Job<JobResult>)>,
-
-    pub(crate) phase: Phase,
-    pub(crate) next_discovery_at: Micros,
-    /// The downloads of a snapshot that were abandoned since the last installation.
-    pub(crate) stall_count: u32,
-    pub(crate) may_have_replacement: bool,
+    config: Arc<Config>,
+    outbox: Outbox,
+    message_budgets: RateLimiters<ValidatorId>,
+    catalog: Catalog,
+    flusher: Flusher,
+    pacer: Pacer,
+    server: Server,
+    downloader: Downloader,
+    stager: Stager,
+    state_sync: StateSync,
+    executed_height: Height,
+    tasks: Vec<MoveTask>,
 }
 
 impl SyncService {
-    /// Reads the store's metadata, so it blocks.
-    pub fn open(config: Config, store: Arc<dyn StateStore>, now: Micros) -> Self {
-        let rng = ChaCha20Rng::from_seed(config.seed);
-        let catalog = Catalog::open(store.clone(), now);
-        let flushed_height = catalog.get_flushed().map_or(Height(0), |record| record.scope.height);
+    /// Reads the store's metadata, so it blocks. `position` is that of consensus in the flushed state.
+    pub fn open(config: Config, store: Arc<dyn StateStore>, position: Option<&[u8]>, now: Micros) -> Self {
+        let config = Arc::new(config);
+        let catalog = Catalog::open(store.clone(), position, now);
+        let height = catalog.get_flushed_height();
         Self {
-            server: Server::new(config.id.shard, config.tuning.clone()),
-            downloader: Downloader::new(config.tuning.clone()),
-            config,
-            store,
-            rng,
             outbox: Outbox::default(),
+            message_budgets: RateLimiters::new(MESSAGE_BUDGET_PER_S, MESSAGE_BUDGET_PER_S),
             catalog,
-            executed_height: flushed_height,
+            flusher: Flusher::new(config.clone(), store.clone(), height),
+            pacer: Pacer::new(&config),
+            server: Server::new(config.clone()),
+            downloader: Downloader::new(config.clone()),
+            stager: Stager::new(config.clone(), store.clone()),
+            state_sync: StateSync::new(config.clone(), store, height),
+            executed_height: height,
             tasks: Vec::new(),
-            needs_task_update: true,
-            stages: BTreeMap::new(),
-            submitted_height: flushed_height,
-            pending_flush_count: 0,
-            delayed_flush: None,
-            phase: Phase::Idle,
-            next_discovery_at: 0,
-            stall_count: 0,
-            may_have_replacement: true,
+            config,
         }
     }
 
@@ -80,208 +66,190 @@ impl SyncService {
 
     /// Returns whether a required bucket is not staged yet, or a snapshot is being downloaded or installed.
     pub fn is_execution_blocked(&self) -> bool {
-        self.phase.blocks_execution()
-            || self.stages.values().any(|stage| stage.is_required && !stage.is_complete)
+        self.state_sync.blocks_execution() || self.stager.lacks_required_copy()
     }
 
     /// Returns whether this validator's attestation counts for a staged bucket that it does not have.
     pub fn lacks_attested_copy(&self) -> bool {
-        self.stages.values().any(Stage::lacks_attested_copy)
+        self.stager.lacks_attested_copy()
     }
 
     /// Returns whether the store may already hold another height than the executor was opened on.
     pub fn is_replacing_store(&self) -> bool {
-        matches!(self.phase, Phase::Installing)
+        self.state_sync.is_installing()
     }
 
     /// Returns whether a snapshot is being sought, downloaded or installed.
     pub fn is_syncing(&self) -> bool {
-        !matches!(self.phase, Phase::Idle)
+        self.state_sync.is_active()
     }
 
     pub fn count_pending_flushes(&self) -> usize {
-        self.pending_flush_count
+        self.flusher.count_pending()
     }
 
-    /// Stores `changes` atomically with their certificate, after running `before_flush`, and keeps a snapshot.
-    /// `pinned_heights` are those of the Export tasks at that block.
-    pub fn flush(
-        &mut self,
-        changes: StateChanges,
-        certificate: Certificate,
-        replay_from: LogPosition,
-        pinned_heights: &[Height],
-        before_flush: Job<()>,
-        now: Micros,
-    ) {
-        let StateChanges { height, rows, live_partitions, dropped_partitions, watermark_ms, .. } = changes;
-        if height <= self.submitted_height {
-            return;
-        }
-        self.submitted_height = height;
-        self.pending_flush_count += 1;
-        self.start_delayed_flush();
-        let Config { network, id, tuning, .. } = &self.config;
-        let eligible = certificate.header.eligible;
-        let delay = if pinned_heights.contains(&height) {
-            let interval = network.genesis.parameters.snapshot_interval_ms.saturating_mul(1000);
-            let backup_delay = tuning.backup_export_delay.min(interval / 4);
-            compute_flush_delay(network.committee_size, id.index, eligible, backup_delay)
-        } else {
-            0
-        };
-        let record = Arc::new(FlushRecord {
-            scope: SnapshotScope { height, live_partitions, watermark_ms },
-            certificate,
-            replay_from: replay_from.0,
-            pinned_heights: pinned_heights.to_vec(),
-            dropped_partitions,
-        });
-        let (store, checkpoint_id) = (self.store.clone(), self.catalog.allocate_checkpoint_id());
-        let job = move || {
-            before_flush();
-            writes::ingest_with_record(&*store, rows, &record);
-            JobResult::Flushed(writes::finish_flush(&store, record, None, checkpoint_id))
-        };
-        self.delayed_flush = Some((now.saturating_add(delay), Box::new(job)));
-        self.poll_delayed_flush(now);
+    /// Returns how many bytes of moving buckets this process has scanned or staged. Each chunk counts once, so the
+    /// number grows only while a move makes progress.
+    pub fn count_moved_bytes(&self) -> u64 {
+        self.server.count_exported_bytes() + self.downloader.staged_bytes
     }
 
-    fn start_delayed_flush(&mut self) {
-        if let Some((_, job)) = self.delayed_flush.take() {
-            self.outbox.run(JobQueue::Flush, job);
-        }
-    }
-
-    /// During a state sync no flush is delayed, so the installation follows all of them on their queue.
-    fn poll_delayed_flush(&mut self, now: Micros) {
-        if self.is_syncing() || self.get_flush_deadline().is_some_and(|deadline| deadline <= now) {
-            self.start_delayed_flush();
-        }
-    }
-
-    fn get_flush_deadline(&self) -> Option<Micros> {
-        self.delayed_flush.as_ref().map(|(start_time, _)| *start_time)
+    /// Stores the changes atomically with their certificate, and keeps a snapshot.
+    pub fn flush(&mut self, request: FlushRequest, now: Micros) {
+        self.flusher.submit_flush(request, self.catalog.allocate_checkpoint_id(), now, &mut self.outbox);
+        self.outbox.schedule_poll(now);
     }
 
     /// Must be called at the start, after each executed commit and after [`Output::StateReplaced`].
     pub fn set_move_tasks(&mut self, executed_height: Height, tasks: Vec<MoveTask>, now: Micros) {
-        self.observe_executed_height(executed_height);
-        if self.needs_task_update || tasks != self.tasks {
+        self.executed_height = executed_height;
+        self.state_sync.observe_executed_height(executed_height, now, &mut self.outbox);
+        if tasks != self.tasks && !self.state_sync.blocks_execution() {
+            self.server.set_tasks(&tasks);
+            self.stager.set_tasks(&tasks, &mut self.catalog, &mut self.downloader, now);
+            self.catalog.observe_stage_tasks(|id| self.stager.is_listed(id), executed_height, now);
             self.tasks = tasks;
-            self.needs_task_update = true;
-            self.advance(now);
+            self.outbox.schedule_poll(now);
+        }
+    }
+
+    /// Seeks a snapshot above `executed_height`. The search ends when execution makes progress or the peers have
+    /// no such snapshot, so the caller repeats the call while it needs one.
+    pub fn start_state_sync(&mut self, executed_height: Height, now: Micros) {
+        self.state_sync.observe_executed_height(executed_height, now, &mut self.outbox);
+        if !self.state_sync.is_active() {
+            self.state_sync.start_search(&self.catalog, now);
+            self.outbox.schedule_poll(now);
+        }
+    }
+
+    /// Reports that execution has reached the committee's newest commit, so the peers may release their logs.
+    pub fn finish_catch_up(&mut self, now: Micros) {
+        if !self.is_execution_blocked() {
+            self.state_sync.finish_catch_up(now, &mut self.outbox);
         }
     }
 
     pub fn handle_message(&mut self, from: ValidatorId, message: Message, now: Micros) {
-        let is_from_committee = from.shard == self.config.id.shard && from != self.config.id;
+        let is_allowed =
+            from != self.config.id && (from.shard == self.config.id.shard || message.concerns_move());
+        if !is_allowed
+            || !self.message_budgets.try_spend(from, message.estimate_cost(), now)
+            || !message.is_well_formed()
+        {
+            return;
+        }
         match message {
-            Message::GetOffers { .. } | Message::Offers { .. } if !is_from_committee => return,
-            Message::GetOffers { above, is_renewal } => {
-                if is_renewal {
-                    self.server.end_offered_lease(from);
-                }
-                // The peer may need the newest snapshot.
-                self.start_delayed_flush();
-                self.server.handle_get_offers(from, above, &self.catalog, now, &mut self.outbox)
+            Message::Probe { sent_at } => return self.outbox.send(from, Message::ProbeReply { sent_at }),
+            Message::ProbeReply { sent_at } => return self.pacer.handle_probe_reply(from, sent_at, now),
+            Message::Offer { search_id, offer } => self.state_sync.handle_offer(from, search_id, offer),
+            Message::Manifest { subject, first_index, chunks } => {
+                self.downloader.handle_page(from, subject, first_index, chunks, now)
             }
-            Message::Offers { offers, has_pending } => self.handle_offers(from, offers, has_pending, now),
-            Message::Request { subject, part } => {
-                self.server.handle_request(from, subject, part, &mut self.catalog, now, &mut self.outbox)
+            Message::Chunk { subject, index, bytes } => {
+                self.downloader.handle_chunk(from, subject, index, bytes, now)
             }
-            Message::Data { subject, part, bytes } => {
-                self.downloader.handle_reply(from, subject, part, Some(bytes), now)
+            Message::Unavailable { subject, index } => {
+                self.downloader.handle_unavailable(from, subject, index, now)
             }
-            Message::Unavailable { subject, part } => {
-                self.downloader.handle_reply(from, subject, part, None, now)
+            Message::GetOffer { .. } | Message::GetManifest { .. } => {
+                // The peer may need the snapshot that this validator delays as a backup exporter.
+                self.flusher.start_delayed_flush(&mut self.outbox);
+                self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
+            }
+            Message::RenewLease { .. } | Message::EndLease | Message::GetChunk { .. } => {
+                self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
         }
-        self.advance(now);
+        self.outbox.schedule_poll(now);
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
         match completion.0 {
             JobResult::Flushed(snapshot) => self.handle_flushed(snapshot, now),
-            JobResult::Installed(snapshot) => self.handle_installed(snapshot, now),
-            JobResult::Scanned { subject, step } => {
-                self.server.handle_scan_step(subject, step, &self.catalog, &mut self.outbox)
+            JobResult::Installed { snapshot, move_partitions } => {
+                self.catalog.staged_partitions = move_partitions.into_iter().collect();
+                self.handle_installed(snapshot, now)
             }
-            JobResult::Served { to, message } => self.server.handle_served(to, message, &mut self.outbox),
+            JobResult::Scanned(step) => self.server.handle_scan_step(step, now, &mut self.outbox),
+            JobResult::ChunkRead { requester, cost_bytes } => {
+                self.server.charge_peer(requester, cost_bytes, now)
+            }
             JobResult::Ingested(result) => self.handle_ingested(result, now),
             JobResult::Deleted => return,
         }
-        self.advance(now);
+        self.outbox.schedule_poll(now);
     }
 
+    /// Starts whatever the inputs or the time have made possible. It is cheap when there is nothing to do.
     pub fn poll(&mut self, now: Micros) {
-        if self.next_deadline().is_some_and(|deadline| deadline <= now) {
-            self.advance(now);
+        let Self { outbox, catalog, downloader, pacer, .. } = self;
+        if outbox.deadline.take_if(|deadline| *deadline <= now).is_none() {
+            return;
         }
+        self.flusher.poll(now, outbox);
+        self.state_sync.poll(catalog, downloader, now, outbox);
+        self.stager.attest_stages(outbox);
+        self.server.poll(catalog, self.flusher.get_queued_height(), pacer, now, outbox);
+        match downloader.take_works(now, outbox) {
+            Some(works) if self.state_sync.blocks_execution() => self.state_sync.ingest_chunks(works, outbox),
+            Some(works) => self.stager.ingest_chunks(works, self.executed_height, catalog, outbox),
+            None => {}
+        }
+        downloader.poll(pacer, now, outbox);
+        pacer.poll(now, outbox);
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        let deadlines = [
-            self.server.next_deadline(),
-            self.downloader.next_deadline(),
-            self.get_state_sync_deadline(),
-            self.get_flush_deadline(),
-        ];
-        deadlines.into_iter().flatten().min()
+        self.outbox.deadline
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
-        std::mem::take(&mut self.outbox.0)
+        std::mem::take(&mut self.outbox.outputs)
     }
 
-    /// Retention is decided here and needs no timer: only a flush adds a snapshot or outdates one.
-    fn handle_flushed(&mut self, snapshot: Snapshot, now: Micros) {
-        self.pending_flush_count -= 1;
-        self.outbox.push(Output::Flushed { height: snapshot.record.scope.height });
-        self.catalog.add_snapshot(snapshot, now);
-        self.catalog.observe_stage_tasks(|id| self.stages.contains_key(&id), self.executed_height, now);
+    fn release_unused(&mut self, now: Micros) {
+        self.catalog.observe_stage_tasks(|id| self.stager.is_listed(id), self.executed_height, now);
         self.catalog.release_copies(&self.config.tuning, now);
         self.server.release_unused(&mut self.catalog, now, &mut self.outbox);
-        // A deletion that is queued now could run after the replacement, in which the partition may be live.
-        if !self.phase.blocks_execution() {
-            self.catalog.delete_orphaned_partitions(self.stages.keys().copied(), &mut self.outbox);
-        }
-        self.discard_unused_replacement();
     }
 
-    fn handle_ingested(&mut self, mut result: IngestionResult, now: Micros) {
-        if let Some((buckets, checkpoint)) = result.copies.take() {
-            self.catalog.add_copies(buckets, checkpoint, now);
+    fn handle_flushed(&mut self, snapshot: Snapshot, now: Micros) {
+        let height = snapshot.record.scope.height;
+        self.flusher.handle_flushed(height);
+        self.outbox.push(Output::Flushed { height });
+        self.catalog.add_snapshot(snapshot, now);
+        self.release_unused(now);
+        // A deletion that is queued now could run after the replacement, in which the partition may be live.
+        if !self.state_sync.blocks_execution() {
+            self.catalog.delete_orphaned_partitions(self.stager.list_ids(), &mut self.outbox);
         }
-        for (subject, manifest) in self.downloader.finish_works(result, now) {
+        self.state_sync.discard_unused_replacement(&mut self.outbox);
+    }
+
+    fn handle_installed(&mut self, snapshot: Snapshot, now: Micros) {
+        self.executed_height = snapshot.record.scope.height;
+        self.state_sync.handle_installed(self.executed_height, now);
+        self.catalog.add_installed_snapshot(snapshot, now);
+        self.release_unused(now);
+        self.tasks.clear();
+        self.stager.clear();
+        self.server.set_tasks(&[]);
+        self.server.forget_attestations();
+        self.outbox.push(Output::StateReplaced);
+    }
+
+    fn handle_ingested(&mut self, result: IngestionResult, now: Micros) {
+        if let Some((buckets, checkpoint)) = result.copies {
+            self.catalog.add_copies(buckets, checkpoint);
+        }
+        for subject in self.downloader.finish_works(result.works, now) {
             match subject {
-                Subject::Move(id) => self.complete_stage(id),
-                Subject::Snapshot(_) => self.install_snapshot(&manifest),
+                Subject::Move(id) => self.stager.complete_stage(id),
+                Subject::Snapshot(_) => {
+                    self.state_sync.install_snapshot(&mut self.catalog, &mut self.flusher, &mut self.outbox)
+                }
             }
         }
-    }
-
-    /// Starts whatever the last event or the time has made possible.
-    pub(crate) fn advance(&mut self, now: Micros) {
-        self.poll_state_sync(now);
-        self.poll_delayed_flush(now);
-        if std::mem::take(&mut self.needs_task_update) {
-            self.server.set_exports(&self.tasks);
-            self.update_stages(now);
-        }
-        self.attest_stages();
-        self.server.poll(&self.catalog, now, &mut self.outbox);
-        match self.downloader.take_works(now) {
-            Some(works) if self.phase.blocks_execution() => self.ingest_snapshot_chunks(works),
-            Some(works) => self.ingest_bucket_chunks(works),
-            None => {}
-        }
-        self.downloader.poll(now, &mut self.outbox);
-    }
-
-    pub(crate) fn list_other_members(&self, shard: ShardId) -> impl Iterator<Item = ValidatorId> + use<> {
-        let own_id = self.config.id;
-        let members = self.config.network.committee_size.members().iter();
-        members.map(move |index| ValidatorId { shard, index }).filter(move |id| *id != own_id)
     }
 }

@@ -1,121 +1,135 @@
 //! Stage tasks: downloads a moving bucket into its partition of the live store, keeps a copy, and attests.
 
-use mojave_types::storage::Partition;
-use mojave_types::{Attestation, Micros, MoveId, MoveTask};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use crate::checkpoint::{Checkpoint, Label, StagedBucket};
-use crate::download::{IngestionResult, Work, WorkKind};
-use crate::output::JobResult;
-use crate::{JobQueue, Output, Subject, SyncService, writes};
+use mojave_types::storage::Partition;
+use mojave_types::{Attestation, Height, Micros, MoveId, MoveTask};
+
+use crate::catalog::Catalog;
+use crate::chunk::Selection;
+use crate::config::Config;
+use crate::download::{Download, Downloader};
+use crate::ingestion::{Work, ingest_bucket_chunks};
+use crate::message::Subject;
+use crate::metadata::StagedBucket;
+use crate::output::{JobQueue, JobResult, Outbox, Output};
+use crate::store::StateStore;
 
 #[derive(Clone, Copy, Default)]
-pub struct Stage {
-    pub is_required: bool,
+struct Stage {
+    is_required: bool,
     /// Whether this process has seen every chunk in the store, and the copy exists.
-    pub is_complete: bool,
+    is_complete: bool,
     needs_attestation: bool,
     has_attested: bool,
 }
 
-impl Stage {
-    /// Returns whether the copy is missing although this validator attested to it, before it lost its disk.
-    pub fn lacks_attested_copy(&self) -> bool {
-        !self.is_complete && !self.is_required && !self.needs_attestation
-    }
+pub struct Stager {
+    config: Arc<Config>,
+    store: Arc<dyn StateStore>,
+    stages: BTreeMap<MoveId, Stage>,
 }
 
-impl SyncService {
-    /// Brings the stages and their downloads in line with the tasks.
-    pub(crate) fn update_stages(&mut self, now: Micros) {
+impl Stager {
+    pub fn new(config: Arc<Config>, store: Arc<dyn StateStore>) -> Self {
+        Self { config, store, stages: BTreeMap::new() }
+    }
+
+    pub fn is_listed(&self, id: MoveId) -> bool {
+        self.stages.contains_key(&id)
+    }
+
+    pub fn list_ids(&self) -> impl Iterator<Item = MoveId> {
+        self.stages.keys().copied()
+    }
+
+    pub fn lacks_required_copy(&self) -> bool {
+        self.stages.values().any(|stage| stage.is_required && !stage.is_complete)
+    }
+
+    /// Returns whether a copy is missing although this validator attested to it, before it lost its disk.
+    pub fn lacks_attested_copy(&self) -> bool {
+        self.stages.values().any(|stage| !stage.is_complete && !stage.is_required && !stage.needs_attestation)
+    }
+
+    /// Forgets what was staged in a store that has been replaced.
+    pub fn clear(&mut self) {
+        self.stages.clear();
+    }
+
+    /// Brings the stages and their downloads in line with `tasks`.
+    pub fn set_tasks(
+        &mut self,
+        tasks: &[MoveTask],
+        catalog: &mut Catalog,
+        downloader: &mut Downloader,
+        now: Micros,
+    ) {
         let previous_stages = std::mem::take(&mut self.stages);
-        for task in self.tasks.clone() {
-            let MoveTask::Stage { id, source, manifest, exporters, needs_attestation, is_required } = task
-            else {
+        for task in tasks {
+            let MoveTask::Stage { id, source, exporters, needs_attestation, is_required, .. } = *task else {
                 continue;
             };
-            let stage = Stage {
-                is_required,
-                needs_attestation,
-                ..previous_stages.get(&id).copied().unwrap_or_default()
-            };
-            self.stages.insert(id, stage);
-            if !previous_stages.contains_key(&id) {
-                tracing::info!(%id, %source, size_bytes = manifest.size_bytes, "staging a bucket");
+            let previous = previous_stages.get(&id).copied();
+            self.stages.insert(id, Stage { is_required, needs_attestation, ..previous.unwrap_or_default() });
+            let (subject, partition) = (Subject::Move(id), Partition::for_move(id));
+            if previous.is_none() {
+                tracing::info!(%id, %source, "staging a bucket");
+                let sources = self.config.list_peers(source);
+                let download = Download {
+                    subject,
+                    selection: Selection::for_bucket(partition, Default::default()),
+                    manifest: catalog.copies.get(&id).map_or(Vec::new(), |copy| copy.manifest.clone()),
+                    may_hold_rows: !catalog.staged_partitions.insert(partition),
+                    // The other sources may not have flushed yet.
+                    first_sources: sources.filter(|peer| exporters.contains(peer.index)).collect(),
+                    is_urgent: false,
+                };
+                downloader.start(download, now);
             }
-            if stage.is_complete || self.phase.blocks_execution() {
-                continue;
-            }
-            let subject = Subject::Move(id);
-            self.catalog.staged_partitions.insert(Partition::for_move(id));
-            // The other sources may not have flushed yet.
-            let own_index = self.config.id.index;
-            let first_index = exporters.iter().cycle().nth(own_index.0.into()).unwrap_or(own_index);
-            self.downloader.start(
-                subject,
-                manifest,
-                self.catalog.copies.get(&id).map(|copy| copy.manifest.clone()),
-                first_index,
-                now,
-            );
-            self.downloader.add_sources(subject, self.list_other_members(source), is_required);
+            downloader.add_backup_sources(subject, self.config.list_peers(source), is_required);
             if is_required || !needs_attestation {
                 // The source may have lost or deleted the bucket. Once it is required, f+1 honest members have a copy.
-                self.downloader.add_sources(
+                downloader.add_backup_sources(
                     subject,
-                    self.list_other_members(self.config.id.shard),
+                    self.config.list_peers(self.config.id.shard),
                     is_required,
                 );
             }
         }
-        self.downloader
-            .cancel(|subject| matches!(subject, Subject::Move(id) if !self.stages.contains_key(&id)));
-        self.catalog.observe_stage_tasks(|id| self.stages.contains_key(&id), self.executed_height, now);
+        downloader.cancel(|subject| subject.get_move_id().is_some_and(|id| !self.is_listed(id)));
     }
 
     /// One checkpoint covers all the buckets that the job completes.
-    pub(crate) fn ingest_bucket_chunks(&mut self, mut works: Vec<Work>) {
-        let describe_copy = |work: &Work| match work.subject {
-            Subject::Move(id)
-                if work.kind == WorkKind::IngestLast && !self.catalog.copies.contains_key(&id) =>
-            {
-                Some(StagedBucket {
-                    id,
-                    listed_height: self.executed_height,
-                    manifest: work.manifest.clone(),
-                })
-            }
-            _ => None,
+    pub fn ingest_chunks(
+        &self,
+        works: Vec<Work>,
+        listed_height: Height,
+        catalog: &mut Catalog,
+        outbox: &mut Outbox,
+    ) {
+        let describe_copy = |work: &Work| {
+            let id = work.subject.get_move_id().filter(|id| !catalog.copies.contains_key(id))?;
+            Some(StagedBucket { id, listed_height, manifest: work.final_manifest.clone()? })
         };
-        let buckets: Vec<StagedBucket> = works.iter().filter_map(describe_copy).collect();
-        let are_all_small = works.iter().all(|work| work.has_small_bucket() || describe_copy(work).is_none());
-        let checkpoint_id = (!buckets.is_empty()).then(|| self.catalog.allocate_checkpoint_id());
-        let small_rows =
-            checkpoint_id.filter(|_| are_all_small).and_then(|_| writes::take_small_buckets(&mut works));
-        let store = self.store.clone();
-        self.outbox.run(JobQueue::Bulk, move || {
-            let mut result = IngestionResult::ingest(&*store, works);
-            result.copies = checkpoint_id.map(|id| {
-                let label = Label::Staged(buckets.clone());
-                let checkpoint = match small_rows {
-                    Some(rows) => Checkpoint::create_from_rows(&store, id, &label, rows),
-                    None => Checkpoint::create(&store, id, &label),
-                };
-                (buckets, checkpoint)
-            });
-            JobResult::Ingested(result)
+        let new_copies = works.iter().filter_map(describe_copy).collect();
+        let (store, checkpoint_id) = (self.store.clone(), catalog.allocate_checkpoint_id());
+        outbox.run(JobQueue::Bulk, move || {
+            JobResult::Ingested(ingest_bucket_chunks(&store, works, new_copies, checkpoint_id))
         });
     }
 
-    pub(crate) fn complete_stage(&mut self, id: MoveId) {
+    pub fn complete_stage(&mut self, id: MoveId) {
         tracing::info!(%id, "staged a bucket");
         self.stages.entry(id).and_modify(|stage| stage.is_complete = true);
     }
 
-    pub(crate) fn attest_stages(&mut self) {
+    pub fn attest_stages(&mut self, outbox: &mut Outbox) {
         for (id, stage) in &mut self.stages {
             if stage.is_complete && stage.needs_attestation && !stage.has_attested {
                 stage.has_attested = true;
-                self.outbox.push(Output::Attest(Attestation::Staged { id: *id }));
+                outbox.push(Output::Attest(Attestation::Staged { id: *id }));
             }
         }
     }

@@ -1,189 +1,243 @@
-//! State sync: finds a snapshot, downloads it into a replacement of the store, and installs that atomically.
+//! State sync: finds a snapshot, downloads what differs into a copy of the store, and installs that atomically.
 
 use std::sync::Arc;
 
 use mojave_types::{Height, Micros, ValidatorId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
-use crate::checkpoint::{FlushRecord, Snapshot};
-use crate::chunk::ChunkRows;
-use crate::config::compute_deadline;
+use crate::catalog::Catalog;
+use crate::chunk::Selection;
+use crate::config::{Config, compute_deadline};
 use crate::discovery::Discovery;
-use crate::download::{IngestionResult, Work};
-use crate::output::JobResult;
-use crate::{JobQueue, Manifest, Message, Offer, Output, Subject, SyncService, writes};
+use crate::download::{Download, Downloader};
+use crate::flusher::Flusher;
+use crate::ingestion::{Work, ingest_snapshot_chunks};
+use crate::message::{Message, Offer, SnapshotId, Subject};
+use crate::metadata::FlushRecord;
+use crate::output::{JobQueue, JobResult, Outbox, Output};
+use crate::store::StateStore;
+use crate::writes;
 
-const MAX_STALL_DOUBLING_COUNT: u32 = 12;
+/// Sources that are only silent probably still have the subject, so a download waits longer before it gives that up.
+const SILENCE_DOUBLING_COUNT: u32 = 3;
+const RENEWALS_PER_LEASE_TIMEOUT: u64 = 5;
+const MIN_RENEWAL_INTERVAL: Micros = 100_000;
 
-pub enum Phase {
-    Idle,
-    /// Execution continues, and ends the search if it makes progress.
-    Discovering(Discovery),
-    /// Execution is blocked, so that it cannot pass the snapshot.
-    Downloading(Box<Offer>),
-    /// The job that replaces the store is queued or running.
-    Installing,
+/// The chosen snapshot. Consensus has left the executor's position for it, so only a later one can supersede it.
+struct Target {
+    offer: Offer,
+    base: Height,
+    is_installing: bool,
 }
 
-impl Phase {
+pub struct StateSync {
+    config: Arc<Config>,
+    store: Arc<dyn StateStore>,
+    rng: ChaCha20Rng,
+    executed_height: Height,
+    /// Execution or the download continues during a search, and ends it by making progress.
+    discovery: Option<Discovery>,
+    searched_at: Micros,
+    /// The searches that a stalled download has started since this validator last caught up.
+    stall_count: u32,
+    target: Option<Target>,
+    /// Whether peers may have a lease for this validator.
+    has_leases: bool,
+    /// When to renew the leases. It is set from the choice of a snapshot until this validator has caught up.
+    next_renewal_at: Option<Micros>,
+    may_have_replacement: bool,
+}
+
+impl StateSync {
+    pub fn new(config: Arc<Config>, store: Arc<dyn StateStore>, executed_height: Height) -> Self {
+        Self {
+            rng: ChaCha20Rng::from_seed(config.seed),
+            config,
+            store,
+            executed_height,
+            discovery: None,
+            searched_at: 0,
+            stall_count: 0,
+            target: None,
+            has_leases: false,
+            next_renewal_at: None,
+            may_have_replacement: true,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.discovery.is_some() || self.target.is_some()
+    }
+
     pub fn blocks_execution(&self) -> bool {
-        matches!(self, Self::Downloading(_) | Self::Installing)
-    }
-}
-
-impl SyncService {
-    /// Seeks a snapshot above `executed_height`. The search ends when execution makes progress or the peers have
-    /// no such snapshot, so the caller repeats the call while it needs one.
-    pub fn start_state_sync(&mut self, executed_height: Height, now: Micros) {
-        self.observe_executed_height(executed_height);
-        if matches!(self.phase, Phase::Idle) {
-            self.phase = Phase::Discovering(Discovery::new(self.next_discovery_at.max(now)));
-            self.advance(now);
-        }
+        self.target.is_some()
     }
 
-    pub(crate) fn observe_executed_height(&mut self, executed_height: Height) {
-        if executed_height > self.executed_height {
-            self.executed_height = executed_height;
-            match &self.phase {
-                Phase::Discovering(_) => self.phase = Phase::Idle,
-                Phase::Downloading(offer) if offer.certificate.header.height <= executed_height => {
-                    self.abandon_snapshot()
-                }
-                _ => {}
+    pub fn is_installing(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| target.is_installing)
+    }
+
+    fn get_target_height(&self) -> Option<Height> {
+        self.target.as_ref().map(|target| target.offer.scope.height)
+    }
+
+    pub fn observe_executed_height(&mut self, height: Height, now: Micros, outbox: &mut Outbox) {
+        if height > self.executed_height {
+            self.executed_height = height;
+            if self.discovery.take().is_some() {
+                outbox.schedule_poll(now);
             }
         }
     }
 
-    fn abandon_snapshot(&mut self) {
-        self.downloader.cancel(|_| true);
-        self.phase = Phase::Idle;
-        self.needs_task_update = true;
-    }
-
-    /// Returns when a download that blocks execution counts as stalled.
-    fn get_stall_deadline(&self) -> Option<Micros> {
-        let start = self.downloader.get_stall_start()?;
-        match self.phase {
-            Phase::Idle => {
-                Some(compute_deadline(start.max(self.next_discovery_at), self.config.tuning.stall_timeout, 0))
-            }
-            Phase::Downloading(_) => {
-                Some(compute_deadline(start, self.config.tuning.stall_timeout, self.stall_count))
-            }
-            _ => None,
+    pub fn finish_catch_up(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.stall_count = 0;
+        if self.next_renewal_at.take().is_some() {
+            outbox.schedule_poll(now);
         }
     }
 
-    pub(crate) fn get_state_sync_deadline(&self) -> Option<Micros> {
-        match &self.phase {
-            Phase::Discovering(discovery) => Some(discovery.deadline),
-            _ => self.get_stall_deadline(),
-        }
+    pub fn start_search(&mut self, catalog: &Catalog, now: Micros) {
+        let above = self.get_target_height().unwrap_or(self.executed_height);
+        let earliest = compute_deadline(self.searched_at, self.config.tuning.request_timeout, 0);
+        self.searched_at = if self.searched_at == 0 { now } else { earliest.max(now) };
+        let base = catalog.get_flushed_height();
+        self.discovery = Some(Discovery::new(self.rng.random(), base, above, self.searched_at));
+        self.has_leases = true;
     }
 
-    pub(crate) fn poll_state_sync(&mut self, now: Micros) {
-        if self.get_stall_deadline().is_some_and(|deadline| deadline <= now) {
-            if self.phase.blocks_execution() {
-                // The download resumes if the same snapshot is chosen again.
-                self.stall_count = (self.stall_count + 1).min(MAX_STALL_DOUBLING_COUNT);
-                self.abandon_snapshot();
-            }
-            self.phase = Phase::Discovering(Discovery::new(now));
-        }
-        if let Phase::Discovering(discovery) = &mut self.phase
-            && discovery.deadline <= now
+    pub fn handle_offer(&mut self, from: ValidatorId, search_id: u64, offer: Option<Box<Offer>>) {
+        if let Some(discovery) = self.discovery.as_mut().filter(|discovery| discovery.search_id == search_id)
         {
-            self.next_discovery_at = compute_deadline(now, self.config.tuning.request_timeout, 0);
-            discovery.deadline = self.next_discovery_at;
-            let is_renewal = discovery.are_offers_complete();
-            for peer in self.list_other_members(self.config.id.shard) {
-                self.outbox.send(peer, Message::GetOffers { above: self.executed_height, is_renewal });
+            discovery.add_reply(from, offer, &self.config.network, &mut self.rng);
+        }
+    }
+
+    pub fn poll(&mut self, catalog: &Catalog, downloader: &mut Downloader, now: Micros, outbox: &mut Outbox) {
+        self.poll_discovery(downloader, now, outbox);
+        if self.discovery.is_none()
+            && let Some(stalled_at) = downloader.get_stall_start()
+        {
+            let start = stalled_at.max(self.searched_at);
+            let doubling_count =
+                self.stall_count + if downloader.has_refusal() { 0 } else { SILENCE_DOUBLING_COUNT };
+            if outbox
+                .poll_timer(compute_deadline(start, self.config.tuning.stall_timeout, doubling_count), now)
+            {
+                self.stall_count += 1;
+                self.start_search(catalog, now);
+                self.poll_discovery(downloader, now, outbox);
             }
         }
+        self.poll_leases(now, outbox);
     }
 
-    pub(crate) fn handle_offers(
-        &mut self,
-        from: ValidatorId,
-        offers: Vec<Offer>,
-        has_pending: bool,
-        now: Micros,
-    ) {
-        let Phase::Discovering(discovery) = &mut self.phase else { return };
-        let network = &self.config.network;
-        discovery.add_reply(from, offers, has_pending, network, &mut self.rng);
-        if let Some(offer) = discovery.find_vouched_offer(self.executed_height, network) {
-            let height = offer.certificate.header.height;
-            tracing::info!(%height, size_bytes = offer.manifest.size_bytes, "downloading a snapshot");
-            // The replacement will not have the staged buckets. Their jobs precede its own on the bulk queue.
-            self.downloader.cancel(|_| true);
-            let subject = Subject::Snapshot(height);
-            self.downloader.start(subject, offer.manifest, None, self.config.id.index, now);
-            self.downloader.add_sources(subject, self.list_other_members(self.config.id.shard), true);
-            self.phase = Phase::Downloading(Box::new(offer));
-            self.may_have_replacement = true;
-        } else if discovery.is_futile(network) {
-            self.phase = Phase::Idle;
+    fn poll_discovery(&mut self, downloader: &mut Downloader, now: Micros, outbox: &mut Outbox) {
+        let Some(mut discovery) = self.discovery.take() else { return };
+        let has_progressed = downloader.get_stall_start().is_some_and(|time| time > discovery.started_at);
+        if has_progressed || discovery.is_futile(&self.config.network) {
+            return;
+        }
+        discovery.poll(&self.config, now, outbox);
+        match discovery.find_vouched_offer(&self.config.network) {
+            Some(offer) => self.start_download(offer, discovery.base, downloader, now, outbox),
+            None => self.discovery = Some(discovery),
         }
     }
 
-    pub(crate) fn ingest_snapshot_chunks(&mut self, works: Vec<Work>) {
-        let Phase::Downloading(offer) = &self.phase else {
-            unreachable!("only a chosen snapshot is downloaded")
+    fn start_download(
+        &mut self,
+        offer: Offer,
+        base: Height,
+        downloader: &mut Downloader,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let height = offer.scope.height;
+        tracing::info!(%height, %base, "downloading a snapshot");
+        // The jobs of staged buckets precede the creation of the replacement on the bulk queue.
+        downloader.cancel(|_| true);
+        let download = Download {
+            subject: Subject::Snapshot(SnapshotId {
+                height,
+                sections: offer.changed_sections.compute_digest(),
+            }),
+            selection: Selection::for_snapshot(
+                offer.changed_sections.clone(),
+                offer.scope.watermarks.clone(),
+            ),
+            manifest: Vec::new(),
+            may_hold_rows: true,
+            first_sources: self.config.list_peers(self.config.id.shard).collect(),
+            is_urgent: true,
         };
-        let (store, id) = (self.store.clone(), offer.manifest.digest);
-        self.outbox.run(JobQueue::Bulk, move || {
-            JobResult::Ingested(IngestionResult::ingest(&*store.open_replacement(&id), works))
+        downloader.start(download, now);
+        outbox.push(Output::SnapshotChosen { height, position: offer.position.clone() });
+        self.target = Some(Target { offer, base, is_installing: false });
+        (self.next_renewal_at, self.may_have_replacement) = (Some(now), true);
+    }
+
+    /// Renewals wait for no reply, so the network's delay does not matter to them.
+    fn poll_leases(&mut self, now: Micros, outbox: &mut Outbox) {
+        let message = match self.next_renewal_at {
+            Some(time) if outbox.poll_timer(time, now) => {
+                let interval = self.config.tuning.lease_timeout / RENEWALS_PER_LEASE_TIMEOUT;
+                let next_time = now.saturating_add(interval.max(MIN_RENEWAL_INTERVAL));
+                outbox.schedule_poll(*self.next_renewal_at.insert(next_time));
+                Message::RenewLease { height: self.get_target_height() }
+            }
+            None if self.discovery.is_none() && std::mem::take(&mut self.has_leases) => Message::EndLease,
+            _ => return,
+        };
+        self.config.list_peers(self.config.id.shard).for_each(|peer| outbox.send(peer, message.clone()));
+    }
+
+    pub fn ingest_chunks(&self, works: Vec<Work>, outbox: &mut Outbox) {
+        let target = self.target.as_ref().expect("only a chosen snapshot is downloaded");
+        let (store, base, height) = (self.store.clone(), target.base, target.offer.scope.height);
+        outbox.run(JobQueue::Bulk, move || {
+            JobResult::Ingested(ingest_snapshot_chunks(
+                &writes::open_replacement(&*store, base, height),
+                works,
+            ))
         });
     }
 
-    /// The job follows every earlier flush on its queue, and later ones are ignored.
-    pub(crate) fn install_snapshot(&mut self, manifest: &Manifest) {
-        let Phase::Downloading(offer) = std::mem::replace(&mut self.phase, Phase::Installing) else {
-            unreachable!("only a chosen snapshot is downloaded")
-        };
-        let flushed = self.catalog.get_flushed();
-        let record = Arc::new(FlushRecord {
-            scope: manifest.scope.clone().expect("an honest peer vouched for this manifest of a snapshot"),
-            certificate: offer.certificate,
+    pub fn install_snapshot(&mut self, catalog: &mut Catalog, flusher: &mut Flusher, outbox: &mut Outbox) {
+        let target = self.target.as_mut().expect("only a chosen snapshot is downloaded");
+        (target.is_installing, self.discovery) = (true, None);
+        let Offer { certificate, scope, position, changed_sections } = target.offer.clone();
+        let (flushed, base, height) = (catalog.get_flushed(), target.base, scope.height);
+        let record = FlushRecord {
+            scope,
+            certificate,
             // Consensus continues with whatever the local log has after the snapshot.
             replay_from: flushed.map_or(0, |record| record.replay_from),
             pinned_heights: flushed.map_or(Vec::new(), |record| record.pinned_heights.clone()),
             dropped_partitions: Vec::new(),
-        });
-        self.submitted_height = record.scope.height;
-        let (store, id, checkpoint_id) =
-            (self.store.clone(), offer.manifest.digest, self.catalog.allocate_checkpoint_id());
-        self.outbox.run(JobQueue::Flush, move || {
-            writes::ingest_with_record(
-                &*store.open_replacement(&id),
-                Box::new(ChunkRows(Vec::new())),
-                &record,
-            );
-            store.commit_replacement();
-            JobResult::Installed(writes::finish_flush(&store, record, None, checkpoint_id))
-        });
+            position,
+            history: Default::default(),
+        };
+        let (store, id) = (self.store.clone(), catalog.allocate_checkpoint_id());
+        let job = move || {
+            let replacement = writes::open_replacement(&*store, base, height);
+            let snapshot = writes::install_replacement(&store, replacement, &changed_sections, record, id);
+            JobResult::Installed { snapshot, move_partitions: writes::list_move_partitions(&*store) }
+        };
+        flusher.submit_installation(height, Box::new(job), outbox);
     }
 
-    pub(crate) fn handle_installed(&mut self, snapshot: Snapshot, now: Micros) {
-        self.executed_height = snapshot.record.scope.height;
-        self.catalog.add_snapshot(snapshot, now);
-        self.catalog.staged_partitions.clear();
-        self.phase = Phase::Idle;
-        self.stall_count = 0;
-        self.may_have_replacement = false;
-        self.tasks.clear();
-        self.stages.clear();
-        self.server.forget_attestations();
-        self.needs_task_update = true;
-        self.outbox.push(Output::StateReplaced);
+    pub fn handle_installed(&mut self, height: Height, now: Micros) {
+        (self.executed_height, self.target, self.may_have_replacement) = (height, None, false);
+        self.next_renewal_at = Some(now);
     }
 
-    /// Deletes a partial download. It is called after a flush, which shows that execution gets on without it.
-    pub(crate) fn discard_unused_replacement(&mut self) {
-        if matches!(self.phase, Phase::Idle) && std::mem::take(&mut self.may_have_replacement) {
+    /// Deletes a partial download. It is called after a flush, which shows that execution continues without it.
+    pub fn discard_unused_replacement(&mut self, outbox: &mut Outbox) {
+        if !self.is_active() && std::mem::take(&mut self.may_have_replacement) {
             let store = self.store.clone();
-            self.outbox.run(JobQueue::Bulk, move || {
+            outbox.run(JobQueue::Bulk, move || {
                 store.discard_replacement();
                 JobResult::Deleted
             });

@@ -38,7 +38,7 @@ pub trait StateStore: RowStore {
     fn open_checkpoint(&self, id: CheckpointId) -> Option<SharedReader>;
     fn delete_checkpoint(&self, id: CheckpointId);
 
-    /// Returns a second set of rows, which state sync fills. It is empty unless the previous
+    /// Returns a second set of rows, which state sync changes. It starts as a copy of this store unless the previous
     /// call, also before a restart, had the same `id`. Handles for another `id` must not be used any more.
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore>;
     /// Atomically makes the open replacement the contents of this store. Checkpoints are kept.

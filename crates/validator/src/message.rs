@@ -77,7 +77,7 @@ impl PeerMessage {
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => Lane::Control,
             Self::Bundle { .. } | Self::ChannelPull(_) => Lane::Data,
-            Self::Sync(_) => Lane::Bulk,
+            Self::Sync(message) => message.get_lane(),
         }
     }
 }

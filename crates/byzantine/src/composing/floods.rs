@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use mojave_consensus::{Evidence, GC_DEPTH, Message, Progress, VertexId, VertexRef};
 use mojave_crypto::Digest;
-use mojave_sync::{Part, Subject};
+use mojave_sync::{SectionSet, SnapshotId, Subject};
+use mojave_types::storage::Partition;
 use mojave_types::{Height, MoveId, Round, ValidatorIndex};
 use mojave_validator::{BlockSignature, ChannelPull, PeerMessage};
 use rand::RngExt;
@@ -79,16 +80,26 @@ fn compose_message(kind: Flood, observations: &Observations, context: &mut Conte
         }
         Flood::GetOffers => {
             let above = Height(draw_counter(height.0, u64::MAX, rng));
-            return PeerMessage::Sync(mojave_sync::Message::GetOffers { above, is_renewal: rng.random() });
+            let (search_id, base, min_height) = (rng.random_range(0..4), Height(0), above.saturating_add(1));
+            return PeerMessage::Sync(mojave_sync::Message::GetOffer { search_id, base, above, min_height });
         }
         Flood::SyncRequest => {
+            let sections =
+                SectionSet::from_partitions(&[Partition(rng.random_range(0..8)), Partition::SHARD]);
             let subjects = [
-                Subject::Snapshot(observations.snapshot_height),
+                Subject::Snapshot(SnapshotId {
+                    height: observations.snapshot_height,
+                    sections: sections.compute_digest(),
+                }),
                 Subject::Move(MoveId(rng.random_range(0..8))),
             ];
             let subject = choose_one(&subjects, rng);
-            let part = choose_one(&[Part::Manifest, Part::Chunk(rng.random_range(0..4))], rng);
-            return PeerMessage::Sync(mojave_sync::Message::Request { subject, part });
+            let index = rng.random_range(0..4);
+            return PeerMessage::Sync(if rng.random() {
+                mojave_sync::Message::GetManifest { subject, first_index: index, sections: Some(sections) }
+            } else {
+                mojave_sync::Message::GetChunk { subject, index, start_key: Vec::new(), sections }
+            });
         }
     })
 }

@@ -40,7 +40,7 @@ fn is_reply(message: &PeerMessage) -> bool {
         PeerMessage::Consensus(Message::Vertices(_) | Message::Rounds { .. } | Message::FetchedBatch { .. })
             | PeerMessage::Certificate(_)
             | PeerMessage::Bundle { .. }
-            | PeerMessage::Sync(mojave_sync::Message::Data { .. })
+            | PeerMessage::Sync(mojave_sync::Message::Chunk { .. })
     )
 }
 

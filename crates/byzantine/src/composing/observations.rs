@@ -173,9 +173,8 @@ impl Observations {
             PeerMessage::Bundle { bundle, .. } => {
                 push_bounded(&mut self.inbound_bundles, bundle.clone(), MAX_BUNDLES)
             }
-            PeerMessage::Sync(mojave_sync::Message::Offers { offers, .. }) => {
-                let heights = offers.iter().map(|offer| offer.certificate.header.height);
-                self.snapshot_height = heights.max().unwrap_or(self.snapshot_height);
+            PeerMessage::Sync(mojave_sync::Message::Offer { offer: Some(offer), .. }) => {
+                self.snapshot_height = offer.scope.height;
             }
             _ => {}
         }

@@ -101,10 +101,12 @@ fn laggard_gets_the_bucket_after_the_source_deleted_it_and_a_false_attester_stop
 
 /// Returns whether `message` is a request for, or a part of, a moving bucket.
 fn is_bucket_download(message: &PeerMessage) -> bool {
-    use mojave_sync::Message::{Data, Request};
+    use mojave_sync::Message::{Chunk, GetChunk};
     matches!(
         message,
-        PeerMessage::Sync(Request { subject: Subject::Move(_), .. } | Data { subject: Subject::Move(_), .. })
+        PeerMessage::Sync(
+            GetChunk { subject: Subject::Move(_), .. } | Chunk { subject: Subject::Move(_), .. }
+        )
     )
 }
 

@@ -50,14 +50,13 @@ fn restarts_during_and_right_after_a_state_sync_lose_nothing() -> TestResult {
     script.advance_rounds(Round(3 * GC_DEPTH))?;
     let (filter_count, chunk_count) = share(0);
     script.set_filter(move |_, _, message| {
-        let PeerMessage::Sync(mojave_sync::Message::Data { subject: Subject::Snapshot(_), part, .. }) =
-            message
+        let PeerMessage::Sync(mojave_sync::Message::Chunk { subject: Subject::Snapshot(_), .. }) = message
         else {
             return true;
         };
         // Only one chunk arrives before the first restart.
         let mut count = filter_count.borrow_mut();
-        *count += usize::from(*part != mojave_sync::Part::Manifest);
+        *count += 1;
         *count <= 1
     });
     script.inject_fault(Fault::SetStopped(3, false))?;

@@ -137,9 +137,9 @@ impl StateStore for MemoryStore {
     }
 
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore> {
-        let StoreState { replacement, .. } = &mut *self.0.lock();
+        let StoreState { rows, replacement, .. } = &mut *self.0.lock();
         replacement.take_if(|(previous_id, _)| previous_id != id);
-        replacement.get_or_insert((*id, Rows::default()));
+        replacement.get_or_insert((*id, rows.clone()));
         Arc::new(Replacement(self.0.share()))
     }
 
@@ -175,6 +175,8 @@ impl StateReader for Replacement {
 
 impl RowStore for Replacement {
     fn ingest(&self, runs: Vec<Box<dyn ChangeSet>>) {
-        apply_runs(&mut self.0.lock().replacement.as_mut().expect(NOT_OPEN).1, runs);
+        let mut rows = self.freeze_rows().0;
+        apply_runs(&mut rows, runs);
+        self.0.lock().replacement.as_mut().expect(NOT_OPEN).1 = rows;
     }
 }

@@ -136,7 +136,7 @@ fn bulk_rows_are_compressed_and_readable_after_a_restart_and_in_a_checkpoint() {
 }
 
 #[test]
-fn a_replacement_resumes_by_id_and_takes_effect_only_at_its_commit() {
+fn a_replacement_starts_as_a_copy_and_resumes_by_id_and_takes_effect_only_at_its_commit() {
     let fixture = Fixture::new();
     let (first_id, second_id) = (Digest([1; 32]), Digest([2; 32]));
     fixture.open().store.open_replacement(&first_id).ingest(vec![create_run(&[STAGED], 1, 0..10, 1)]);
@@ -147,12 +147,12 @@ fn a_replacement_resumes_by_id_and_takes_effect_only_at_its_commit() {
     assert_eq!(count_rows(&*store, STAGED), 0);
 
     store.commit_replacement();
-    assert_eq!((count_rows(&*store, STAGED), count_rows(&*store, Partition(0))), (3, 0));
-    assert_eq!(count_rows(&*store.open_replacement(&first_id), STAGED), 0);
+    assert_eq!((count_rows(&*store, STAGED), count_rows(&*store, Partition(0))), (3, GENESIS_ROW_COUNT));
+    assert_eq!(count_rows(&*store.open_replacement(&first_id), STAGED), 3);
     store.discard_replacement();
     drop(store);
     let store = fixture.open().store;
-    assert_eq!((count_rows(&*store, STAGED), count_rows(&*store, Partition(0))), (3, 0));
+    assert_eq!((count_rows(&*store, STAGED), count_rows(&*store, Partition(0))), (3, GENESIS_ROW_COUNT));
     assert_eq!(
         count_rows(&*store.open_checkpoint(CheckpointId(0)).unwrap(), Partition(0)),
         GENESIS_ROW_COUNT

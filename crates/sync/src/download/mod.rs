@@ -1,191 +1,147 @@
-//! Downloads from many sources at once, within one memory budget, and ingests what has arrived.
+//! Downloads from many sources at once, within one memory budget and in the order of the subjects.
 //!
-//! One ingestion job runs at a time and takes the chunks of all downloads, so they share its syncs.
+//! One job runs at a time and takes the work of all downloads, so they share its syncs.
 
+mod chunks;
+mod manifest;
+mod requests;
 mod transfer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::{ManifestId, Micros, ValidatorId, ValidatorIndex};
+use mojave_types::{Micros, ValidatorId};
 
-use self::transfer::{Transfer, Verdict};
-pub use self::transfer::{Work, WorkKind};
-use crate::checkpoint::{Checkpoint, StagedBucket};
-use crate::config::{RateLimiter, compute_deadline, compute_transfer_time};
+use self::requests::RequestTable;
+pub use self::transfer::Download;
+use self::transfer::Transfer;
+use crate::config::{Config, compute_deadline};
+use crate::ingestion::{Work, WorkResult};
+use crate::message::{ChunkInfo, Subject};
 use crate::output::Outbox;
-use crate::server::MAX_QUEUED_REQUEST_COUNT;
-use crate::{Manifest, Message, Part, RowStore, Subject, Tuning, writes};
-
-/// The chunks' worth of bytes that may be requested, received or being ingested.
-const MAX_BUFFERED_CHUNK_COUNT: usize = 16;
-/// The chunks' worth of bytes that may be requested from one source.
-const MAX_SOURCE_CHUNK_COUNT: usize = 2;
-/// A reply that arrives at a lower rate times out.
-const MIN_SOURCE_BYTES_PER_S: u64 = 4_000_000;
-const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 10;
-/// A silent or corrupt source is avoided for up to two to this power request timeouts.
-const MAX_AVOIDANCE_DOUBLING_COUNT: u32 = 4;
-
-pub struct IngestionResult {
-    /// Each work, with the missing chunks if it was a probe.
-    works: Vec<(Work, Vec<u32>)>,
-    /// The buckets that are now complete, and the checkpoint that holds them.
-    pub copies: Option<(Vec<StagedBucket>, Arc<Checkpoint>)>,
-}
-
-impl IngestionResult {
-    /// Performs `works`. It blocks.
-    pub fn ingest(store: &dyn RowStore, mut works: Vec<Work>) -> Self {
-        writes::ingest_chunks(store, &mut works);
-        let probe = |work: Work| {
-            let missing_indexes = if work.kind == WorkKind::Probe {
-                writes::list_missing_chunks(store, &work)
-            } else {
-                Vec::new()
-            };
-            (work, missing_indexes)
-        };
-        Self { works: works.into_iter().map(probe).collect(), copies: None }
-    }
-}
-
-struct Request {
-    size_bytes: usize,
-    deadline: Micros,
-}
-
-#[derive(Default)]
-struct Peer {
-    requests: BTreeMap<(Subject, Part), Request>,
-    /// The timeouts since its last valid reply.
-    miss_count: u32,
-    avoided_until: Micros,
-}
-
-impl Peer {
-    fn count_requested_bytes(&self) -> usize {
-        self.requests.values().map(|request| request.size_bytes).sum()
-    }
-}
+use crate::pacer::{Direction, Pacer};
 
 pub struct Downloader {
-    tuning: Tuning,
+    config: Arc<Config>,
     transfers: BTreeMap<Subject, Transfer>,
-    peers: BTreeMap<ValidatorId, Peer>,
-    limiter: RateLimiter,
+    requests: RequestTable,
     next_serial: u64,
-    /// The size of the chunks in the ingestion job, if one is running.
+    /// The size of the chunks in the job, if one is running.
     ingesting_bytes: Option<usize>,
-    deadline: Option<Micros>,
+    /// The size of all chunks of buckets that were received or found in the store.
+    pub staged_bytes: u64,
 }
 
 impl Downloader {
-    pub fn new(tuning: Tuning) -> Self {
+    pub fn new(config: Arc<Config>) -> Self {
+        let requests = RequestTable::new(config.tuning.clone());
         Self {
-            tuning,
+            config,
             transfers: BTreeMap::new(),
-            peers: BTreeMap::new(),
-            limiter: RateLimiter::default(),
+            requests,
             next_serial: 0,
             ingesting_bytes: None,
-            deadline: None,
+            staged_bytes: 0,
         }
     }
 
-    /// Starts a download unless it is running. It asks the source with `first_index` first.
-    pub fn start(
-        &mut self,
-        subject: Subject,
-        manifest_id: ManifestId,
-        manifest: Option<Arc<Manifest>>,
-        first_index: ValidatorIndex,
-        now: Micros,
-    ) {
+    pub fn start(&mut self, download: Download, now: Micros) {
         self.next_serial += 1;
+        let backups_start_at = now.saturating_add(self.config.get_backup_export_delay());
         self.transfers
-            .entry(subject)
-            .or_insert_with(|| Transfer::new(self.next_serial, manifest_id, manifest, first_index, now));
+            .insert(download.subject, Transfer::new(download, self.next_serial, backups_start_at, now));
     }
 
-    pub fn add_sources(
+    /// Adds sources that are asked if the first ones fail or the subject is large, and at once if `is_urgent`.
+    pub fn add_backup_sources(
         &mut self,
         subject: Subject,
-        sources: impl Iterator<Item = ValidatorId>,
+        ids: impl Iterator<Item = ValidatorId>,
         is_urgent: bool,
     ) {
-        let Some(transfer) = self.transfers.get_mut(&subject) else { return };
-        transfer.is_urgent |= is_urgent;
-        for source in sources {
-            transfer.sources.entry(source).or_default();
-            self.peers.entry(source).or_default();
-        }
+        self.transfers.entry(subject).and_modify(|transfer| transfer.add_backup_sources(ids, is_urgent));
     }
 
     pub fn cancel(&mut self, is_cancelled: impl Fn(Subject) -> bool) {
         self.transfers.retain(|subject, _| !is_cancelled(*subject));
-        for peer in self.peers.values_mut() {
-            peer.requests.retain(|(subject, _), _| !is_cancelled(*subject));
+        self.requests.cancel_requests(|_, subject| is_cancelled(subject));
+        if self.transfers.is_empty() {
+            self.requests = RequestTable::new(self.config.tuning.clone());
         }
     }
 
-    /// Returns since when an urgent download has been waiting for its sources, and not for the disk.
+    /// Returns when an incomplete urgent download last made progress.
     pub fn get_stall_start(&self) -> Option<Micros> {
-        let waiting = self
-            .transfers
+        let waiting =
+            self.transfers.values().filter(|transfer| transfer.is_urgent && !transfer.is_received());
+        waiting.map(|transfer| transfer.progressed_at).max()
+    }
+
+    /// Returns whether a source has refused an urgent download since its last progress.
+    pub fn has_refusal(&self) -> bool {
+        self.transfers
             .values()
-            .filter(|transfer| transfer.is_urgent && transfer.is_waiting_for_sources());
-        waiting.map(|transfer| transfer.progressed_at).max().filter(|_| self.ingesting_bytes.is_none())
+            .any(|transfer| transfer.is_urgent && transfer.refused_at >= transfer.progressed_at)
     }
 
     fn count_held_bytes(&self) -> usize {
-        self.transfers.values().map(Transfer::count_received_bytes).sum::<usize>()
+        self.transfers.values().map(|transfer| transfer.chunks.count_received_bytes()).sum::<usize>()
             + self.ingesting_bytes.unwrap_or(0)
     }
 
-    fn get_budget_bytes(&self) -> usize {
-        self.tuning.chunk_bytes.max(1).saturating_mul(MAX_BUFFERED_CHUNK_COUNT)
-    }
-
-    /// Handles a reply. `bytes` is `None` if the part is unavailable.
-    pub fn handle_reply(
+    pub fn handle_page(
         &mut self,
         from: ValidatorId,
         subject: Subject,
-        part: Part,
-        bytes: Option<Vec<u8>>,
+        first_index: u32,
+        page: Vec<ChunkInfo>,
         now: Micros,
     ) {
-        let has_room = self.count_held_bytes() < self.get_budget_bytes();
-        let (Some(transfer), Some(peer)) = (self.transfers.get_mut(&subject), self.peers.get_mut(&from))
-        else {
-            return;
-        };
-        let was_requested = peer.requests.remove(&(subject, part)).is_some();
-        if was_requested {
-            transfer.retry_part(part);
+        if let Some(transfer) = self.transfers.get_mut(&subject) {
+            transfer.add_page(from, first_index, page, self.config.network.committee_size.weak_quorum(), now);
         }
-        if transfer.sources.get(&from).is_none_or(|ready_at| *ready_at == Micros::MAX)
-            || !(was_requested || has_room)
-        {
-            return;
+    }
+
+    /// A chunk counts however late it is, so no timeout can prevent progress.
+    pub fn handle_chunk(
+        &mut self,
+        from: ValidatorId,
+        subject: Subject,
+        index: u32,
+        bytes: Vec<u8>,
+        now: Micros,
+    ) {
+        let was_requested = self.requests.record_reply(from, (subject, index), now);
+        let has_room = was_requested || self.count_held_bytes() < self.config.tuning.max_buffered_bytes;
+        let Some(transfer) = self.transfers.get_mut(&subject).filter(|_| has_room) else { return };
+        let previous_bytes = transfer.chunks.count_received_bytes();
+        if !transfer.accept_chunk(from, index, bytes, now) {
+            tracing::warn!(source = %from, ?subject, index, "a downloaded chunk does not match its digest");
+            let cancelled = self.requests.cancel_requests(|source, other| (source, other) == (from, subject));
+            for index in cancelled.into_iter().map(|(_, index)| index).chain([index]) {
+                transfer.chunks.retry_chunk(index);
+            }
+        } else if subject.get_move_id().is_some() {
+            self.staged_bytes += (transfer.chunks.count_received_bytes() - previous_bytes) as u64;
         }
-        let Some(bytes) = bytes else {
-            return transfer
-                .delay_source(from, compute_deadline(now, self.tuning.retry_delay, 0).min(Micros::MAX - 1));
-        };
-        match transfer.accept_part(part, bytes, now) {
-            Verdict::Accepted => {
-                (peer.miss_count, peer.avoided_until) = (0, 0);
-                transfer.sources.insert(from, 0);
+    }
+
+    pub fn handle_unavailable(
+        &mut self,
+        from: ValidatorId,
+        subject: Subject,
+        index: Option<u32>,
+        now: Micros,
+    ) {
+        let Some(transfer) = self.transfers.get_mut(&subject) else { return };
+        let retry_at = compute_deadline(now, self.config.tuning.retry_delay, 0);
+        transfer.refused_at = now;
+        match index {
+            None => transfer.handle_unavailable_manifest(from, retry_at),
+            Some(index) if self.requests.remove_request(from, (subject, index)) => {
+                transfer.record_failure(from, index, retry_at, now)
             }
-            Verdict::Unneeded => {}
-            Verdict::Corrupt => {
-                tracing::warn!(source = %from, ?subject, ?part, "a downloaded part does not match its digest");
-                transfer.delay_source(from, Micros::MAX);
-                peer.avoided_until =
-                    compute_deadline(now, self.tuning.request_timeout, MAX_AVOIDANCE_DOUBLING_COUNT);
-            }
+            Some(_) => {}
         }
     }
 
@@ -194,153 +150,92 @@ impl Downloader {
         let mut small = self.transfers.values().filter(|transfer| transfer.is_deferrable());
         let received = small.clone().filter(|transfer| transfer.is_received());
         let first_received_at = received.map(|transfer| transfer.progressed_at).min()?;
-        let can_grow = small.any(Transfer::is_waiting_for_sources)
-            && self.count_held_bytes() < self.get_budget_bytes() / 4;
-        can_grow.then(|| first_received_at.saturating_add(self.tuning.max_batch_delay))
+        let can_grow = small.any(|transfer| !transfer.is_received())
+            && self.count_held_bytes() < self.config.tuning.max_buffered_bytes / 4;
+        can_grow.then(|| first_received_at.saturating_add(self.config.tuning.max_batch_delay))
     }
 
-    /// Returns the work for the next ingestion job, or `None` if one is running or there is nothing to do.
-    pub fn take_works(&mut self, now: Micros) -> Option<Vec<Work>> {
+    /// Returns the work for the next job, or `None` if one is running or there is nothing to do.
+    pub fn take_works(&mut self, now: Micros, outbox: &mut Outbox) -> Option<Vec<Work>> {
         if self.ingesting_bytes.is_some() {
             return None;
         }
-        let is_batch_open = self.get_batch_deadline().is_some_and(|deadline| now < deadline);
-        let works: Vec<Work> = self
-            .transfers
-            .iter_mut()
-            .filter(|(_, transfer)| !(is_batch_open && transfer.is_deferrable() && transfer.is_received()))
-            .filter_map(|(subject, transfer)| transfer.take_work(*subject))
+        let is_batch_open =
+            self.get_batch_deadline().is_some_and(|deadline| !outbox.poll_timer(deadline, now));
+        let buffer_bytes = self.config.tuning.max_buffered_bytes;
+        let is_buffer_full = self.count_held_bytes() >= buffer_bytes / 2;
+        let works: Vec<Work> = (self.transfers.values_mut())
+            .filter(|transfer| !(is_batch_open && transfer.is_deferrable() && transfer.is_received()))
+            .filter_map(|transfer| transfer.take_work(buffer_bytes / 4, is_buffer_full))
             .collect();
-        self.ingesting_bytes =
-            (!works.is_empty()).then(|| works.iter().flat_map(|work| &work.chunks).map(Vec::len).sum());
+        let chunks = works.iter().flat_map(|work| &work.runs).flat_map(|run| &run.chunks);
+        self.ingesting_bytes = (!works.is_empty()).then(|| chunks.map(Vec::len).sum());
         self.ingesting_bytes.map(|_| works)
     }
 
     /// Returns the downloads that the job has completed.
-    pub fn finish_works(&mut self, result: IngestionResult, now: Micros) -> Vec<(Subject, Arc<Manifest>)> {
+    pub fn finish_works(&mut self, results: Vec<WorkResult>, now: Micros) -> Vec<Subject> {
         self.ingesting_bytes = None;
         let mut completed = Vec::new();
-        for (work, missing_indexes) in result.works {
-            let Some(transfer) =
-                self.transfers.get_mut(&work.subject).filter(|transfer| transfer.serial == work.serial)
-            else {
-                continue;
-            };
-            transfer.progressed_at = now;
-            match work.kind {
-                WorkKind::Probe => transfer.apply_probe(missing_indexes),
-                WorkKind::Ingest => {}
-                WorkKind::IngestLast => completed.push((work.subject, work.manifest)),
+        for WorkResult { subject, serial, are_held, is_complete } in results {
+            if let Some(transfer) =
+                self.transfers.get_mut(&subject).filter(|transfer| transfer.serial == serial)
+            {
+                let held_count =
+                    are_held.iter().filter(|is_held| **is_held && subject.get_move_id().is_some()).count();
+                self.staged_bytes += (held_count * self.config.tuning.chunk_bytes) as u64;
+                transfer.progressed_at = now;
+                transfer.chunks.apply_comparison(are_held);
+                completed.extend(is_complete.then_some(subject));
             }
         }
-        self.cancel(|subject| completed.iter().any(|(completed_subject, _)| *completed_subject == subject));
+        self.cancel(|subject| completed.contains(&subject));
         completed
     }
 
-    pub fn poll(&mut self, now: Micros, outbox: &mut Outbox) {
-        self.expire_requests(now);
-        self.send_requests(now, outbox);
-        self.deadline = self.compute_next_deadline(now);
-    }
-
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.deadline
-    }
-
-    /// A source with one overdue request loses all of them, because it answers in order.
-    fn expire_requests(&mut self, now: Micros) {
-        for (source, peer) in self
-            .peers
-            .iter_mut()
-            .filter(|(_, peer)| peer.requests.values().any(|request| request.deadline <= now))
-        {
-            for (subject, part) in std::mem::take(&mut peer.requests).into_keys() {
-                self.transfers.entry(subject).and_modify(|transfer| {
-                    transfer.retry_part(part);
-                    transfer.delay_source(*source, now);
-                });
+    pub fn poll(&mut self, pacer: &mut Pacer, now: Micros, outbox: &mut Outbox) {
+        if self.transfers.is_empty() {
+            return;
+        }
+        for transfer in self.transfers.values_mut() {
+            transfer.request_manifest(self.config.tuning.request_timeout, now, outbox);
+        }
+        loop {
+            self.request_chunks(pacer, now, outbox);
+            let expired = self.requests.take_expired(now, outbox);
+            if expired.is_empty() {
+                return;
             }
-            peer.avoided_until = compute_deadline(
-                now,
-                self.tuning.request_timeout,
-                peer.miss_count.min(MAX_AVOIDANCE_DOUBLING_COUNT),
-            );
-            peer.miss_count = (peer.miss_count + 1).min(MAX_TIMEOUT_DOUBLING_COUNT);
+            for (source, (subject, index)) in expired {
+                self.transfers
+                    .entry(subject)
+                    .and_modify(|transfer| transfer.record_failure(source, index, now, now));
+            }
         }
     }
 
-    /// Sends one request per download and pass, so that a large download does not delay small ones.
-    fn send_requests(&mut self, now: Micros, outbox: &mut Outbox) {
-        let mut used_bytes =
-            self.count_held_bytes() + self.peers.values().map(Peer::count_requested_bytes).sum::<usize>();
-        let waiting = self.transfers.iter().filter(|(_, transfer)| !transfer.unrequested.is_empty());
-        // Urgent ones go first, or a download that no source can serve could keep the budget from them for ever.
-        let mut subjects: Vec<((bool, usize), Subject)> = waiting
-            .map(|(subject, transfer)| ((!transfer.is_urgent, transfer.unrequested.len()), *subject))
-            .collect();
-        subjects.sort();
-        while !subjects.is_empty() {
-            subjects.retain(|(_, subject)| {
-                let size_bytes = (used_bytes < self.get_budget_bytes())
-                    .then(|| self.send_request(*subject, now, outbox))
-                    .flatten();
-                used_bytes += size_bytes.unwrap_or(0);
-                size_bytes.is_some()
-            });
+    /// Serves the urgent downloads and then the others in order. Each may request less than half of the buffer, so one
+    /// with slow sources does not stop the rest.
+    fn request_chunks(&mut self, pacer: &mut Pacer, now: Micros, outbox: &mut Outbox) {
+        let buffer_bytes = self.config.tuning.max_buffered_bytes;
+        let requested_sizes = self.requests.count_requested_bytes();
+        let mut used_bytes = self.count_held_bytes() + requested_sizes.values().sum::<usize>();
+        for is_urgent in [true, false] {
+            for (subject, transfer) in
+                self.transfers.iter_mut().filter(|(_, transfer)| transfer.is_urgent == is_urgent)
+            {
+                let mut requested_bytes = requested_sizes.get(subject).copied().unwrap_or(0);
+                while !transfer.chunks.unrequested.is_empty()
+                    && used_bytes < buffer_bytes
+                    && requested_bytes <= buffer_bytes * 3 / 8
+                    && pacer.poll_credit(Direction::Download, now, outbox)
+                    && let Some(size_bytes) = transfer.request_chunk(&mut self.requests, now, outbox)
+                {
+                    pacer.spend_bytes(Direction::Download, size_bytes, now, outbox);
+                    used_bytes += size_bytes;
+                    requested_bytes += size_bytes;
+                }
+            }
         }
-    }
-
-    /// Requests the next part of `subject` from the least busy source, and returns its size. Sources that failed this
-    /// download come last, the least recent failure first, so that every source is asked whatever the timers are.
-    fn send_request(&mut self, subject: Subject, now: Micros, outbox: &mut Outbox) -> Option<usize> {
-        let transfer = self.transfers.get_mut(&subject)?;
-        if transfer.unrequested.is_empty() || (!transfer.is_urgent && self.limiter.get_ready_time() > now) {
-            return None;
-        }
-        let max_source_bytes = self.tuning.chunk_bytes.max(1).saturating_mul(MAX_SOURCE_CHUNK_COUNT);
-        let rank_source = |(source, ready_at): (&ValidatorId, &Micros)| {
-            let peer = &self.peers[source];
-            // A source that has missed a request must answer one before it gets more.
-            let max_request_count = if peer.miss_count > 0 { 1 } else { MAX_QUEUED_REQUEST_COUNT };
-            let requested_bytes = peer.count_requested_bytes();
-            let is_usable = peer.avoided_until.max(*ready_at) <= now
-                && peer.requests.len() < max_request_count
-                && requested_bytes < max_source_bytes;
-            // Small buckets all come from their first source, so a plan opens few connections.
-            let chunk_count = requested_bytes / self.tuning.chunk_bytes.max(1);
-            let distance = source.index.0.wrapping_sub(transfer.first_index.0);
-            is_usable.then_some((*ready_at, peer.miss_count, chunk_count, distance, requested_bytes, *source))
-        };
-        let (_, miss_count, _, _, requested_bytes, source) =
-            transfer.sources.iter().filter_map(rank_source).min()?;
-        let part = transfer.unrequested.pop_first()?;
-        let size_bytes = transfer.get_size_bytes(part);
-        if !transfer.is_urgent {
-            self.limiter.spend_bytes(size_bytes, self.tuning.max_staging_bytes_per_s, now);
-        }
-        let deadline = compute_deadline(now, self.tuning.request_timeout, miss_count)
-            .saturating_add(compute_transfer_time(requested_bytes + size_bytes, MIN_SOURCE_BYTES_PER_S));
-        self.peers.get_mut(&source)?.requests.insert((subject, part), Request { size_bytes, deadline });
-        outbox.send(source, Message::Request { subject, part });
-        Some(size_bytes)
-    }
-
-    fn compute_next_deadline(&self, now: Micros) -> Option<Micros> {
-        let timeouts =
-            self.peers.values().flat_map(|peer| peer.requests.values().map(|request| request.deadline));
-        let ready_times =
-            self.transfers.values().filter(|transfer| !transfer.unrequested.is_empty()).flat_map(
-                |transfer| {
-                    let allowed_at = if transfer.is_urgent { 0 } else { self.limiter.get_ready_time() };
-                    transfer.sources.iter().map(move |(source, ready_at)| {
-                        self.peers[source].avoided_until.max(*ready_at).max(allowed_at)
-                    })
-                },
-            );
-        timeouts
-            .chain(ready_times)
-            .chain(self.get_batch_deadline())
-            .filter(|time| *time > now && *time != Micros::MAX)
-            .min()
     }
 }

@@ -1,170 +1,261 @@
-//! The progress of one download: which parts are missing, requested, received and ingested.
+//! One download: its sources, its manifest so far, and its chunks.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use mojave_crypto::hash_bulk;
-use mojave_types::{ManifestId, Micros, ValidatorId, ValidatorIndex, decode};
+use mojave_types::{Micros, ValidatorId};
 
-use crate::chunk::MAX_SMALL_BUCKET_BYTES;
-use crate::{Manifest, Part, Subject};
+use super::chunks::ChunkTable;
+use super::manifest::ManifestAssembler;
+use super::requests::RequestTable;
+use crate::chunk::{KeyRange, Selection};
+use crate::ingestion::Work;
+use crate::message::{ChunkInfo, Message, Subject};
+use crate::output::Outbox;
+use crate::sections::{SectionSet, get_section};
 
-/// The assumed size of a manifest, whose real size is unknown until it arrives.
-const MANIFEST_ESTIMATE_BYTES: usize = 16 << 10;
+/// A bucket up to this size comes from its exporters, and shares its ingestion, its table and its checkpoint with others.
+const MAX_SMALL_BUCKET_BYTES: u64 = 4 << 20;
+/// The first sources keep the backups from scanning as long as the manifest grows at this rate, which is 20 MB/s.
+const MIN_SCANNED_BYTES_PER_MICROSECOND: u64 = 20;
 
-/// What a job must do to the store for one download.
-pub struct Work {
+/// The parameters of a new download.
+pub struct Download {
     pub subject: Subject,
-    /// Distinguishes this download from an earlier one of the same subject.
-    pub serial: u64,
-    pub manifest: Arc<Manifest>,
-    pub chunks: Vec<Vec<u8>>,
-    pub kind: WorkKind,
+    /// The subject's rows in the local store.
+    pub selection: Selection,
+    /// The complete manifest if it is known, and otherwise empty.
+    pub manifest: Vec<ChunkInfo>,
+    /// Whether chunks must be compared with the store before they are requested.
+    pub may_hold_rows: bool,
+    pub first_sources: Vec<ValidatorId>,
+    pub is_urgent: bool,
 }
 
-impl Work {
-    /// Returns whether it has the only chunk of a small bucket.
-    pub fn has_small_bucket(&self) -> bool {
-        let is_single_chunk_bucket = self.manifest.scope.is_none() && self.manifest.chunks.len() == 1;
-        is_single_chunk_bucket
-            && self.chunks.first().is_some_and(|bytes| bytes.len() as u64 <= MAX_SMALL_BUCKET_BYTES)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WorkKind {
-    /// Finds the chunks that the store does not have from before a restart.
-    Probe,
-    Ingest,
-    /// The download is complete once these chunks are ingested.
-    IngestLast,
-}
-
-pub enum Verdict {
-    Accepted,
-    Unneeded,
-    Corrupt,
+#[derive(Default)]
+struct Source {
+    is_backup: bool,
+    is_corrupt: bool,
+    failed_at: Micros,
+    retry_at: Micros,
 }
 
 pub struct Transfer {
+    subject: Subject,
     pub serial: u64,
-    manifest_id: ManifestId,
-    manifest: Option<Arc<Manifest>>,
-    is_probed: bool,
-    /// Each source, and the time from which it may be asked: zero unless its last request failed, and the
-    /// maximum for a corrupt source.
-    pub sources: BTreeMap<ValidatorId, Micros>,
-    /// The index of the source that is asked first.
-    pub first_index: ValidatorIndex,
-    /// Whether execution waits for it, which lifts the rate limit.
+    selection: Selection,
+    may_hold_rows: bool,
+    sources: BTreeMap<ValidatorId, Source>,
+    /// When the backup sources are asked too.
+    backups_start_at: Micros,
+    manifest: ManifestAssembler,
+    /// The size of the chunks in the manifest so far.
+    size_bytes: u64,
+    pub chunks: ChunkTable,
+    /// Whether execution waits for it.
     pub is_urgent: bool,
-    missing: BTreeSet<Part>,
-    /// The missing parts that no source is working on.
-    pub unrequested: BTreeSet<Part>,
-    received: BTreeMap<u32, Vec<u8>>,
     pub progressed_at: Micros,
+    /// When a source last replied that it cannot serve the subject.
+    pub refused_at: Micros,
 }
 
 impl Transfer {
-    pub fn new(
-        serial: u64,
-        manifest_id: ManifestId,
-        manifest: Option<Arc<Manifest>>,
-        first_index: ValidatorIndex,
-        now: Micros,
-    ) -> Self {
-        let missing: BTreeSet<Part> = manifest.is_none().then_some(Part::Manifest).into_iter().collect();
-        Self {
+    pub fn new(download: Download, serial: u64, backups_start_at: Micros, now: Micros) -> Self {
+        let Download { subject, selection, manifest, may_hold_rows, first_sources, is_urgent } = download;
+        let mut transfer = Self {
+            subject,
             serial,
-            manifest_id,
-            manifest,
-            is_probed: false,
-            sources: BTreeMap::new(),
-            first_index,
-            is_urgent: false,
-            unrequested: missing.clone(),
-            missing,
-            received: BTreeMap::new(),
+            selection,
+            may_hold_rows,
+            sources: first_sources.into_iter().map(|id| (id, Source::default())).collect(),
+            backups_start_at,
+            manifest: ManifestAssembler::new(manifest),
+            size_bytes: 0,
+            chunks: ChunkTable::default(),
+            is_urgent,
             progressed_at: now,
+            refused_at: 0,
+        };
+        transfer.adopt_entries(0, now);
+        transfer
+    }
+
+    pub fn add_backup_sources(&mut self, ids: impl Iterator<Item = ValidatorId>, is_urgent: bool) {
+        for id in ids {
+            self.sources.entry(id).or_insert(Source { is_backup: true, ..Source::default() });
+        }
+        if is_urgent {
+            (self.is_urgent, self.backups_start_at) = (true, 0);
         }
     }
 
-    pub fn get_size_bytes(&self, part: Part) -> usize {
-        match (part, &self.manifest) {
-            (Part::Chunk(index), Some(manifest)) => manifest.chunks[index as usize].size_bytes as usize,
-            _ => MANIFEST_ESTIMATE_BYTES,
-        }
+    pub fn is_received(&self) -> bool {
+        self.chunks.has_all(&self.manifest.chunks)
     }
 
-    pub fn count_received_bytes(&self) -> usize {
-        self.received.values().map(Vec::len).sum()
-    }
-
-    pub fn is_waiting_for_sources(&self) -> bool {
-        !self.missing.is_empty()
+    fn is_small_bucket(&self) -> bool {
+        self.subject.get_move_id().is_some() && self.size_bytes <= MAX_SMALL_BUCKET_BYTES
     }
 
     /// Returns whether it is a small bucket that execution does not wait for.
     pub fn is_deferrable(&self) -> bool {
-        !self.is_urgent && self.manifest_id.size_bytes <= MAX_SMALL_BUCKET_BYTES
+        !self.is_urgent && self.is_small_bucket()
     }
 
-    /// Returns whether every part has arrived, and some are not ingested.
-    pub fn is_received(&self) -> bool {
-        self.missing.is_empty() && !self.received.is_empty()
-    }
-
-    pub fn retry_part(&mut self, part: Part) {
-        if self.missing.contains(&part) {
-            self.unrequested.insert(part);
+    pub fn request_manifest(&mut self, timeout: Micros, now: Micros, outbox: &mut Outbox) {
+        if self.manifest.is_complete() {
+            return;
         }
-    }
-
-    pub fn delay_source(&mut self, source: ValidatorId, until: Micros) {
-        self.sources.entry(source).and_modify(|ready_at| *ready_at = until.max(*ready_at));
-    }
-
-    /// Verifies a part and keeps it. A reply counts however late it is, so no timeout can prevent progress.
-    pub fn accept_part(&mut self, part: Part, bytes: Vec<u8>, now: Micros) -> Verdict {
-        if !self.missing.contains(&part) {
-            return Verdict::Unneeded;
-        }
-        match (part, &self.manifest) {
-            (Part::Chunk(index), Some(manifest))
-                if manifest.chunks[index as usize].digest == hash_bulk(&bytes) =>
-            {
-                self.received.insert(index, bytes);
+        let uses_backups = outbox.poll_timer(self.backups_start_at, now);
+        for (id, source) in &self.sources {
+            if !source.is_corrupt && (uses_backups || !source.is_backup) {
+                self.manifest.poll_source(
+                    *id,
+                    (self.subject, &self.selection.sections),
+                    timeout,
+                    now,
+                    outbox,
+                );
             }
-            (Part::Manifest, _)
-                if self.manifest_id.digest == hash_bulk(&bytes)
-                    && let Ok(manifest) = decode(&bytes) =>
-            {
-                self.manifest = Some(manifest);
-            }
-            _ => return Verdict::Corrupt,
         }
-        self.missing.remove(&part);
-        self.unrequested.remove(&part);
-        self.progressed_at = now;
-        Verdict::Accepted
     }
 
-    /// Must not be called again before the job of the returned work has completed.
-    pub fn take_work(&mut self, subject: Subject) -> Option<Work> {
-        let manifest = self.manifest.clone()?;
-        let kind = match (self.is_probed, self.missing.is_empty()) {
-            (false, _) => WorkKind::Probe,
-            (true, true) => WorkKind::IngestLast,
-            (true, false) if self.received.is_empty() => return None,
-            (true, false) => WorkKind::Ingest,
+    pub fn add_page(
+        &mut self,
+        from: ValidatorId,
+        first_index: u32,
+        page: Vec<ChunkInfo>,
+        weak_quorum: usize,
+        now: Micros,
+    ) {
+        let known_count = self.manifest.chunks.len();
+        self.manifest.add_page(from, first_index as usize, page, weak_quorum);
+        self.adopt_entries(known_count, now);
+        if self.manifest.has_conflict() {
+            self.backups_start_at = 0;
+        }
+    }
+
+    fn adopt_entries(&mut self, first_index: usize, now: Micros) {
+        for size_bytes in self.manifest.chunks[first_index..].iter().map(|chunk| u64::from(chunk.size_bytes))
+        {
+            self.size_bytes += size_bytes;
+            self.backups_start_at =
+                self.backups_start_at.saturating_add(size_bytes / MIN_SCANNED_BYTES_PER_MICROSECOND);
+            self.progressed_at = now;
+        }
+        if !self.may_hold_rows {
+            self.chunks.compare_with_empty_store(&self.manifest.chunks);
+        }
+    }
+
+    pub fn handle_unavailable_manifest(&mut self, from: ValidatorId, retry_at: Micros) {
+        if self.sources.contains_key(&from) {
+            self.manifest.handle_unavailable(from, retry_at);
+            self.backups_start_at = 0;
+        }
+    }
+
+    /// Notes that `from` has not delivered the chunk at `index`.
+    pub fn record_failure(&mut self, from: ValidatorId, index: u32, retry_at: Micros, now: Micros) {
+        self.chunks.retry_chunk(index);
+        self.sources.entry(from).and_modify(|source| (source.failed_at, source.retry_at) = (now, retry_at));
+    }
+
+    /// Verifies a chunk and keeps it if it is missing. Returns false if it is corrupt, and then ignores its source.
+    pub fn accept_chunk(&mut self, from: ValidatorId, index: u32, bytes: Vec<u8>, now: Micros) -> bool {
+        if let Some(source) = self.sources.get_mut(&from).filter(|source| !source.is_corrupt)
+            && self.chunks.is_missing(index)
+        {
+            let expected = &self.manifest.chunks[index as usize];
+            if bytes.len() != expected.size_bytes as usize || hash_bulk(&bytes) != expected.digest {
+                source.is_corrupt = true;
+                return false;
+            }
+            self.chunks.insert_verified(index, bytes);
+            self.progressed_at = now;
+        }
+        true
+    }
+
+    /// Returns the source for the chunk at `index`. All destinations prefer the same one, which then reads the chunk
+    /// once. Sources that failed since the last progress come last, the earliest failure first, so that every source
+    /// is asked whatever the timers are.
+    fn choose_source(
+        &self,
+        index: u32,
+        requests: &RequestTable,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Option<ValidatorId> {
+        let uses_backups = !self.is_small_bucket() || outbox.poll_timer(self.backups_start_at, now);
+        let usable = self.sources.iter().filter(|(id, source)| {
+            !source.is_corrupt
+                && (uses_backups || !source.is_backup)
+                && outbox.poll_timer(source.retry_at, now)
+                && requests.poll_window(**id, now, outbox)
+        });
+        let chunk_number =
+            u64::from(self.subject.get_move_id().map_or(0, |id| id.0)) << 32 | u64::from(index);
+        let rank_source = |(id, source): &(&ValidatorId, &Source)| {
+            let recent_failure = Some(source.failed_at).filter(|time| *time >= self.progressed_at);
+            (recent_failure, compute_rendezvous_weight(chunk_number, id.index.0))
         };
-        let chunks = std::mem::take(&mut self.received).into_values().collect();
-        Some(Work { subject, serial: self.serial, manifest, chunks, kind })
+        usable.min_by_key(rank_source).map(|(id, _)| *id)
     }
 
-    pub fn apply_probe(&mut self, missing_indexes: Vec<u32>) {
-        self.is_probed = true;
-        self.missing = missing_indexes.into_iter().map(Part::Chunk).collect();
-        self.unrequested = self.missing.clone();
+    /// Requests the first unrequested chunk if a source has room, and returns its size.
+    pub fn request_chunk(
+        &mut self,
+        requests: &mut RequestTable,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Option<usize> {
+        let (subject, index) = (self.subject, *self.chunks.unrequested.first()?);
+        let source = self.choose_source(index, requests, now, outbox)?;
+        self.chunks.unrequested.pop_first();
+        let KeyRange { start, end } = KeyRange::for_chunk(&self.manifest.chunks, index as usize);
+        let sections = match subject {
+            Subject::Snapshot(_) => {
+                let end_section = end.map_or(u64::MAX, |key| get_section(&key) + 1);
+                self.selection.sections.clip(get_section(&start)..end_section)
+            }
+            Subject::Move(_) => SectionSet::default(),
+        };
+        let size_bytes = self.manifest.chunks[index as usize].size_bytes as usize;
+        requests.insert_request(source, (subject, index), size_bytes, now);
+        outbox.send(source, Message::GetChunk { subject, index, start_key: start, sections });
+        Some(size_bytes)
     }
+
+    /// Returns what the next job must do. Received chunks wait until `min_run_bytes` of them make one table, unless
+    /// `is_buffer_full`. It must not be called again before that job has completed.
+    pub fn take_work(&mut self, min_run_bytes: usize, is_buffer_full: bool) -> Option<Work> {
+        let (manifest, is_received) = (&self.manifest.chunks, self.is_received());
+        let has_small_bucket = is_received
+            && self.is_small_bucket()
+            && self.chunks.count_received_bytes() as u64 == self.size_bytes;
+        let mut runs = Vec::new();
+        if is_received || is_buffer_full || self.chunks.count_ordered_bytes() >= min_run_bytes {
+            let allows_gaps = self.chunks.count_ordered_bytes() < min_run_bytes;
+            runs = self.chunks.take_runs(manifest, &self.selection, allows_gaps);
+        }
+        let uncompared = self.chunks.list_uncompared(manifest);
+        (is_received || !runs.is_empty() || !uncompared.is_empty()).then(|| Work {
+            subject: self.subject,
+            serial: self.serial,
+            selection: self.selection.clone(),
+            uncompared,
+            runs,
+            final_manifest: is_received.then(|| manifest.clone()),
+            has_small_bucket,
+        })
+    }
+}
+
+/// A multiplicative hash, which spreads chunks evenly over any subset of the sources.
+fn compute_rendezvous_weight(chunk_number: u64, source_index: u8) -> u64 {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mix = |value: u64| (value ^ value >> 32).wrapping_mul(GOLDEN_RATIO);
+    mix(mix(mix(chunk_number) ^ u64::from(source_index)))
 }

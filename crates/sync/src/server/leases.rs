@@ -1,92 +1,104 @@
-//! The snapshots that are kept for validators in state sync. Each peer has one lease.
+//! What is kept for validators in state sync: for each peer at most two snapshots, for as long as it renews its lease.
 
 use std::collections::BTreeMap;
 
 use mojave_types::{Height, Micros, ValidatorId};
 
-use crate::Tuning;
 use crate::catalog::Catalog;
+use crate::config::compute_deadline;
+use crate::output::Outbox;
 
-struct Lease {
-    /// Newest first.
-    heights: Vec<Height>,
-    started_at: Micros,
-    renewed_at: Micros,
-    /// The last time at which the peer downloaded from these snapshots or waited for their manifests.
-    used_at: Micros,
+/// A request for an offer, which leases the first snapshot from `first_height` on. That may be a future one.
+#[derive(Clone, Copy)]
+struct Search {
+    id: u64,
+    min_height: Height,
+    first_height: Height,
 }
 
 #[derive(Default)]
-pub struct Leases(BTreeMap<ValidatorId, Lease>);
+struct Lease {
+    search: Option<Search>,
+    downloaded_height: Option<Height>,
+    expires_at: Micros,
+}
+
+pub struct Leases {
+    timeout: Micros,
+    leases: BTreeMap<ValidatorId, Lease>,
+    /// How often each peer's lease has expired since that peer last ended one.
+    expiry_counts: BTreeMap<ValidatorId, u32>,
+    /// Whether a snapshot may have lost its last lease.
+    has_released: bool,
+}
 
 impl Leases {
-    pub fn remove_expired(&mut self, tuning: &Tuning, now: Micros) {
-        self.0.retain(|_, lease| {
-            now.saturating_sub(lease.renewed_at) <= tuning.lease_timeout
-                && now.saturating_sub(lease.started_at) <= tuning.max_lease_duration
-        });
+    pub fn new(timeout: Micros) -> Self {
+        Self { timeout, leases: BTreeMap::new(), expiry_counts: BTreeMap::new(), has_released: false }
     }
 
-    pub fn remove(&mut self, peer: ValidatorId) {
-        self.0.remove(&peer);
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty()
     }
 
-    /// Leases snapshots above a height. A peer keeps its earlier ones for a while, because its committee must
-    /// offer the same snapshot although each member finishes its manifest at another time.
-    pub fn lease_offers(
+    fn renew_lease(&mut self, peer: ValidatorId, now: Micros) -> &mut Lease {
+        let lease = self.leases.entry(peer).or_default();
+        lease.expires_at =
+            compute_deadline(now, self.timeout, self.expiry_counts.get(&peer).copied().unwrap_or(0));
+        lease
+    }
+
+    /// Returns the height from which the first snapshot is leased. A repeated request gets the same one.
+    pub fn lease_offer(
         &mut self,
         peer: ValidatorId,
-        above: Height,
-        is_pending: impl Fn(Height) -> bool,
-        catalog: &Catalog,
-        tuning: &Tuning,
+        id: u64,
+        min_height: Height,
+        newest: Height,
         now: Micros,
-    ) {
-        if let Some(lease) = self.0.get_mut(&peer) {
-            lease.heights.retain(|height| *height > above);
-            lease.renewed_at = now;
-            if lease.heights.iter().any(|height| is_pending(*height)) {
-                lease.used_at = now;
-            }
-            if !lease.heights.is_empty() && now.saturating_sub(lease.used_at) <= tuning.stall_timeout {
-                return;
-            }
+    ) -> Height {
+        let search = &mut self.renew_lease(peer, now).search;
+        let has_released =
+            search.take_if(|search| search.id != id || search.min_height < min_height).is_some();
+        let first_height = min_height.max(newest);
+        let first_height = search.get_or_insert(Search { id, min_height, first_height }).first_height;
+        self.has_released |= has_released;
+        first_height
+    }
+
+    /// Leases the snapshot that `peer` downloads, if any, instead of the offer that led to it.
+    pub fn lease_download(&mut self, peer: ValidatorId, height: Option<Height>, now: Micros) {
+        let lease = self.renew_lease(peer, now);
+        if std::mem::replace(&mut lease.downloaded_height, height) != height {
+            lease.search.take_if(|search| Some(search.min_height) <= height);
+            self.has_released = true;
         }
-        let heights = catalog.list_recent_heights().filter(|height| *height > above).collect();
-        self.0.insert(peer, Lease { heights, started_at: now, renewed_at: now, used_at: now });
     }
 
-    /// Leases only the snapshot that `peer` downloads, and returns whether it may. Only a recent snapshot
-    /// starts a new lease, so that a peer cannot keep one forever.
-    pub fn lease_download(
-        &mut self,
-        peer: ValidatorId,
-        height: Height,
-        catalog: &Catalog,
-        now: Micros,
-    ) -> bool {
-        let started_at = match self.0.get(&peer) {
-            Some(lease) if lease.heights.contains(&height) => lease.started_at,
-            _ if catalog.list_recent_heights().any(|recent| recent == height) => now,
-            _ => return false,
-        };
-        self.0.insert(peer, Lease { heights: vec![height], started_at, renewed_at: now, used_at: now });
-        true
+    pub fn end_lease(&mut self, peer: ValidatorId) {
+        self.has_released |= self.leases.remove(&peer).is_some();
+        self.expiry_counts.remove(&peer);
     }
 
-    pub fn get_heights(&self, peer: ValidatorId) -> &[Height] {
-        self.0.get(&peer).map_or(&[], |lease| &lease.heights)
+    /// Removes the expired leases, and returns whether anything was released since the last call.
+    pub fn poll_releases(&mut self, now: Micros, outbox: &mut Outbox) -> bool {
+        for (peer, _) in self.leases.extract_if(.., |_, lease| outbox.poll_timer(lease.expires_at, now)) {
+            *self.expiry_counts.entry(peer).or_default() += 1;
+            self.has_released = true;
+        }
+        std::mem::take(&mut self.has_released)
     }
 
-    pub fn list_peers(&self) -> impl Iterator<Item = ValidatorId> + '_ {
-        self.0.keys().copied()
+    pub fn is_downloading(&self, peer: ValidatorId, height: Height) -> bool {
+        self.leases.get(&peer).is_some_and(|lease| lease.downloaded_height == Some(height))
     }
 
-    /// Returns the heights of the leases that started at or after `time`.
-    pub fn list_heights_since(&self, time: Micros) -> impl Iterator<Item = Height> + '_ {
-        self.0
+    pub fn list_heights(&self, catalog: &Catalog) -> impl Iterator<Item = Height> {
+        let find_offered =
+            |search: Search| catalog.snapshots.range(search.first_height..).next().map(|(height, _)| *height);
+        self.leases
             .values()
-            .filter(move |lease| lease.started_at >= time)
-            .flat_map(|lease| lease.heights.iter().copied())
+            .flat_map(move |lease| [lease.search.and_then(find_offered), lease.downloaded_height])
+            .flatten()
     }
 }

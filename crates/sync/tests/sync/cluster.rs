@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use mojave_storage::memory::MemoryDisk;
-use mojave_sync::{Completion, Config, JobQueue, Message, Output, Part, StateStore, SyncService, Tuning};
+use mojave_sync::{
+    Completion, Config, FlushRequest, JobQueue, Message, Output, StateStore, SyncService, Tuning,
+};
 use mojave_types::storage::{Job, LogPosition, StateChanges};
 use mojave_types::testing::{build_genesis, certify_header};
 use mojave_types::{
@@ -14,11 +16,12 @@ use mojave_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::rows::{Flush, Upserts, WATERMARK_MS};
+use crate::rows::{Changes, Flush, WATERMARK_MS};
 
 pub const SECOND: Micros = 1_000_000;
 pub const SOURCE: ShardId = ShardId(0);
 pub const DESTINATION: ShardId = ShardId(1);
+pub const POSITION: &[u8] = b"position";
 const MAX_STEP_COUNT: usize = 2_000_000;
 
 pub fn get_id(shard: ShardId, index: u8) -> ValidatorId {
@@ -26,7 +29,7 @@ pub fn get_id(shard: ShardId, index: u8) -> ValidatorId {
 }
 
 pub fn create_tuning() -> Tuning {
-    Tuning { chunk_bytes: 1000, ..Tuning::default() }
+    Tuning { chunk_bytes: 1000, max_buffered_bytes: 16_000, ..Tuning::default() }
 }
 
 pub fn create_uniform_tuning(timer: Micros) -> Tuning {
@@ -37,8 +40,7 @@ pub fn create_uniform_tuning(timer: Micros) -> Tuning {
         backup_export_delay: timer,
         stall_timeout: timer,
         lease_timeout: timer,
-        max_lease_duration: timer,
-        max_log_lease_duration: timer,
+
         min_retention: timer,
         ..create_tuning()
     }
@@ -58,6 +60,8 @@ pub struct Node {
     pub flushed_height: Height,
     pub released_before: u64,
     pub replacement_count: usize,
+    pub job_count: usize,
+    pub uplink_idle_at: Micros,
     /// The time of the last job of each queue.
     queue_ends: [Micros; 2],
 }
@@ -69,8 +73,12 @@ pub struct Cluster {
     /// They alter all their data and offers alike.
     pub corrupt_ids: BTreeSet<ValidatorId>,
     pub silent_ids: BTreeSet<ValidatorId>,
-    /// The sender, the receiver and the part of every data message that was sent.
-    pub sent_parts: Vec<(ValidatorId, ValidatorId, Part)>,
+    /// It is added to the delay of each message from or to the validator.
+    pub extra_delays: BTreeMap<ValidatorId, Micros>,
+    /// The capacity of each node's one queue for outgoing messages.
+    pub uplink_bytes_per_s: u64,
+    /// The sender, the receiver and the size of every chunk that was sent.
+    pub sent_chunks: Vec<(ValidatorId, ValidatorId, usize)>,
     pub nodes: BTreeMap<ValidatorId, Node>,
     tuning: Tuning,
     rng: ChaCha8Rng,
@@ -86,7 +94,9 @@ impl Cluster {
             loss_probability: 0.0,
             corrupt_ids: BTreeSet::new(),
             silent_ids: BTreeSet::new(),
-            sent_parts: Vec::new(),
+            extra_delays: BTreeMap::new(),
+            uplink_bytes_per_s: u64::MAX,
+            sent_chunks: Vec::new(),
             nodes: BTreeMap::new(),
             tuning,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -113,7 +123,7 @@ impl Cluster {
             tuning: self.tuning.clone(),
             seed: self.rng.random(),
         };
-        let service = SyncService::open(config, store.clone(), self.now);
+        let service = SyncService::open(config, store.clone(), Some(POSITION), self.now);
         let flushed_height =
             service.get_certificate().map_or(Height(0), |certificate| certificate.header.height);
         let node = Node {
@@ -124,6 +134,8 @@ impl Cluster {
             flushed_height,
             released_before: 0,
             replacement_count: 0,
+            job_count: 0,
+            uplink_idle_at: 0,
             queue_ends: [0; 2],
         };
         self.nodes.insert(id, node);
@@ -135,6 +147,11 @@ impl Cluster {
         let mut disk = self.nodes.remove(&id).unwrap().disk;
         disk.crash();
         self.start_node(id, disk);
+    }
+
+    pub fn wipe_node(&mut self, id: ValidatorId) {
+        self.nodes.get_mut(&id).unwrap().disk.wipe();
+        self.restart_node(id);
     }
 
     pub fn certify(&self, shard: ShardId, height: Height) -> Certificate {
@@ -154,26 +171,33 @@ impl Cluster {
 
     /// The log position of a flush is 100 times its height.
     pub fn flush(&mut self, id: ValidatorId, flush: &Flush) {
-        let Flush { height, rows, live_partitions, dropped_partitions, pinned_heights } = flush.clone();
+        let Flush {
+            height,
+            rows,
+            deleted_keys,
+            live_partitions,
+            dropped_partitions,
+            pinned_heights,
+            record_watermarks_ms,
+        } = flush.clone();
+        let rows = rows.into_iter().map(|(key, value)| (key, Some(value)));
         let changes = StateChanges {
             height,
-            rows: Box::new(Upserts(rows)),
+            rows: Box::new(Changes(rows.chain(deleted_keys.into_iter().map(|key| (key, None))).collect())),
             live_partitions,
             dropped_partitions,
             watermark_ms: WATERMARK_MS,
-            record_watermarks_ms: Vec::new(),
+            record_watermarks_ms,
         };
-        let certificate = self.certify(id.shard, height);
-        self.call(id, |service, now| {
-            service.flush(
-                changes,
-                certificate,
-                LogPosition(100 * height.0),
-                &pinned_heights,
-                Box::new(|| {}),
-                now,
-            )
-        });
+        let request = FlushRequest {
+            changes,
+            certificate: self.certify(id.shard, height),
+            position: POSITION.to_vec(),
+            replay_from: LogPosition(100 * height.0),
+            pinned_heights,
+            before_flush: Box::new(|| {}),
+        };
+        self.call(id, |service, now| service.flush(request, now));
     }
 
     pub fn flush_all(&mut self, ids: &[ValidatorId], flush: &Flush) {
@@ -200,13 +224,16 @@ impl Cluster {
                 let queue_end = &mut node.queue_ends[usize::from(queue == JobQueue::Bulk)];
                 *queue_end = self.now.max(*queue_end) + self.rng.random_range(200..3000);
                 let time = *queue_end;
+                node.job_count += 1;
                 self.schedule(time, id, Event::Run(job));
             }
             Output::Flushed { height } => node.flushed_height = height,
             Output::ReleaseLog { before } => node.released_before = before.0,
             Output::Attest(attestation) => node.attestations.push(attestation),
+            Output::SnapshotChosen { position, .. } => assert_eq!(position, POSITION),
             Output::StateReplaced => {
                 node.replacement_count += 1;
+                node.service.finish_catch_up(self.now);
                 node.flushed_height = node.service.get_certificate().unwrap().header.height;
             }
         }
@@ -219,18 +246,28 @@ impl Cluster {
         }
         let is_corrupt = self.corrupt_ids.contains(&from);
         match &mut message {
-            Message::Data { part, bytes, .. } => {
-                self.sent_parts.push((from, to, *part));
-                *bytes.last_mut().unwrap() ^= u8::from(is_corrupt);
+            Message::Chunk { bytes, .. } => {
+                self.sent_chunks.push((from, to, bytes.len()));
+                let idle_at = &mut self.nodes.get_mut(&from).unwrap().uplink_idle_at;
+                *idle_at = self.now.max(*idle_at) + bytes.len() as u64 * SECOND / self.uplink_bytes_per_s;
+                bytes.last_mut().into_iter().for_each(|byte| *byte ^= u8::from(is_corrupt));
             }
-            Message::Offers { offers, .. } => {
-                offers.iter_mut().for_each(|offer| offer.manifest.digest.0[0] ^= u8::from(is_corrupt))
+            Message::Manifest { chunks, .. } => {
+                chunks.iter_mut().for_each(|chunk| chunk.digest.0[0] ^= u8::from(is_corrupt))
+            }
+            Message::Offer { offer: Some(offer), .. } if is_corrupt => {
+                offer.changed_sections = Default::default()
             }
             _ => {}
         }
         // Corrupt replies arrive first.
         let delay = if is_corrupt { 1000 } else { self.rng.random_range(20_000..30_000) };
-        self.schedule(self.now + delay, to, Event::Deliver { from, message });
+        let extra_delay: Micros = [from, to].iter().filter_map(|id| self.extra_delays.get(id)).sum();
+        self.schedule(
+            self.nodes[&from].uplink_idle_at.max(self.now) + delay + extra_delay,
+            to,
+            Event::Deliver { from, message },
+        );
     }
 
     /// Runs the next event or timer unless it is after `end`, and returns whether there was one.
@@ -288,6 +325,6 @@ impl Cluster {
     }
 
     pub fn count_chunks_sent_to(&self, id: ValidatorId) -> usize {
-        self.sent_parts.iter().filter(|(_, to, part)| *to == id && *part != Part::Manifest).count()
+        self.sent_chunks.iter().filter(|(_, to, _)| *to == id).count()
     }
 }

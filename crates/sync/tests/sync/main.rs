@@ -3,7 +3,9 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod convergence;
 mod moves;
+mod pacing;
 mod retention;
 mod rows;
 mod serving;

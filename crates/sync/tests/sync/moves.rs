@@ -46,7 +46,7 @@ impl Exports {
         Self(manifests.zip(rows).collect())
     }
 
-    fn list_export_tasks(count: usize, needs_attestation: bool) -> Vec<MoveTask> {
+    pub fn list_export_tasks(count: usize, needs_attestation: bool) -> Vec<MoveTask> {
         let create_task = |index| MoveTask::Export {
             id: MoveId(index),
             destination: DESTINATION,
@@ -103,7 +103,7 @@ fn a_bucket_is_staged_as_it_was_exported_from_all_sources_and_then_the_cluster_i
     let destinations = cluster.list_members(DESTINATION);
     exports.stage(&mut cluster, &destinations);
     for source in cluster.list_members(SOURCE) {
-        assert!(cluster.sent_parts.iter().any(|(from, to, _)| (*from, *to) == (source, destinations[0])));
+        assert!(cluster.sent_chunks.iter().any(|(from, to, _)| (*from, *to) == (source, destinations[0])));
     }
     cluster.run_until(Cluster::is_idle);
 }
@@ -127,7 +127,7 @@ fn a_corrupt_source_is_not_asked_again() {
     let exports = Exports::new(&mut cluster, &[3000]);
     cluster.corrupt_ids.insert(get_id(SOURCE, 0));
     exports.stage(&mut cluster, &[get_id(DESTINATION, 0)]);
-    let corrupt_count = cluster.sent_parts.iter().filter(|(from, ..)| *from == get_id(SOURCE, 0)).count();
+    let corrupt_count = cluster.sent_chunks.iter().filter(|(from, ..)| *from == get_id(SOURCE, 0)).count();
     assert!((1..=3).contains(&corrupt_count), "{corrupt_count} corrupt parts");
 }
 
@@ -154,13 +154,13 @@ fn a_hundred_small_buckets_share_checkpoints_and_take_under_a_second() {
 }
 
 #[test]
-fn small_buckets_come_from_one_source_and_a_laggard_gets_them_from_its_committee() {
+fn each_small_bucket_is_sent_once_and_a_laggard_gets_it_from_its_committee() {
     let mut cluster = Cluster::new(4, Tuning::default(), 1);
     let exports = Exports::new(&mut cluster, &[20, 300, 1]);
     let members = cluster.list_members(DESTINATION);
     let (laggard, others) = members.split_first().unwrap();
     exports.stage(&mut cluster, others);
-    assert!(cluster.sent_parts.iter().all(|(from, to, _)| from.index == to.index));
+    assert!(others.iter().all(|id| cluster.count_chunks_sent_to(*id) == 3));
     for id in others {
         assert_eq!(cluster.get_node(*id).store.list_checkpoints().len(), 1);
         cluster.restart_node(*id);
@@ -207,21 +207,6 @@ fn restarted_sources_serve_the_pinned_snapshot() {
     cluster.set_tasks(&sources, Height(6), &Exports::list_export_tasks(1, false));
     exports.stage(&mut cluster, &[get_id(DESTINATION, 0)]);
     assert!(cluster.get_node(sources[0]).attestations.is_empty());
-}
-
-#[test]
-fn the_rate_limit_applies_until_the_bucket_is_required() {
-    let mut cluster = Cluster::new(4, Tuning { max_staging_bytes_per_s: 10_000, ..create_tuning() }, 1);
-    let exports = Exports::new(&mut cluster, &[1000]);
-    let id = get_id(DESTINATION, 0);
-    cluster.set_tasks(&[id], Height(5), &exports.list_stage_tasks(false));
-    cluster.run_for(5 * SECOND);
-    assert!((20..50).contains(&cluster.count_chunks_sent_to(id)));
-    assert!(!cluster.get_node(id).service.is_execution_blocked());
-    let start = cluster.now;
-    cluster.set_tasks(&[id], Height(6), &exports.list_stage_tasks(true));
-    exports.wait_for_staging(&mut cluster, &[id]);
-    assert!(cluster.now - start < 2 * SECOND);
 }
 
 #[test]
@@ -286,13 +271,14 @@ fn a_required_bucket_comes_from_its_last_holder_while_other_sources_refuse_it_in
     for tuning in [create_tuning(), Tuning { retry_delay: 0, ..create_tuning() }] {
         let mut cluster = Cluster::new(10, tuning, 1);
         let exports = Exports::new(&mut cluster, &[200]);
-        let (laggard, holder) = (get_id(DESTINATION, 0), get_id(DESTINATION, 9));
-        exports.stage(&mut cluster, &[holder]);
-        for id in cluster.list_members(SOURCE) {
-            cluster.nodes.get_mut(&id).unwrap().disk.wipe();
-            cluster.restart_node(id);
-        }
+        let (laggard, holders) = (get_id(DESTINATION, 0), &cluster.list_members(DESTINATION)[6..]);
+        exports.stage(&mut cluster, holders);
+        cluster.list_members(SOURCE).into_iter().for_each(|id| cluster.wipe_node(id));
         cluster.set_tasks(&[laggard], Height(5), &exports.list_stage_tasks(true));
+        // f+1 holders send the manifest, and then all but the last lose the bucket before any chunk is requested.
+        cluster.run_for(35_000);
+        holders[..3].iter().for_each(|id| cluster.wipe_node(*id));
+        assert_eq!(cluster.count_chunks_sent_to(laggard), 0);
         assert!(cluster.get_node(laggard).service.is_execution_blocked());
         cluster.run_for(30 * SECOND);
         assert!(!cluster.get_node(laggard).service.is_execution_blocked());
@@ -316,9 +302,9 @@ fn backup_exporters_flush_and_attest_only_after_their_delay() {
 }
 
 #[test]
-fn small_buckets_are_downloaded_from_their_exporters_in_equal_shares() {
+fn small_buckets_are_downloaded_from_their_exporters_in_similar_shares() {
     let mut cluster = Cluster::new(4, Tuning::default(), 1);
-    let exports = Exports::new(&mut cluster, &[20, 30]);
+    let exports = Exports::new(&mut cluster, &[20; 60]);
     let mut tasks = exports.list_stage_tasks(false);
     for task in &mut tasks {
         if let MoveTask::Stage { exporters, .. } = task {
@@ -328,5 +314,7 @@ fn small_buckets_are_downloaded_from_their_exporters_in_equal_shares() {
     let destinations = cluster.list_members(DESTINATION);
     cluster.set_tasks(&destinations, Height(5), &tasks);
     exports.wait_for_staging(&mut cluster, &destinations);
-    assert!(cluster.sent_parts.iter().all(|(from, to, _)| from.index.0 == [1, 3][to.index.index() % 2]));
+    let count_chunks = |index| cluster.sent_chunks.iter().filter(|(from, ..)| from.index.0 == index).count();
+    assert_eq!([0, 2].map(count_chunks), [0, 0]);
+    assert!(count_chunks(1).abs_diff(count_chunks(3)) <= cluster.sent_chunks.len() / 4);
 }

@@ -12,11 +12,11 @@ pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 /// Rows with an earlier time are expired in every flush.
 pub const WATERMARK_MS: u64 = 10;
 
-pub struct Upserts(pub Rows);
+pub struct Changes(pub BTreeMap<Vec<u8>, Option<Vec<u8>>>);
 
-impl ChangeSet for Upserts {
+impl ChangeSet for Changes {
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
-        self.0.iter().for_each(|(key, value)| visit(key, Some(value)));
+        self.0.iter().for_each(|(key, value)| visit(key, value.as_deref()));
     }
 }
 
@@ -47,9 +47,11 @@ pub fn read_partition(store: &dyn StateReader, partition: Partition) -> Rows {
 pub struct Flush {
     pub height: Height,
     pub rows: Rows,
+    pub deleted_keys: Vec<Vec<u8>>,
     pub live_partitions: Vec<Partition>,
     pub dropped_partitions: Vec<Partition>,
     pub pinned_heights: Vec<Height>,
+    pub record_watermarks_ms: Vec<(Partition, u64)>,
 }
 
 impl Flush {
@@ -60,6 +62,14 @@ impl Flush {
             .iter()
             .flat_map(|partition| create_rows(*partition, row_count, height.0))
             .collect();
-        Self { height, rows, live_partitions, dropped_partitions: Vec::new(), pinned_heights: Vec::new() }
+        Self {
+            height,
+            rows,
+            deleted_keys: Vec::new(),
+            live_partitions,
+            dropped_partitions: Vec::new(),
+            pinned_heights: Vec::new(),
+            record_watermarks_ms: Vec::new(),
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The limits on what a peer can make a validator do.
 
-use mojave_sync::{Message, Output, Part, Subject, Tuning};
+use mojave_sync::{Message, Output, SectionSet, SnapshotId, Subject, Tuning};
+use mojave_types::storage::Partition;
 use mojave_types::{Height, MoveId, ValidatorId};
 
 use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, get_id};
@@ -11,61 +12,109 @@ fn deliver(cluster: &mut Cluster, from: ValidatorId, to: ValidatorId, message: M
     cluster.call(to, |service, now| service.handle_message(from, message, now));
 }
 
+fn create_chunk_request(subject: Subject, index: u32) -> Message {
+    Message::GetChunk { subject, index, start_key: Vec::new(), sections: SectionSet::default() }
+}
+
+fn create_scan_request(height: Height, partitions: &[Partition]) -> Message {
+    let sections = SectionSet::from_partitions(partitions);
+    let subject = Subject::Snapshot(SnapshotId { height, sections: sections.compute_digest() });
+    Message::GetManifest { subject, first_index: u32::MAX, sections: Some(sections) }
+}
+
 #[test]
-fn requests_of_the_wrong_shard_or_for_unknown_parts_are_answered_without_a_job() {
+fn requests_of_the_wrong_shard_or_for_unknown_subjects_start_no_job() {
     let mut cluster = Cluster::new(4, create_tuning(), 1);
     Exports::new(&mut cluster, &[100]);
     let (member, stranger, now) = (get_id(SOURCE, 1), get_id(DESTINATION, 0), cluster.now);
     let service = &mut cluster.nodes.get_mut(&get_id(SOURCE, 0)).unwrap().service;
-    for (from, subject, part) in [
-        (stranger, Subject::Snapshot(Height(2)), Part::Manifest),
-        (member, Subject::Snapshot(Height::MAX), Part::Manifest),
-        (member, Subject::Move(MoveId(0)), Part::Manifest),
-        (stranger, Subject::Move(MoveId(u32::MAX)), Part::Manifest),
-        (stranger, Subject::Move(MoveId(0)), Part::Chunk(u32::MAX)),
+    let create_subject = |height| Subject::Snapshot(SnapshotId { height, sections: Default::default() });
+    for (from, subject) in [
+        (member, create_subject(Height::MAX)),
+        (member, Subject::Move(MoveId(0))),
+        (stranger, Subject::Move(MoveId(u32::MAX))),
     ] {
-        service.handle_message(from, Message::Request { subject, part }, now);
-        let expected = Message::Unavailable { subject, part };
-        assert!(
-            matches!(&service.take_outputs()[..], [Output::Send { message, .. }] if *message == expected)
-        );
-        service.handle_message(from, Message::Data { subject, part, bytes: vec![1] }, now);
-        service.handle_message(stranger, Message::GetOffers { above: Height(0), is_renewal: false }, now);
+        let manifest_request = Message::GetManifest { subject, first_index: 0, sections: None };
+        for (request, index) in [(manifest_request, None), (create_chunk_request(subject, 7), Some(7))] {
+            service.handle_message(from, request, now);
+            service.poll(now);
+            let expected = Message::Unavailable { subject, index };
+            assert!(
+                matches!(&service.take_outputs()[..], [Output::Send { message, .. }] if *message == expected)
+            );
+        }
+    }
+    for message in [
+        Message::Chunk { subject: Subject::Move(MoveId(0)), index: 0, bytes: vec![1] },
+        Message::GetOffer { search_id: 0, base: Height(0), above: Height(0), min_height: Height(1) },
+        Message::Probe { sent_at: 0 },
+        create_scan_request(Height(2), &[Partition(0)]),
+        create_chunk_request(create_subject(Height(2)), 0),
+    ] {
+        service.handle_message(stranger, message, now);
+        service.poll(now);
         assert!(service.take_outputs().is_empty());
     }
 }
 
 #[test]
-fn a_flood_of_requests_is_bounded_and_does_not_starve_another_peer() {
-    let mut cluster = Cluster::new(4, create_tuning(), 1);
-    Exports::new(&mut cluster, &[3000]);
-    let (server, flooder, other) = (get_id(SOURCE, 0), get_id(DESTINATION, 0), get_id(DESTINATION, 1));
-    let create_request =
-        |index| Message::Request { subject: Subject::Move(MoveId(0)), part: Part::Chunk(index) };
-    (0..10_000).for_each(|index| deliver(&mut cluster, flooder, server, create_request(index % 400)));
-    deliver(&mut cluster, other, server, create_request(0));
-    cluster.run_until(Cluster::is_idle);
-    assert!(cluster.count_chunks_sent_to(flooder) <= 68);
-    assert!(cluster.sent_parts.iter().position(|(_, to, _)| *to == other).unwrap() <= 5);
+fn a_flood_of_requests_is_bounded_and_starves_neither_another_peer_nor_a_later_move() {
+    for (other_move, max_position) in [(MoveId(0), 5), (MoveId(1), 8)] {
+        let mut cluster = Cluster::new(4, create_tuning(), 1);
+        Exports::new(&mut cluster, &[3000, 100]);
+        let (server, flooder, other) = (get_id(SOURCE, 0), get_id(DESTINATION, 0), get_id(DESTINATION, 1));
+        cluster.call(server, |service, now| {
+            for index in 0..10_000 {
+                service.handle_message(
+                    flooder,
+                    create_chunk_request(Subject::Move(MoveId(0)), index % 400),
+                    now,
+                );
+            }
+            service.handle_message(other, create_chunk_request(Subject::Move(other_move), 0), now);
+        });
+        cluster.run_until(Cluster::is_idle);
+        assert!(cluster.count_chunks_sent_to(flooder) <= 68);
+        assert!(cluster.sent_chunks.iter().position(|(_, to, _)| *to == other).unwrap() <= max_position);
+    }
 }
 
 #[test]
-fn a_peer_keeps_a_snapshot_and_its_log_only_for_a_bounded_time() {
-    let tuning =
-        Tuning { max_log_lease_duration: 35 * SECOND, max_lease_duration: 65 * SECOND, ..create_tuning() };
-    let mut cluster = Cluster::new(4, tuning, 1);
+fn a_peer_that_requests_ever_new_scans_gets_only_its_budget() {
+    let mut cluster = Cluster::new(4, Tuning { max_served_bytes_per_s: 170_000, ..create_tuning() }, 1);
     let (server, peer) = (get_id(SOURCE, 0), get_id(SOURCE, 1));
-    for height in 1..12 {
-        cluster.flush_all(&[server], &Flush::new(Height(height), &[], 5));
+    cluster.flush_all(&[server], &Flush::new(Height(1), &[Partition(0)], 3000));
+    for number in 2..10_000 {
         deliver(
             &mut cluster,
             peer,
             server,
-            Message::Request { subject: Subject::Snapshot(Height(1)), part: Part::Manifest },
+            create_scan_request(Height(1), &[Partition(0), Partition(number)]),
         );
+        cluster.run_for(SECOND / 1000);
+    }
+    // A job costs a seek and a chunk, which is 17 kB.
+    assert!((90..=105).contains(&cluster.get_node(server).job_count));
+}
+
+#[test]
+fn a_peer_keeps_two_snapshots_and_a_bounded_log_until_it_stops_renewing() {
+    let mut cluster = Cluster::new(4, Tuning { max_leased_log_bytes: 500, ..create_tuning() }, 1);
+    let (server, peer) = (get_id(SOURCE, 0), get_id(SOURCE, 1));
+    for height in 1..40 {
+        cluster.flush_all(&[server], &Flush::new(Height(height), &[], 5));
+        let (search_id, leased_height) = (height / 7, Height(height / 10 * 10));
+        deliver(&mut cluster, peer, server, Message::RenewLease { height: Some(leased_height) });
+        let request =
+            Message::GetOffer { search_id, base: Height(0), above: Height(0), min_height: Height(1) };
+        deliver(&mut cluster, peer, server, request);
         cluster.run_for(10 * SECOND);
         let node = cluster.get_node(server);
-        assert_eq!(node.released_before > 100, height >= 5, "at height {height}");
-        assert_eq!(node.store.list_checkpoints().len() == 3, (3..8).contains(&height), "at height {height}");
+        assert_eq!(node.released_before, 100 * height.saturating_sub(6), "at height {height}");
+        assert!(node.store.list_checkpoints().len() <= 4, "at height {height}");
     }
+    assert_eq!(cluster.get_node(server).store.list_checkpoints().len(), 4);
+    cluster.run_until(Cluster::is_idle);
+    let node = cluster.get_node(server);
+    assert_eq!((node.store.list_checkpoints().len(), node.released_before), (2, 3800));
 }

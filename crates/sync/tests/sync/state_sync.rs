@@ -1,19 +1,21 @@
 //! Replacing a store by a snapshot from peers.
 
-use mojave_sync::{Message, Offer, Tuning};
+use mojave_sync::{Message, Offer, Output, SnapshotScope, Tuning};
 use mojave_types::storage::Partition;
-use mojave_types::{Height, ManifestId, MoveId, ValidatorId};
+use mojave_types::{Height, ValidatorId};
 
-use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, create_uniform_tuning, get_id};
+use crate::cluster::{
+    Cluster, DESTINATION, POSITION, SECOND, SOURCE, create_tuning, create_uniform_tuning, get_id,
+};
 use crate::moves::Exports;
 use crate::rows::{Flush, Rows, read_partition};
 
-const PARTITIONS: [Partition; 2] = [Partition(0), Partition(7)];
+pub const PARTITIONS: [Partition; 2] = [Partition(0), Partition(7)];
 /// It is live only in the laggard's old state.
 const OLD_PARTITION: Partition = Partition(3);
 
 /// Returns a cluster whose validator 0 is at height 1 and whose others are at height 3.
-fn create_cluster(committee_size: u8, tuning: Tuning, seed: u64) -> (Cluster, ValidatorId) {
+pub fn create_cluster(committee_size: u8, tuning: Tuning, seed: u64) -> (Cluster, ValidatorId) {
     let mut cluster = Cluster::new(committee_size, tuning, seed);
     let members = cluster.list_members(DESTINATION);
     cluster.flush_all(&members, &Flush::new(Height(1), &[PARTITIONS[0], OLD_PARTITION], 10));
@@ -26,18 +28,18 @@ fn create_cluster(committee_size: u8, tuning: Tuning, seed: u64) -> (Cluster, Va
     (cluster, members[0])
 }
 
-fn read_state(cluster: &Cluster, id: ValidatorId) -> Vec<Rows> {
+pub fn read_state(cluster: &Cluster, id: ValidatorId) -> Vec<Rows> {
     let partitions = PARTITIONS.into_iter().chain([OLD_PARTITION, Partition::SHARD]);
     partitions.map(|partition| read_partition(&*cluster.get_node(id).store, partition)).collect()
 }
 
-fn start_sync(cluster: &mut Cluster, id: ValidatorId) {
+pub fn start_sync(cluster: &mut Cluster, id: ValidatorId) {
     let height = cluster.get_node(id).flushed_height;
     cluster.call(id, |service, now| service.start_state_sync(height, now));
 }
 
 /// Repeats the request as consensus does, until the laggard has the state of its last peer.
-fn sync_to_newest(cluster: &mut Cluster, laggard: ValidatorId) {
+pub fn sync_to_newest(cluster: &mut Cluster, laggard: ValidatorId) {
     let peer = *cluster.list_members(DESTINATION).last().unwrap();
     while cluster.get_node(laggard).flushed_height < cluster.get_node(peer).flushed_height {
         start_sync(cluster, laggard);
@@ -75,7 +77,11 @@ fn state_sync_completes_with_zero_and_huge_timers() {
 fn a_crash_at_any_step_leaves_the_old_or_the_new_state_and_the_download_resumes() {
     let mut chunk_count = None;
     for step_count in [usize::MAX].into_iter().chain(1..) {
-        let (mut cluster, laggard) = create_cluster(4, Tuning { chunk_bytes: 600, ..create_tuning() }, 1);
+        let (mut cluster, laggard) = create_cluster(
+            4,
+            Tuning { chunk_bytes: 600, max_buffered_bytes: 16 * 600, ..create_tuning() },
+            1,
+        );
         let (old_state, new_state) =
             (read_state(&cluster, laggard), read_state(&cluster, get_id(DESTINATION, 1)));
         start_sync(&mut cluster, laggard);
@@ -105,13 +111,13 @@ fn a_download_outlasts_many_flushes_of_its_sources_and_they_keep_its_log() {
     cluster.run_until(|cluster| cluster.get_node(laggard).service.is_execution_blocked());
     let mut height = 3;
     while cluster.get_node(laggard).replacement_count == 0 {
+        assert!(peers.iter().all(|id| cluster.get_node(*id).released_before <= 300));
         height += 1;
         cluster.flush_all(peers, &Flush::new(Height(height), &PARTITIONS, 40));
         cluster.run_for(SECOND);
     }
     assert!(height > 15);
     assert_eq!(read_state(&cluster, laggard), expected);
-    assert!(peers.iter().all(|id| cluster.get_node(*id).released_before <= 300));
 }
 
 #[test]
@@ -134,8 +140,7 @@ fn a_synced_validator_vouches_for_the_same_manifest() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
     sync_to_newest(&mut cluster, laggard);
     let wiped = get_id(DESTINATION, 1);
-    cluster.nodes.get_mut(&wiped).unwrap().disk.wipe();
-    cluster.restart_node(wiped);
+    cluster.wipe_node(wiped);
     cluster.silent_ids.insert(get_id(DESTINATION, 2));
     sync_to_newest(&mut cluster, wiped);
 }
@@ -154,7 +159,12 @@ fn the_search_ends_without_a_newer_snapshot_or_when_execution_advances() {
 fn offers_need_a_valid_certificate_and_f_plus_one_members() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
     cluster.silent_ids.insert(laggard);
-    start_sync(&mut cluster, laggard);
+    let service = &mut cluster.nodes.get_mut(&laggard).unwrap().service;
+    service.start_state_sync(Height(1), cluster.now);
+    service.poll(cluster.now);
+    let Output::Send { message: Message::GetOffer { search_id, .. }, .. } = service.take_outputs()[0] else {
+        panic!("expected Message::GetOffer")
+    };
     let (valid, foreign, old) = (
         cluster.certify(DESTINATION, Height(9)),
         cluster.certify(SOURCE, Height(9)),
@@ -171,9 +181,11 @@ fn offers_need_a_valid_certificate_and_f_plus_one_members() {
         (valid.clone(), [members[0], get_id(SOURCE, 2)], false),
         (valid, members, true),
     ] {
-        let offer = Offer { certificate, manifest: ManifestId { digest: Default::default(), size_bytes: 0 } };
+        let scope = SnapshotScope { height: certificate.header.height, ..SnapshotScope::default() };
+        let offer =
+            Offer { certificate, scope, position: POSITION.to_vec(), changed_sections: Default::default() };
         for from in senders {
-            let message = Message::Offers { offers: vec![offer.clone()], has_pending: true };
+            let message = Message::Offer { search_id, offer: Some(Box::new(offer.clone())) };
             cluster.call(laggard, |service, now| service.handle_message(from, message, now));
         }
         assert_eq!(cluster.get_node(laggard).service.is_execution_blocked(), is_accepted);
@@ -192,15 +204,16 @@ fn a_late_flush_of_the_old_executor_does_not_touch_the_new_state() {
 }
 
 #[test]
-fn a_bucket_that_was_staged_before_a_state_sync_is_staged_again() {
+fn a_bucket_that_was_staged_before_a_state_sync_is_attested_again_without_a_download() {
     let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
     let exports = Exports::new(&mut cluster, &[100]);
     cluster.set_tasks(&[laggard], Height(1), &exports.list_stage_tasks(false));
     exports.wait_for_staging(&mut cluster, &[laggard]);
     sync_to_newest(&mut cluster, laggard);
-    assert!(read_partition(&*cluster.get_node(laggard).store, Partition::for_move(MoveId(0))).is_empty());
+    let chunk_count = cluster.count_chunks_sent_to(laggard);
     cluster.nodes.get_mut(&laggard).unwrap().attestations.clear();
     exports.stage(&mut cluster, &[laggard]);
+    assert_eq!(cluster.count_chunks_sent_to(laggard), chunk_count);
 }
 
 #[test]

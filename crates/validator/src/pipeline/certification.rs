@@ -44,6 +44,7 @@ fn is_within_reach(certificate: &Certificate, certified_height: Height) -> bool 
 /// State to flush once its block is certified.
 pub(crate) struct PendingSnapshot {
     pub changes: StateChanges,
+    pub position: Vec<u8>,
     pub replay_from: LogPosition,
     pub pinned_heights: Vec<Height>,
 }

@@ -166,6 +166,7 @@ impl Pipeline {
             });
             PendingSnapshot {
                 changes,
+                position: commit.position.clone(),
                 replay_from: commit.replay_from,
                 pinned_heights: pinned_heights.collect(),
             }

@@ -1,6 +1,7 @@
 //! Feeds commits to the pipeline, and tells the other components what it has decoded, executed and certified.
 
 use mojave_execution::ExecutedBlock;
+use mojave_sync::FlushRequest;
 use mojave_types::{Certificate, Micros};
 
 use super::Validator;
@@ -24,9 +25,6 @@ impl Validator {
         self.pipeline.reopen(now);
         let executor = self.pipeline.executor();
         tracing::info!(height = executor.get_height().0, "installed a snapshot from peers");
-        if let Some(position) = executor.get_position() {
-            self.consensus.install_position(position, &mut *self.log, now);
-        }
         self.mempool.admission.forget_proposals();
         self.adopt_snapshot(now);
     }
@@ -104,11 +102,13 @@ impl Validator {
         let (clients, mut context) = self.borrow_clients(now);
         clients.restart_moved_watches(&events, &mut context);
 
-        if let Some(PendingSnapshot { changes, replay_from, pinned_heights }) = pending.snapshot {
+        if let Some(PendingSnapshot { changes, position, replay_from, pinned_heights }) = pending.snapshot {
             let oldest_time_ms =
                 certificate.header.ledger_time_ms.saturating_sub(self.config.tuning.archive_retention_ms);
-            let sync_archive = self.pipeline.chain.archive.prepare_sync(oldest_time_ms);
-            self.sync.flush(changes, certificate, replay_from, &pinned_heights, sync_archive, now);
+            let before_flush = self.pipeline.chain.archive.prepare_sync(oldest_time_ms);
+            let request =
+                FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };
+            self.sync.flush(request, now);
         }
     }
 }

@@ -63,7 +63,6 @@ impl Validator {
             tuning: config.tuning.sync.clone(),
             seed: rng.random(),
         };
-        let sync = SyncService::open(sync_config, store.clone(), now);
         let consensus_config = mojave_consensus::Config {
             network: config.network.clone(),
             id: config.id,
@@ -72,8 +71,9 @@ impl Validator {
             timing: config.tuning.consensus.clone(),
             seed: rng.random(),
         };
-        let pipeline = Pipeline::open(config.clone(), store, archive, &mut rng);
+        let pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
         let position = pipeline.executor().get_position();
+        let sync = SyncService::open(sync_config, store, position, now);
         let mut validator = Self {
             outbox: Outbox::new(&config),
             consensus: Consensus::open(consensus_config, position, condition, &mut *log, now),
@@ -210,7 +210,7 @@ impl Validator {
                 .sum(),
             executed_entry_count: self.pipeline.count_executed_entries(),
             overloaded_refusal_count: self.clients.count_overloaded_refusals(),
-            moved_bytes: 0,
+            moved_bytes: self.sync.count_moved_bytes(),
             max_commit_gap_ms: self.statistics.get_max_commit_gap_ms(now),
             injected_fault_count: 0,
             commit_latency_counts: self.statistics.list_commit_latencies(),

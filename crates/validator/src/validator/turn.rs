@@ -73,6 +73,9 @@ impl Validator {
         self.readiness.update(&status, &self.pipeline, &self.sync);
         self.consensus.set_execution_lag(self.readiness.is_behind);
         self.relay.set_active_round(status.is_active.then_some(status.round));
+        if status.is_ready && !status.lacks_commits && status.pending_commit_count == 0 {
+            self.sync.finish_catch_up(now);
+        }
         if self.stall_timer.poll(&status, &self.pipeline, self.config.tuning.stall_timeout, now) {
             self.sync.start_state_sync(self.pipeline.executor().get_height(), now);
         }
@@ -149,6 +152,9 @@ impl Validator {
             mojave_sync::Output::ReleaseLog { before } => self.consensus.release_log(before, &mut *self.log),
             mojave_sync::Output::Attest(attestation) => {
                 self.mempool.protocol_queue.push_attestation(attestation)
+            }
+            mojave_sync::Output::SnapshotChosen { position, .. } => {
+                self.consensus.install_position(&position, &mut *self.log, now)
             }
             mojave_sync::Output::StateReplaced => self.handle_state_replaced(now),
         }

@@ -120,7 +120,8 @@ impl DiskStore {
             // It does not exist, or a crash interrupted its removal.
             Err(StorageError::Damaged { .. }) => {
                 remove_database(path)?;
-                Database::open(path, true, self.failure.clone())
+                self.get_current().create_checkpoint(path)?;
+                Database::open(path, false, self.failure.clone())
             }
             result => result,
         }

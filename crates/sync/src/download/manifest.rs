@@ -1,0 +1,115 @@
+//! Assembles a manifest while its sources are still scanning. An entry is true once f+1 validators of one committee
+//! have sent it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use mojave_types::{Micros, ValidatorId};
+
+use crate::chunk::is_manifest_complete;
+use crate::config::{MAX_REPEAT_DOUBLING_COUNT, compute_deadline};
+use crate::message::{ChunkInfo, MAX_PAGE_CHUNK_COUNT, Message, Subject};
+use crate::output::Outbox;
+use crate::sections::SectionSet;
+
+/// What one source has sent.
+#[derive(Default)]
+struct Listing {
+    /// Its entries after the confirmed ones. There are fewer than two pages.
+    unconfirmed: VecDeque<ChunkInfo>,
+    requested_index: usize,
+    next_request_at: Micros,
+    miss_count: u32,
+    /// Whether it knows the sections of the subject.
+    has_scan: bool,
+}
+
+pub struct ManifestAssembler {
+    /// The confirmed entries.
+    pub chunks: Vec<ChunkInfo>,
+    listings: BTreeMap<ValidatorId, Listing>,
+}
+
+impl ManifestAssembler {
+    pub fn new(chunks: Vec<ChunkInfo>) -> Self {
+        Self { chunks, listings: BTreeMap::new() }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        is_manifest_complete(&self.chunks)
+    }
+
+    /// Returns whether two sources differ on the next entry.
+    pub fn has_conflict(&self) -> bool {
+        let mut entries = self.listings.values().filter_map(|listing| listing.unconfirmed.front());
+        entries.next().is_some_and(|first| entries.any(|entry| entry != first))
+    }
+
+    /// Asks `source` for its next entries, or repeats the request after `timeout`.
+    pub fn poll_source(
+        &mut self,
+        source: ValidatorId,
+        (subject, sections): (Subject, &SectionSet),
+        timeout: Micros,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let listing = self.listings.entry(source).or_default();
+        if listing.unconfirmed.len() >= MAX_PAGE_CHUNK_COUNT
+            || listing.unconfirmed.back().is_some_and(|chunk| chunk.end_key.is_none())
+        {
+            return;
+        }
+        if listing.next_request_at <= now {
+            listing.requested_index = self.chunks.len() + listing.unconfirmed.len();
+            listing.next_request_at = compute_deadline(now, timeout, listing.miss_count);
+            listing.miss_count = (listing.miss_count + 1).min(MAX_REPEAT_DOUBLING_COUNT);
+            let sections = (!listing.has_scan && subject.get_move_id().is_none()).then(|| sections.clone());
+            let first_index = listing.requested_index as u32;
+            outbox.send(source, Message::GetManifest { subject, first_index, sections });
+        }
+        outbox.schedule_poll(listing.next_request_at);
+    }
+
+    pub fn handle_unavailable(&mut self, from: ValidatorId, retry_at: Micros) {
+        if let Some(listing) = self.listings.get_mut(&from) {
+            (listing.has_scan, listing.next_request_at) = (false, retry_at);
+        }
+    }
+
+    /// Adds a page, however late it is, and confirms what `weak_quorum` sources now agree on.
+    pub fn add_page(
+        &mut self,
+        from: ValidatorId,
+        first_index: usize,
+        page: Vec<ChunkInfo>,
+        weak_quorum: usize,
+    ) {
+        let Some(listing) = self.listings.get_mut(&from) else { return };
+        let Some(known_count) = (self.chunks.len() + listing.unconfirmed.len()).checked_sub(first_index)
+        else {
+            return;
+        };
+        if first_index + page.len() > listing.requested_index {
+            (listing.has_scan, listing.next_request_at, listing.miss_count) = (true, 0, 0);
+        }
+        if listing.unconfirmed.len() < MAX_PAGE_CHUNK_COUNT {
+            listing.unconfirmed.extend(page.into_iter().skip(known_count));
+        }
+        while let Some(entry) = self.find_confirmed_entry(weak_quorum) {
+            self.chunks.push(entry);
+            self.listings.values_mut().for_each(|listing| drop(listing.unconfirmed.pop_front()));
+            if self.is_complete() {
+                self.listings.clear();
+            }
+        }
+    }
+
+    fn find_confirmed_entry(&self, weak_quorum: usize) -> Option<ChunkInfo> {
+        let entries = self
+            .listings
+            .iter()
+            .filter_map(|(source, listing)| Some((source.shard, listing.unconfirmed.front()?)));
+        let is_confirmed = |entry: &_| entries.clone().filter(|other| other == entry).count() >= weak_quorum;
+        entries.clone().find(is_confirmed).map(|(_, entry)| entry.clone())
+    }
+}

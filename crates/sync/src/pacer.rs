@@ -1,0 +1,198 @@
+//! Paces all bulk traffic of a validator by the queueing delay that consensus sees, as LEDBAT does.
+//!
+//! During a transfer it probes its committee on the lane of votes. A round trip includes the queues of both links and
+//! of both protocol threads, whichever process or peer fills them. See `journal/bulk-pacing.md`.
+
+use mojave_types::{Micros, RateLimiter, ValidatorId};
+
+use crate::config::Config;
+use crate::message::Message;
+use crate::output::Outbox;
+
+const INITIAL_BYTES_PER_S: u64 = 100_000_000;
+/// Delay that bulk traffic does not cause must not stop it.
+const MIN_BYTES_PER_S: u64 = 4_000_000;
+const BURST_MS: u64 = 3;
+/// A smaller transfer ends before a measurement could affect it.
+const MIN_PROBED_BYTES: u64 = 8 << 20;
+/// A transfer has ended after this long without traffic.
+const IDLE_TIMEOUT: Micros = 500_000;
+const PROBE_INTERVAL: Micros = 10_000;
+const SAMPLES_PER_ADJUSTMENT: usize = 9;
+/// The rank of the sample that counts. A third of the peers can neither raise nor lower it beyond honest samples.
+const DECIDING_SAMPLE_INDEX: usize = 3;
+const TARGET_DELAY: Micros = 4_000;
+/// A decrease is meant to drain the measured queue in this time.
+const DRAIN_TIME: Micros = 200_000;
+/// The rate grows slowly for this many adjustments after a decrease, because it is then near the capacity.
+const SLOW_INCREASE_COUNT: u32 = 12;
+const SLOW_INCREASE_PERCENT: u64 = 2;
+const FAST_INCREASE_PERCENT: u64 = 10;
+/// The base round trip is the minimum over one or two such periods, so it follows a change of the route.
+const BASE_PERIOD: Micros = 10_000_000;
+const JITTER_SAMPLE_COUNT: u64 = 8;
+/// Jitter counts up to this or half the base round trip, because a growing queue also looks like jitter.
+const MIN_JITTER_LIMIT: Micros = 10_000;
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Upload,
+    Download,
+}
+
+/// The round trips to one peer.
+#[derive(Default)]
+struct Path {
+    /// The minimum of the current and of the previous period.
+    minimums: [Micros; 2],
+    period: u64,
+    previous_round_trip: Micros,
+    /// The mean difference between consecutive round trips.
+    jitter: Micros,
+    sample_count: u64,
+    /// The probes without a reply. A peer gets one sample for each.
+    open_probe_count: u64,
+    sampled_at: Micros,
+}
+
+impl Path {
+    /// Returns the part of `round_trip` that neither the path's length nor its jitter explains.
+    fn measure_queueing_delay(&mut self, round_trip: Micros, now: Micros) -> Micros {
+        let period = now / BASE_PERIOD;
+        if self.sample_count == 0 || period > self.period + 1 {
+            (self.minimums, self.previous_round_trip, self.sample_count) = ([round_trip; 2], round_trip, 0);
+        } else if period > self.period {
+            self.minimums = [round_trip, self.minimums[0]];
+        }
+        self.minimums[0] = self.minimums[0].min(round_trip);
+        let weight = self.sample_count.clamp(1, JITTER_SAMPLE_COUNT);
+        self.jitter = (self.jitter * (weight - 1) + round_trip.abs_diff(self.previous_round_trip)) / weight;
+        (self.period, self.previous_round_trip) = (period, round_trip);
+        self.sample_count += 1;
+        let base = self.minimums[0].min(self.minimums[1]);
+        (round_trip - base).saturating_sub(self.jitter.min(MIN_JITTER_LIMIT.max(base / 2)) * 2)
+    }
+}
+
+pub struct Pacer {
+    bytes_per_s: u64,
+    max_bytes_per_s: u64,
+    limiters: [RateLimiter; 2],
+    paths: Vec<(ValidatorId, Path)>,
+    probe_count: usize,
+    next_probe_at: Micros,
+    /// The size of the current transfer so far, and the time of its last chunk.
+    transfer_bytes: u64,
+    spent_at: Micros,
+    /// Only probes that were sent after this time show the effect of the current rate.
+    adjusted_at: Micros,
+    bytes_since_adjustment: u64,
+    delay_samples: Vec<Micros>,
+    previous_delay: Micros,
+    remaining_slow_increase_count: u32,
+}
+
+impl Pacer {
+    pub fn new(config: &Config) -> Self {
+        let max_bytes_per_s = config.tuning.max_bulk_bytes_per_s;
+        let bytes_per_s = INITIAL_BYTES_PER_S.min(max_bytes_per_s);
+        Self {
+            bytes_per_s,
+            max_bytes_per_s,
+            limiters: [RateLimiter::new(bytes_per_s, bytes_per_s * BURST_MS / 1000); 2],
+            paths: config.list_peers(config.id.shard).map(|peer| (peer, Path::default())).collect(),
+            probe_count: 0,
+            next_probe_at: 0,
+            transfer_bytes: 0,
+            spent_at: 0,
+            adjusted_at: Micros::MAX,
+            bytes_since_adjustment: 0,
+            delay_samples: Vec::new(),
+            previous_delay: 0,
+            remaining_slow_increase_count: 0,
+        }
+    }
+
+    pub fn get_bytes_per_s(&self) -> u64 {
+        self.bytes_per_s
+    }
+
+    /// Returns whether a chunk may be sent or requested, and otherwise schedules a poll for then.
+    pub fn poll_credit(&self, direction: Direction, now: Micros, outbox: &mut Outbox) -> bool {
+        outbox.poll_timer(self.limiters[direction as usize].get_credit_time(), now)
+    }
+
+    pub fn spend_bytes(&mut self, direction: Direction, size_bytes: usize, now: Micros, outbox: &mut Outbox) {
+        if now.saturating_sub(self.spent_at) > IDLE_TIMEOUT {
+            (self.transfer_bytes, self.bytes_since_adjustment, self.adjusted_at) = (0, 0, now);
+            self.delay_samples.clear();
+            // These probes precede the transfer, so they measure the base round trips.
+            (0..self.paths.len()).for_each(|_| self.send_probe(now, outbox));
+        }
+        self.limiters[direction as usize].spend(size_bytes as u64, now);
+        self.transfer_bytes += size_bytes as u64;
+        self.bytes_since_adjustment += size_bytes as u64;
+        self.spent_at = now;
+    }
+
+    pub fn poll(&mut self, now: Micros, outbox: &mut Outbox) {
+        if self.transfer_bytes >= MIN_PROBED_BYTES && now.saturating_sub(self.spent_at) <= IDLE_TIMEOUT {
+            if self.next_probe_at <= now {
+                self.send_probe(now, outbox);
+            }
+            outbox.schedule_poll(self.next_probe_at);
+        }
+    }
+
+    fn send_probe(&mut self, now: Micros, outbox: &mut Outbox) {
+        if let Some(index) = self.probe_count.checked_rem(self.paths.len()) {
+            let (peer, path) = &mut self.paths[index];
+            path.open_probe_count += 1;
+            outbox.send(*peer, Message::Probe { sent_at: now });
+        }
+        self.probe_count += 1;
+        self.next_probe_at = now + PROBE_INTERVAL;
+    }
+
+    pub fn handle_probe_reply(&mut self, from: ValidatorId, sent_at: Micros, now: Micros) {
+        let Some((_, path)) = self.paths.iter_mut().find(|(peer, _)| *peer == from) else { return };
+        // A peer that saves up its replies must not fill one adjustment with them.
+        let is_spaced = now.saturating_sub(path.sampled_at) >= 2 * PROBE_INTERVAL;
+        let Some(open_probe_count) = path.open_probe_count.checked_sub(1) else { return };
+        path.open_probe_count = open_probe_count;
+        if !is_spaced {
+            return;
+        }
+        path.sampled_at = now;
+        let delay = path.measure_queueing_delay(now.saturating_sub(sent_at), now);
+        self.delay_samples.extend((sent_at >= self.adjusted_at).then_some(delay));
+        if self.delay_samples.len() == SAMPLES_PER_ADJUSTMENT {
+            let delay = *self.delay_samples.select_nth_unstable(DECIDING_SAMPLE_INDEX).1;
+            self.adjust_rate(delay, now);
+        }
+    }
+
+    fn adjust_rate(&mut self, delay: Micros, now: Micros) {
+        let duration = now.saturating_sub(self.adjusted_at).max(1);
+        let used_bytes_per_s = self.bytes_since_adjustment.saturating_mul(1_000_000) / duration;
+        let is_draining = delay < self.previous_delay * 7 / 8;
+        let mut rate = self.bytes_per_s;
+        if delay > TARGET_DELAY && !is_draining {
+            self.remaining_slow_increase_count = SLOW_INCREASE_COUNT;
+            if delay > DRAIN_TIME {
+                // The windows of the downloads limit the traffic, to about the capacity.
+                (rate, self.remaining_slow_increase_count) = (rate.min(used_bytes_per_s), 0);
+            }
+            rate -= rate * (100 * delay.min(DRAIN_TIME) / DRAIN_TIME).clamp(8, 50) / 100;
+        } else if delay <= TARGET_DELAY && used_bytes_per_s >= rate * 3 / 4 {
+            let is_slow = self.remaining_slow_increase_count > 0;
+            self.remaining_slow_increase_count -= u32::from(is_slow);
+            rate += rate * if is_slow { SLOW_INCREASE_PERCENT } else { FAST_INCREASE_PERCENT } / 100;
+        }
+        self.bytes_per_s = rate.max(MIN_BYTES_PER_S).min(self.max_bytes_per_s);
+        tracing::debug!(delay, used_bytes_per_s, self.bytes_per_s, "adjusted the rate of bulk traffic");
+        self.limiters.iter_mut().for_each(|limiter| limiter.set_rate(self.bytes_per_s));
+        (self.previous_delay, self.adjusted_at, self.bytes_since_adjustment) = (delay, now, 0);
+        self.delay_samples.clear();
+    }
+}

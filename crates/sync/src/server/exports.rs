@@ -1,0 +1,121 @@
+//! Export tasks, and the attestations that this validator exports a bucket or has lost it.
+
+use std::collections::BTreeMap;
+
+use mojave_types::storage::Partition;
+use mojave_types::{Attestation, Height, ManifestId, MoveId, MoveTask, ShardId};
+
+use crate::catalog::Catalog;
+use crate::checkpoint::ServedRows;
+use crate::chunk::Selection;
+use crate::output::{Outbox, Output};
+
+/// An exporter attests before it scans, and destinations confirm each entry of the manifest themselves.
+const UNKNOWN_MANIFEST: ManifestId = ManifestId { digest: mojave_crypto::Digest([0; 32]), size_bytes: 0 };
+
+struct Export {
+    destination: ShardId,
+    partition: Partition,
+    height: Height,
+    /// An export whose task has ended is served while its snapshot is retained for other reasons.
+    is_listed: bool,
+    needs_attestation: bool,
+    has_attested: bool,
+    needs_loss_report: bool,
+    has_reported_loss: bool,
+}
+
+#[derive(Default)]
+pub struct Exports(BTreeMap<MoveId, Export>);
+
+impl Exports {
+    pub fn set_tasks(&mut self, tasks: &[MoveTask]) {
+        for export in self.0.values_mut() {
+            (export.is_listed, export.needs_attestation, export.needs_loss_report) = (false, false, false);
+        }
+        for task in tasks {
+            let MoveTask::Export { id, destination, partition, height, needs_attestation, needs_loss_report } =
+                *task
+            else {
+                continue;
+            };
+            let previous = self.0.get(&id);
+            let export = Export {
+                destination,
+                partition,
+                height,
+                is_listed: true,
+                needs_attestation,
+                has_attested: previous.is_some_and(|export| export.has_attested),
+                needs_loss_report,
+                has_reported_loss: previous.is_some_and(|export| export.has_reported_loss),
+            };
+            self.0.insert(id, export);
+        }
+    }
+
+    /// Makes the exports attest again. A state sync may drop proposals that were not committed.
+    pub fn forget_attestations(&mut self) {
+        for export in self.0.values_mut() {
+            (export.has_attested, export.has_reported_loss) = (false, false);
+        }
+    }
+
+    pub fn get_destination(&self, id: MoveId) -> Option<ShardId> {
+        self.0.get(&id).map(|export| export.destination)
+    }
+
+    pub fn is_listed(&self, id: MoveId) -> bool {
+        self.0.get(&id).is_some_and(|export| export.is_listed)
+    }
+
+    pub fn list_heights(&self) -> impl Iterator<Item = Height> {
+        self.0.values().filter(|export| export.is_listed).map(|export| export.height)
+    }
+
+    pub fn remove_ended(&mut self, catalog: &Catalog) {
+        self.0.retain(|_, export| export.is_listed || catalog.snapshots.contains_key(&export.height));
+    }
+
+    /// Returns the bucket of move `id`: from its snapshot on the source, and from its copy on the destination.
+    pub fn find_rows(&self, id: MoveId, catalog: &Catalog) -> Option<ServedRows> {
+        let Some(export) = self.0.get(&id) else {
+            let checkpoint = catalog.copies.get(&id)?.checkpoint.clone();
+            return Some(ServedRows {
+                checkpoint,
+                selection: Selection::for_bucket(Partition::for_move(id), Default::default()),
+            });
+        };
+        let snapshot = catalog.snapshots.get(&export.height)?;
+        let selection = Selection::for_bucket(export.partition, snapshot.record.scope.watermarks.clone());
+        Some(ServedRows { checkpoint: snapshot.checkpoint.clone(), selection })
+    }
+
+    /// Attests to the exports whose flush has started, and returns them. Reports those whose snapshot `is_damaged`, or
+    /// was skipped by a state sync.
+    pub fn attest_exports(
+        &mut self,
+        catalog: &Catalog,
+        queued_height: Height,
+        is_damaged: impl Fn(MoveId) -> bool,
+        outbox: &mut Outbox,
+    ) -> Vec<MoveId> {
+        let (flushed_height, mut attested_ids) = (catalog.get_flushed_height(), Vec::new());
+        for (&id, export) in &mut self.0 {
+            if export.height < flushed_height && !catalog.snapshots.contains_key(&export.height)
+                || is_damaged(id)
+            {
+                if export.needs_loss_report && !std::mem::replace(&mut export.has_reported_loss, true) {
+                    tracing::warn!(%id, height = %export.height, "the snapshot of an exported bucket is lost");
+                    outbox.push(Output::Attest(Attestation::ExportLost { id }));
+                }
+            } else if export.needs_attestation && !export.has_attested && export.height <= queued_height {
+                export.has_attested = true;
+                tracing::info!(%id, "exporting a bucket");
+                outbox.push(Output::Attest(Attestation::Exported { id, manifest: UNKNOWN_MANIFEST }));
+                attested_ids.push(id);
+            }
+        }
+        attested_ids
+    }
+}

@@ -1,0 +1,208 @@
+//! Computes manifests on demand, and sends their entries to the waiting peers as they appear.
+
+use std::collections::BTreeMap;
+
+use mojave_types::{Micros, MoveId, RateLimiters, ValidatorId};
+
+use super::cache::ChunkCache;
+use crate::checkpoint::ServedRows;
+use crate::chunk::is_manifest_complete;
+use crate::message::{ChunkInfo, MAX_PAGE_CHUNK_COUNT, Message, SnapshotId, Subject};
+use crate::output::{JobQueue, JobResult, Outbox, ScanStep};
+
+/// A job does about this many chunks' worth of reading, so that no other job waits long on the bulk queue.
+const STEP_CHUNK_COUNT: usize = 8;
+/// Enough that the bulk thread does not idle between small buckets.
+const MAX_MOVE_JOB_COUNT: usize = 2;
+/// A scan pauses this far ahead of the highest requested index.
+const MAX_LEAD_CHUNK_COUNT: usize = MAX_PAGE_CHUNK_COUNT;
+
+#[derive(Default)]
+struct Scan {
+    /// `None` while the flush of an export is in progress.
+    rows: Option<ServedRows>,
+    manifest: Vec<ChunkInfo>,
+    requested_index: usize,
+    /// The index that each peer waits for.
+    waiting_peers: BTreeMap<ValidatorId, u32>,
+    is_running: bool,
+    is_damaged: bool,
+}
+
+impl Scan {
+    fn needs_job(&self) -> bool {
+        !self.is_running
+            && !self.is_damaged
+            && !is_manifest_complete(&self.manifest)
+            && self.manifest.len() < self.requested_index + MAX_LEAD_CHUNK_COUNT
+    }
+
+    fn get_next_key(&self) -> Vec<u8> {
+        self.manifest.last().and_then(|chunk| chunk.end_key.clone()).unwrap_or_default()
+    }
+
+    /// Starts the job that scans the next chunks, unless the rows are not flushed yet.
+    fn start_job(
+        &mut self,
+        subject: Subject,
+        requester: Option<ValidatorId>,
+        chunk_bytes: usize,
+        outbox: &mut Outbox,
+    ) {
+        let Some(rows) = self.rows.clone() else { return };
+        let (first_index, mut next_key) = (self.manifest.len(), Some(self.get_next_key()));
+        self.is_running = true;
+        outbox.run(JobQueue::Bulk, move || {
+            let mut step = ScanStep { subject, requester, first_index, chunks: Vec::new(), cost_bytes: 0 };
+            while step.cost_bytes <= STEP_CHUNK_COUNT * chunk_bytes
+                && let Some(mut chunk) = next_key.take().and_then(|key| rows.read_chunk(key, chunk_bytes))
+            {
+                next_key.clone_from(&chunk.end_key);
+                step.cost_bytes += chunk.cost_bytes;
+                if next_key.is_none() {
+                    chunk.bytes.shrink_to_fit();
+                }
+                step.chunks.push((chunk.compute_info(), chunk.bytes));
+            }
+            JobResult::Scanned(step)
+        });
+    }
+
+    fn answer_peers(&mut self, subject: Subject, outbox: &mut Outbox) {
+        let can_answer =
+            |_: &ValidatorId, index: &mut u32| self.is_damaged || (*index as usize) < self.manifest.len();
+        for (peer, first_index) in self.waiting_peers.extract_if(.., can_answer) {
+            let page = self.manifest.iter().skip(first_index as usize).take(MAX_PAGE_CHUNK_COUNT);
+            let message = match self.is_damaged {
+                true => Message::Unavailable { subject, index: None },
+                false => Message::Manifest { subject, first_index, chunks: page.cloned().collect() },
+            };
+            outbox.send(peer, message);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Scanner {
+    scans: BTreeMap<Subject, Scan>,
+    /// Each peer has at most one scan of a snapshot.
+    snapshot_requests: BTreeMap<ValidatorId, SnapshotId>,
+    move_job_count: usize,
+    has_snapshot_job: bool,
+    /// The size of all scanned chunks of buckets.
+    pub exported_bytes: u64,
+}
+
+impl Scanner {
+    pub fn is_damaged(&self, id: MoveId) -> bool {
+        self.scans.get(&Subject::Move(id)).is_some_and(|scan| scan.is_damaged)
+    }
+
+    /// Makes sure that the bucket of move `id` has a scan, which starts with the entries in `manifest`.
+    pub fn open_move(&mut self, id: MoveId, manifest: &[ChunkInfo]) {
+        self.scans
+            .entry(Subject::Move(id))
+            .or_insert_with(|| Scan { manifest: manifest.to_vec(), ..Scan::default() });
+    }
+
+    /// Replaces the scan of `peer`. Returns false if the new one does not exist and there are no `rows` to start it.
+    pub fn open_snapshot(&mut self, peer: ValidatorId, id: SnapshotId, rows: Option<ServedRows>) -> bool {
+        if rows.is_none() && !self.scans.contains_key(&Subject::Snapshot(id)) {
+            return false;
+        }
+        self.scans.entry(Subject::Snapshot(id)).or_insert(Scan { rows, ..Scan::default() });
+        if self.snapshot_requests.insert(peer, id).is_some_and(|previous_id| previous_id != id) {
+            self.retain_scans(|_, _| true, |_| true);
+        }
+        true
+    }
+
+    pub fn retain_scans(
+        &mut self,
+        is_leased: impl Fn(ValidatorId, SnapshotId) -> bool,
+        is_served: impl Fn(MoveId) -> bool,
+    ) {
+        self.snapshot_requests.retain(|peer, id| is_leased(*peer, *id));
+        self.scans.retain(|subject, _| match subject {
+            Subject::Snapshot(id) => self.snapshot_requests.values().any(|requested_id| requested_id == id),
+            Subject::Move(id) => is_served(*id),
+        });
+    }
+
+    /// Answers `peer` once the open scan of `subject` has passed `first_index`.
+    pub fn add_request(
+        &mut self,
+        peer: ValidatorId,
+        subject: Subject,
+        first_index: u32,
+        outbox: &mut Outbox,
+    ) {
+        let Some(scan) = self.scans.get_mut(&subject) else { return };
+        scan.requested_index = scan.requested_index.max(first_index as usize);
+        scan.waiting_peers.insert(peer, first_index);
+        scan.answer_peers(subject, outbox);
+    }
+
+    pub fn apply_step(&mut self, step: ScanStep, cache: &mut ChunkCache, outbox: &mut Outbox) {
+        let ScanStep { subject, first_index, chunks, .. } = step;
+        match subject {
+            Subject::Snapshot(_) => self.has_snapshot_job = false,
+            Subject::Move(_) => self.move_job_count -= 1,
+        }
+        let Some(scan) = self.scans.get_mut(&subject).filter(|scan| scan.manifest.len() == first_index)
+        else {
+            return;
+        };
+        (scan.is_running, scan.is_damaged) = (false, chunks.is_empty());
+        for (info, bytes) in chunks {
+            if let Subject::Move(id) = subject {
+                self.exported_bytes += bytes.len() as u64;
+                cache.insert_scanned((id, scan.get_next_key()), bytes);
+            }
+            scan.manifest.push(info);
+        }
+        scan.answer_peers(subject, outbox);
+    }
+
+    /// Scans buckets in the order of their moves. Each is scanned once, so no peer's budget pays for it.
+    pub fn scan_moves(
+        &mut self,
+        find_rows: impl Fn(MoveId) -> Option<ServedRows>,
+        chunk_bytes: usize,
+        outbox: &mut Outbox,
+    ) {
+        for (subject, scan) in &mut self.scans {
+            if let Subject::Move(id) = *subject
+                && self.move_job_count < MAX_MOVE_JOB_COUNT
+                && scan.needs_job()
+            {
+                scan.rows = scan.rows.take().or_else(|| find_rows(id));
+                scan.start_job(*subject, None, chunk_bytes, outbox);
+                self.move_job_count += usize::from(scan.is_running);
+            }
+        }
+    }
+
+    /// Continues the scan of the peer that has had credit for the longest time.
+    pub fn scan_snapshots(
+        &mut self,
+        budgets: &RateLimiters<ValidatorId>,
+        chunk_bytes: usize,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let requests = self.snapshot_requests.iter().map(|(peer, id)| (*peer, Subject::Snapshot(*id)));
+        let waiting =
+            requests.filter(|(_, subject)| !self.has_snapshot_job && self.scans[subject].needs_job());
+        let next = waiting
+            .map(|(peer, subject)| (budgets.get_limiter(&peer).get_credit_time(), peer, subject))
+            .min();
+        if let Some((credit_time, peer, subject)) = next
+            && outbox.poll_timer(credit_time, now)
+            && let Some(scan) = self.scans.get_mut(&subject)
+        {
+            scan.start_job(subject, Some(peer), chunk_bytes, outbox);
+            self.has_snapshot_job = true;
+        }
+    }
+}
