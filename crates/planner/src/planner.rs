@@ -2,7 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
-use mojave_execution::control::{check_plan, project_shard_loads};
+use mojave_control::{check_plan, project_shard_loads};
 use mojave_types::{ControlView, Network, PlanAction, ShardId, ValidatorId};
 
 use crate::bucket_costs::{BucketCosts, compute_noise};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mojave_execution::control::project_shard_loads;
+use mojave_control::project_shard_loads;
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, Network, ShardId};
 
 use crate::buckets::{list_locked_buckets, project_owners};

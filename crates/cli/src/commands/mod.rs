@@ -43,6 +43,7 @@ mod host;
 mod keygen;
 mod plan;
 mod planner;
+mod protocol;
 mod status;
 mod validator;
 
@@ -70,6 +71,7 @@ define_commands! {
     // Operators.
     Status => status,
     Plan => plan,
+    Protocol => protocol,
     Credential => credential,
     Keygen => keygen,
     Ceremony => ceremony,

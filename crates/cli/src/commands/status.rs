@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::{Result, ensure};
-use mojave_execution::control::project_shard_loads;
+use mojave_control::project_shard_loads;
 use mojave_types::CONTROL_SHARD;
 use serde_json::json;
 

@@ -28,8 +28,11 @@ pub struct SignerArguments {
 /// Says what an error implies for the request.
 pub fn explain_error(error: &ClientError) -> String {
     match error {
-        ClientError::Refused(Refusal::BadSignature | Refusal::Malformed | Refusal::OutcomeUnknown)
-        | ClientError::IdConflict(_) => error.to_string(),
+        ClientError::Refused(
+            Refusal::BadSignature | Refusal::Malformed | Refusal::Expired | Refusal::OutcomeUnknown,
+        )
+        | ClientError::IdConflict(_)
+        | ClientError::InvalidArgument(_) => error.to_string(),
         ClientError::Refused(refusal) => format!("not executed so far: {refusal}"),
         _ => format!("the outcome is unknown: {error}"),
     }
@@ -47,7 +50,7 @@ impl SignerArguments {
         eprintln!("sending with --id {id}");
         let signed = request.clone().sign(session.client.network(), &secret_key);
         let outcome = session.client.submit(signed).wait().map_err(|error| match error {
-            ClientError::IdConflict(_) | ClientError::Refused(Refusal::Malformed | Refusal::OutcomeUnknown) => {
+            ClientError::IdConflict(_) | ClientError::Refused(Refusal::Malformed | Refusal::Expired | Refusal::OutcomeUnknown) | ClientError::InvalidArgument(_) => {
                 anyhow!(explain_error(&error))
             }
             _ => anyhow!(

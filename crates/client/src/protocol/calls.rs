@@ -12,6 +12,9 @@ use super::procedures::Procedure;
 use super::reads::Target;
 use crate::{CallId, ClientError};
 
+/// An id of another format than UUIDv7 is taken to contain a time only if that is less than this far ahead.
+const MAX_FOREIGN_ID_LEAD_MS: u64 = 24 * 3600 * 1000;
+
 fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), ClientError> {
     if condition { Ok(()) } else { Err(ClientError::InvalidArgument(describe())) }
 }
@@ -42,6 +45,12 @@ impl ClientCore {
         if !request.request.operation.is_well_formed() {
             return Err(ClientError::Refused(Refusal::Malformed));
         }
+        let id = request.request.key.id;
+        require(id.0[6] >> 4 == 7 || id.timestamp_ms() < now / 1000 + MAX_FOREIGN_ID_LEAD_MS, || {
+            format!(
+                "request id {id} does not start with the current time, so it cannot execute; use a UUIDv7"
+            )
+        })?;
         let call = self.allocate_call(now)?;
         self.submissions.submit(call, request, &mut self.context);
         Ok(call)

@@ -399,3 +399,23 @@ fn copies_of_one_request_cause_a_bounded_number_of_messages() {
         assert!(count_submits(&world, None) < 300);
     }
 }
+
+#[test]
+fn request_that_can_never_execute_ends_with_a_final_error() {
+    let mut world = World::new();
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+    let mut with_random_id = request.clone();
+    with_random_id.request.key.id = "9b1deb4d3b7d4bad9bdd2b0d7b3dcb6d".parse().unwrap();
+    assert!(matches!(world.core.submit(with_random_id, world.now), Err(ClientError::InvalidArgument(_))));
+    let (mut with_unsorted_seats, seller) = (request.clone(), build_account(2, 1));
+    let (event, seats) = (EventId { issuer: seller, number: 1 }, SeatChoice::Named(vec![3, 2]));
+    with_unsorted_seats.request.operation = Operation::Purchase { seller, event, seats, max_total: 5 };
+    assert_eq!(
+        world.core.submit(with_unsorted_seats, world.now),
+        Err(ClientError::Refused(Refusal::Malformed))
+    );
+
+    world.set_behavior(10, Behavior::Refuse(Refusal::Expired));
+    let call = world.core.submit(request, world.now).unwrap();
+    assert_eq!(world.wait_for_outcome(call), Err(ClientError::Refused(Refusal::Expired)));
+}

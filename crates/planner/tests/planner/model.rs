@@ -1,6 +1,6 @@
 //! The real control state and planner, fed with Poisson load reports.
 
-use mojave_execution::control::{ControlEffect, ControlState, LoadReport};
+use mojave_control::{ControlEffect, ControlState, LoadReport};
 use mojave_planner::{Planner, PlannerConfig, build_plan};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{

@@ -1,8 +1,14 @@
 //! Validators that vote but do not sign every block, and the back-pressure that follows.
 
+use mojave_client::{ClientConfig, ClientCore};
 use mojave_consensus::GC_DEPTH;
-use mojave_simulator::{Counter, Fault, INITIAL_BALANCE};
-use mojave_types::{ClientMessage, Height, Refusal, Round, ServerMessage, ShardId, Step};
+use mojave_crypto::MultiProof;
+use mojave_simulator::{Counter, Fault, INITIAL_BALANCE, measure_retained_bytes};
+use mojave_types::testing::certify_header;
+use mojave_types::{
+    BlockHeader, Certificate, ClientMessage, Entry, Height, Refusal, Round, ServerMessage, ShardId, Status,
+    Step, encode,
+};
 use mojave_validator::PeerMessage;
 
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id};
@@ -101,4 +107,38 @@ fn block_that_only_its_child_certifies_stays_provable_after_a_state_sync() -> Te
         "{reply:?}"
     );
     script.finish()
+}
+
+#[test]
+fn client_memory_is_bounded_by_replies_with_long_descendant_chains() -> TestResult {
+    let script = Script::start_quiet(1)?;
+    let (network, now) = (script.get_network().clone(), script.get_time());
+    // The certified chain of a shard after about 17 minutes.
+    let mut headers: Vec<BlockHeader> = Vec::new();
+    for height in 1..=20_000 {
+        let parent = headers.last().map_or(network.id, BlockHeader::compute_hash);
+        headers.push(BlockHeader { height: Height(height), parent, ..BlockHeader::default() });
+    }
+    let newest = certify_header(&network, headers[19_999].clone());
+    let mut client = ClientCore::new(network, ClientConfig::default(), [1; 32]);
+    let request = script.sign_transfer(0, 5, 1);
+    let (key, digest) = (request.request.key, request.request.compute_digest());
+    client.submit(request, now).map_err(|error| error.to_string())?;
+    let (account, step, status) = (key.account, Step::Replay, Status::Saved);
+    let entry =
+        Entry { key, digest, account, step, status, balance_change: 0, balance: 0, seats: Vec::new() };
+    for index in 0..300 {
+        let (header, descendants) = (headers[index].clone(), headers[index + 1..].to_vec());
+        let certificate = Certificate { header, descendants, ..newest.clone() };
+        let reply = ServerMessage::Entries {
+            certificate,
+            entries: vec![entry.clone()],
+            proof: MultiProof::default(),
+        };
+        client.handle_frame(get_validator_id(0, 0), &encode(&reply), now);
+        client.poll(now);
+    }
+    let growth_mb = measure_retained_bytes(client) / 1_000_000;
+    assert!(growth_mb < 200, "300 invalid replies of one validator retain {growth_mb} MB");
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use anyhow::{Result, bail};
 use indicatif::HumanBytes;
-use mojave_execution::control::{check_plan, project_shard_loads};
+use mojave_control::{check_plan, project_shard_loads};
 use mojave_planner::{build_plan, estimate_ledger_time_ms};
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, PlanAction, PlanVerdict};
 use serde_json::json;

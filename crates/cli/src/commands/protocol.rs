@@ -1,0 +1,181 @@
+//! `mojave protocol`.
+
+use std::fmt::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use mojave_types::{CONTROL_SHARD, ControlView, Network, PlanAction, ProtocolVersion, ValidatorId};
+use serde_json::json;
+
+use crate::session::{CommitteeReports, NetworkArguments, Session, submit_action};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Show each validator's release and protocol versions, and activate a version
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The operator's key: NAME for keys/NAME.key in the network directory, or a path
+    #[arg(long, global = true, value_name = "KEY", default_value = "operator")]
+    from: String,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the active version, and what each validator runs and supports
+    Show,
+    /// Switch all shards to a higher version, and wait for them; this cannot be undone
+    Activate {
+        version: u16,
+        /// Do not require the support of these validators, at most f per shard; they stop until they are upgraded
+        #[arg(long, value_name = "SHARD-INDEX", value_delimiter = ',')]
+        ignore: Vec<String>,
+    },
+}
+
+/// Returns the highest version whose support `id` has put on the ledger.
+fn get_recorded_support(view: &ControlView, id: ValidatorId) -> ProtocolVersion {
+    let versions = view.supported_versions.get(id.shard.index());
+    versions.and_then(|versions| versions.get(id.index.index())).copied().unwrap_or_default()
+}
+
+fn show_versions(session: &Session) -> Result<()> {
+    let committees = CommitteeReports::fetch_all(&session.client);
+    let has_control = committees[CONTROL_SHARD.index()].has_quorum();
+    let view = has_control.then(|| session.client.get_control_view().wait()).transpose()?;
+    let (mut text, mut rows) = ("validator  release           supported  active\n".to_owned(), Vec::new());
+    for (id, status) in committees.iter().flat_map(|committee| &committee.0) {
+        let (name, status) = (id.to_string(), status.as_ref());
+        match status {
+            Some(status) => {
+                let (supported, active) = (status.supported_protocol, status.active_protocol);
+                writeln!(
+                    text,
+                    "{name:<11}{:<17.17}{supported:>10}{active:>8}",
+                    status.release.escape_debug().to_string()
+                )?;
+            }
+            None => writeln!(text, "{name:<11}does not answer")?,
+        }
+        rows.push(json!({
+            "validator": name,
+            "release": status.map(|status| &status.release),
+            "supported_protocol": status.map(|status| status.supported_protocol),
+            "active_protocol": status.map(|status| status.active_protocol),
+        }));
+    }
+    let active = view.as_ref().map(|view| view.system_config.protocol_version);
+    let validators = session.client.network().validators();
+    let supported = view.and_then(|view| validators.map(|id| get_recorded_support(&view, id)).min());
+    match active.zip(supported) {
+        None => {
+            writeln!(text, "\nShard {CONTROL_SHARD} has no quorum, so the network's version is unknown.")?
+        }
+        Some((active, supported)) if supported > active => writeln!(
+            text,
+            "\nProtocol {active} is active. Every validator is ready for `mojave protocol activate {supported}`."
+        )?,
+        Some((active, _)) => writeln!(text, "\nProtocol {active} is active.")?,
+    }
+    session.options.print(
+        text,
+        json!({ "active_protocol": active, "supported_protocol": supported, "validators": rows }),
+    )
+}
+
+/// Repeats `list_pending` until its result is empty, or the session's timeout has passed.
+fn wait_until_empty(
+    session: &Session,
+    description: &str,
+    list_pending: impl Fn() -> Result<Vec<String>>,
+) -> Result<()> {
+    let started_at = Instant::now();
+    loop {
+        let pending = list_pending()?;
+        if pending.is_empty() {
+            return Ok(());
+        }
+        let timeout = Duration::from_micros(session.client.get_timeout());
+        ensure!(started_at.elapsed() < timeout, "{description}: {}", pending.join(","));
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns the validators that support `version` but have not recorded that yet. It fails if others lack it.
+fn list_unrecorded_support(
+    session: &Session,
+    version: ProtocolVersion,
+    ignored: &[ValidatorId],
+) -> Result<Vec<String>> {
+    let view = session.client.get_control_view().wait()?;
+    let (mut unrecorded, mut outdated) = (Vec::new(), Vec::new());
+    for (id, status) in
+        CommitteeReports::fetch_all(&session.client).into_iter().flat_map(|committee| committee.0)
+    {
+        if get_recorded_support(&view, id) < version && !ignored.contains(&id) {
+            let is_upgraded = status.is_some_and(|status| status.supported_protocol >= version);
+            if is_upgraded { &mut unrecorded } else { &mut outdated }.push(id.to_string());
+        }
+    }
+    ensure!(
+        outdated.is_empty(),
+        "validators {} are down or do not support protocol {version}; upgrade them, or name at most {} per shard in --ignore",
+        outdated.join(","),
+        session.client.network().committee_size.max_faulty()
+    );
+    Ok(unrecorded)
+}
+
+fn list_outdated_shards(session: &Session, version: ProtocolVersion) -> Vec<String> {
+    let network = session.client.network();
+    let is_outdated = |committee: &CommitteeReports| {
+        committee.list_statuses().filter(|status| status.active_protocol >= version).count()
+            < network.committee_size.quorum()
+    };
+    let committees = network.shards().zip(CommitteeReports::fetch_all(&session.client));
+    committees.filter(|(_, committee)| is_outdated(committee)).map(|(shard, _)| shard.to_string()).collect()
+}
+
+fn resolve_validator(network: &Network, text: &str) -> Result<ValidatorId> {
+    let id = network.validators().find(|id| id.to_string() == text);
+    id.with_context(|| format!("--ignore must name validators of this network as SHARD-INDEX, got {text:?}"))
+}
+
+fn activate_version(
+    session: &Session,
+    signer: &str,
+    version: ProtocolVersion,
+    ignore: &[String],
+) -> Result<()> {
+    let ignored_validators: Vec<_> =
+        ignore.iter().map(|text| resolve_validator(session.client.network(), text)).collect::<Result<_>>()?;
+    // A repeated command only waits.
+    if session.client.get_control_view().wait()?.system_config.protocol_version != version {
+        wait_until_empty(
+            session,
+            "these validators have not yet recorded their support on the ledger",
+            || list_unrecorded_support(session, version, &ignored_validators),
+        )?;
+        submit_action(session, signer, PlanAction::ActivateProtocol { version, ignored_validators })?;
+    }
+    wait_until_empty(session, "the activation is final, but these shards have not switched yet", || {
+        Ok(list_outdated_shards(session, version))
+    })?;
+    session
+        .options
+        .print(format!("Protocol {version} is active on every shard."), json!({ "active_protocol": version }))
+}
+
+pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
+    network.credential.set_default_path(network.get_names().get_key_path(&from));
+    let session = network.connect()?;
+    match command {
+        Command::Show => show_versions(&session),
+        Command::Activate { version, ignore } => {
+            activate_version(&session, &from, ProtocolVersion(version), &ignore)
+        }
+    }
+}
