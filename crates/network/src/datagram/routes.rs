@@ -64,6 +64,8 @@ pub(crate) struct Routes {
     tokens: HashMap<PathId, Token>,
     resolver: Resolver<ValidatorId>,
     resolving: HashSet<ValidatorId>,
+    /// Those for which the warning has been logged.
+    small_mtu_peers: HashSet<ValidatorId>,
     dirty_tokens: Vec<Token>,
     /// In order of time. An entry is obsolete unless its path still has that deadline.
     report_deadlines: VecDeque<(Instant, Token)>,
@@ -80,6 +82,7 @@ impl Routes {
             tokens: HashMap::default(),
             resolver: Resolver::new(waker),
             resolving: HashSet::default(),
+            small_mtu_peers: HashSet::default(),
             dirty_tokens: Vec::new(),
             report_deadlines: VecDeque::new(),
             max_window_bytes,
@@ -107,7 +110,9 @@ impl Routes {
         packet_bytes: usize,
     ) -> Option<()> {
         if packet_bytes < MIN_PACKET_BYTES {
-            tracing::warn!(peer = %validator, packet_bytes, "the MTU is too small for datagrams, so all frames use TCP");
+            if self.small_mtu_peers.insert(validator) {
+                tracing::warn!(peer = %validator, packet_bytes, "the MTU is too small for datagrams");
+            }
             return None;
         }
         let secret = session.connection.tls.export_keying_material([0; SECRET_BYTES], EXPORTER_LABEL, None);

@@ -40,6 +40,8 @@ pub(super) struct Link {
     failure_count: u32,
     warning_count: u32,
     next_warning_at: Option<Instant>,
+    /// It outlasts a connection, so that a peer cannot fill the log by reconnecting.
+    last_warning_at: Option<Instant>,
 }
 
 impl Link {
@@ -52,10 +54,12 @@ impl Link {
         now: Instant,
     ) {
         let is_due = *self.next_warning_at.get_or_insert(now + WARNING_INTERVAL) <= now;
-        if is_due || (self.warning_count == 0 && !error.is_expected_in_restart()) {
+        let is_first =
+            self.warning_count == 0 && self.last_warning_at.is_none_or(|time| time + WARNING_INTERVAL <= now);
+        if is_due || (is_first && !error.is_expected_in_restart()) {
             tracing::warn!(peer = %validator, address, ?lane, %error, "no connection");
             let interval = double_timeout(WARNING_INTERVAL, self.warning_count.min(MAX_WARNING_DOUBLINGS));
-            self.next_warning_at = Some(now + interval);
+            (self.last_warning_at, self.next_warning_at) = (Some(now), Some(now + interval));
             self.warning_count += 1;
         }
         self.last_error = Some(error);
