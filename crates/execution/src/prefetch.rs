@@ -1,8 +1,12 @@
-//! Reads the store on another thread: uncached accounts while consensus orders their items, and buckets that move in.
+//! Reads the store on another thread: uncached accounts while consensus orders their items, buckets that move in, and
+//! ranges with many deleted rows.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use mojave_state::{BucketRows, State, read_stored_account};
+use mojave_state::keys::RowKey;
+use mojave_state::{BucketRows, RangeRows, State, read_stored_account};
 use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{Account, AccountId, BucketId, Bundle, Height, Item};
 
@@ -17,6 +21,7 @@ pub struct PrefetchPlan {
     accounts: Vec<(Partition, AccountId)>,
     copies: Vec<(BucketId, Partition)>,
     records_from_ms: u64,
+    range: Option<Arc<Range<RowKey>>>,
 }
 
 /// The result of [`PrefetchPlan::run`].
@@ -25,6 +30,7 @@ pub struct Prefetched {
     evictable_height: Height,
     accounts: Vec<(AccountId, Option<Account>)>,
     copies: Vec<(BucketId, BucketRows)>,
+    range: Option<RangeRows>,
 }
 
 impl PrefetchPlan {
@@ -36,6 +42,7 @@ impl PrefetchPlan {
             accounts: Vec::new(),
             copies: Vec::new(),
             records_from_ms: 0,
+            range: None,
         }
     }
 
@@ -74,7 +81,7 @@ impl PrefetchPlan {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.accounts.is_empty() && self.copies.is_empty()
+        self.accounts.is_empty() && self.copies.is_empty() && self.range.is_none()
     }
 
     /// Reads the store. It blocks.
@@ -92,6 +99,7 @@ impl PrefetchPlan {
             evictable_height: self.evictable_height,
             accounts: self.accounts.iter().map(read_account).collect(),
             copies: self.copies.iter().map(read_copy).collect(),
+            range: self.range.map(|range| RangeRows::read(store, range)),
         }
     }
 }
@@ -116,7 +124,10 @@ impl PreloadQueue {
         self.copies.extend(copies);
     }
 
-    pub fn take_plan(&mut self, state: &State, ledger_time_ms: u64) -> Option<PrefetchPlan> {
+    pub fn take_plan(&mut self, state: &mut State, ledger_time_ms: u64) -> Option<PrefetchPlan> {
+        if let range @ Some(_) = state.rows.start_range_load() {
+            return Some(PrefetchPlan { range, ..PrefetchPlan::new(state) });
+        }
         let copies = vec![self.copies.pop_first()?];
         let records_from_ms = ledger_time_ms.saturating_sub(state.config.record_age_ms);
         Some(PrefetchPlan { copies, records_from_ms, ..PrefetchPlan::new(state) })
@@ -129,6 +140,9 @@ impl PreloadQueue {
         destination: &MigrationDestination,
         rows: Prefetched,
     ) {
+        if let Some(range) = rows.range {
+            state.rows.finish_range_load(range, state.get_evictable_height() == rows.evictable_height);
+        }
         for (bucket, copy) in rows.copies {
             let is_executed =
                 state.buckets.is_active(bucket) && state.buckets[bucket].partition == copy.partition;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use mojave_control::ControlState;
 use mojave_ledger::{TicketRow, list_unsold_seats, read_event};
-use mojave_state::keys::{RowKey, decode_row};
+use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
-    AccountId, Answer, BlockHeader, CONTROL_SHARD, Height, MAX_PAGE_SIZE, Ownership, Parameters, Query,
-    Refusal, Ticket, TicketId,
+    AccountId, Answer, BUCKET_COUNT, BlockHeader, CONTROL_SHARD, Height, MAX_PAGE_SIZE, Ownership,
+    Parameters, Query, Refusal, Ticket, TicketId,
 };
 
 use crate::hops::{RecordKeeper, RowReader};
@@ -30,10 +30,30 @@ pub struct Version {
 pub struct VersionHistory {
     /// In ascending order. The last is that of the newest block.
     versions: VecDeque<Version>,
+    /// The work of the queries since `take_read_row_count`.
+    read_row_count: u64,
 }
 
 fn get_page_size(limit: u16) -> usize {
     limit.min(MAX_PAGE_SIZE).into()
+}
+
+/// Returns the work of `answer` that the `RowStore` does not count, in rows.
+fn count_other_rows(answer: &Answer) -> usize {
+    const BUCKETS_PER_ROW: usize = 16;
+    match answer {
+        // An account has a balance row too.
+        Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
+        Answer::Ownership(_) | Answer::Control(_) => BUCKET_COUNT / BUCKETS_PER_ROW,
+        Answer::Account(_)
+        | Answer::Record(_)
+        | Answer::Ticket(_)
+        | Answer::Tickets(_)
+        | Answer::Event(_)
+        | Answer::UnsoldSeats(_)
+        | Answer::Header(_)
+        | Answer::Refused(_) => 1,
+    }
 }
 
 impl VersionHistory {
@@ -53,7 +73,25 @@ impl VersionHistory {
         }
     }
 
+    pub fn take_read_row_count(&mut self) -> u64 {
+        std::mem::take(&mut self.read_row_count)
+    }
+
     pub fn answer_query(
+        &mut self,
+        state: &mut State,
+        parameters: &Parameters,
+        height: Height,
+        query: &Query,
+    ) -> Option<Answer> {
+        let previous_count = state.rows.get_read_count();
+        let answer = self.build_answer(state, parameters, height, query);
+        self.read_row_count += state.rows.get_read_count().wrapping_sub(previous_count);
+        self.read_row_count += answer.as_ref().map_or(1, count_other_rows) as u64;
+        answer
+    }
+
+    fn build_answer(
         &self,
         state: &mut State,
         parameters: &Parameters,
@@ -103,7 +141,7 @@ impl VersionHistory {
                 Answer::Ticket(reader.load_ticket(holder, ticket).map(|row| row.to_ticket(ticket)))
             }
             Query::Tickets { holder, after, limit } => {
-                Answer::Tickets(list_tickets(state, height, holder, after, get_page_size(limit)))
+                Answer::Tickets(list_tickets(state, height, holder, after, get_page_size(limit))?)
             }
             Query::Event(event) => Answer::Event(read_event(reader, event)),
             Query::UnsoldSeats { event, first_seat, limit } => {
@@ -126,15 +164,11 @@ fn list_tickets(
     holder: AccountId,
     after: Option<TicketId>,
     limit: usize,
-) -> Vec<Ticket> {
+) -> Option<Vec<Ticket>> {
     let partition = state.buckets[holder.bucket()].partition;
     let prefix = RowKey::for_holder(partition, holder);
     let start = after.map_or(prefix, |ticket| RowKey::for_ticket(partition, holder, ticket).get_successor());
-    let mut tickets = Vec::new();
-    state.rows.scan_at(&mut state.journal, height, start, prefix.get_prefix_end(), |key, value| {
-        tickets.push(decode_row::<TicketRow>(value).to_ticket(key.parse_ticket_id()));
-        tickets.len() < limit
-    });
-    tickets.truncate(limit);
-    tickets
+    let rows =
+        state.rows.list_at::<TicketRow>(&mut state.journal, height, start..prefix.get_prefix_end(), limit)?;
+    Some(rows.into_iter().map(|(key, row)| row.to_ticket(key.parse_ticket_id())).collect())
 }

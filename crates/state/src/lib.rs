@@ -18,6 +18,9 @@ mod preload;
 mod record_cache;
 mod records;
 mod row_cache;
+mod row_scan;
+#[cfg(test)]
+mod row_scan_tests;
 mod rows;
 mod seals;
 mod state;
@@ -34,6 +37,7 @@ pub use frozen_records::FrozenRecord;
 pub use journal::Journal;
 pub use preload::BucketRows;
 pub use records::RecordStore;
+pub use row_scan::RangeRows;
 pub use rows::RowStore;
 pub use seals::{SealBounds, Seals};
 pub use state::State;

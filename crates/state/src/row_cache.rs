@@ -2,6 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use mojave_types::Height;
 use mojave_types::storage::{Partition, StateReader};
@@ -11,55 +12,102 @@ use crate::keys::{EncodedRow, RowKey};
 /// The memory of one row besides its value.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
-pub struct CachedRow {
-    /// `None` if the row is absent.
-    pub value: Option<Box<[u8]>>,
+struct CachedRow {
+    value: Box<[u8]>,
     /// 0 for a row from the store.
-    pub written_height: Height,
+    written_height: Height,
 }
 
 #[derive(Default)]
 pub struct RowCache {
     rows: BTreeMap<RowKey, CachedRow>,
+    /// Keys without a row, each with the height of its deletion or 0. They are separate so that no scan passes them.
+    /// An entry in `rows` is newer.
+    absent_rows: BTreeMap<RowKey, Height>,
     /// The size of the cached rows that the store has too, as of the last eviction, plus those loaded since.
     loaded_bytes: usize,
     /// The partitions whose events, seats and tickets are all cached.
     complete_partitions: BTreeSet<Partition>,
-}
-
-fn measure_row(value: Option<&[u8]>) -> usize {
-    ROW_OVERHEAD_BYTES + value.map_or(0, <[u8]>::len)
+    /// The start and the end of other ranges whose rows are all cached. They neither overlap nor touch.
+    complete_ranges: BTreeMap<RowKey, RowKey>,
 }
 
 impl RowCache {
-    pub fn find(&self, key: &RowKey) -> Option<&CachedRow> {
-        self.rows.get(key)
+    /// Returns the value of `key`, or `None` if it is absent, and the height of its last write, if those are cached.
+    pub fn find(&self, key: &RowKey) -> Option<(Option<&[u8]>, Height)> {
+        let row = self.rows.get(key).map(|row| (Some(&*row.value), row.written_height));
+        row.or_else(|| Some((None, *self.absent_rows.get(key)?)))
     }
 
-    /// Returns the event, seat or ticket row `key`, and caches it if it comes from `store`.
+    /// Returns the row `key`, and caches it if it comes from `store`.
     pub fn load(&mut self, store: &dyn StateReader, key: RowKey) -> Option<&[u8]> {
-        let row = match self.rows.entry(key) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(_) if self.complete_partitions.contains(&key.get_partition()) => return None,
-            Entry::Vacant(entry) => {
-                let value = store.get(key.as_bytes()).map(Vec::into_boxed_slice);
-                self.loaded_bytes += measure_row(value.as_deref());
-                entry.insert(CachedRow { value, written_height: Height(0) })
-            }
+        let entry = match self.rows.entry(key) {
+            Entry::Occupied(entry) => return Some(&entry.into_mut().value),
+            Entry::Vacant(entry) => entry,
         };
-        row.value.as_deref()
+        if self.complete_partitions.contains(&key.get_partition()) || self.absent_rows.contains_key(&key) {
+            return None;
+        }
+        self.loaded_bytes += ROW_OVERHEAD_BYTES;
+        let Some(value) = store.get(key.as_bytes()) else {
+            self.absent_rows.insert(key, Height(0));
+            return None;
+        };
+        self.loaded_bytes += value.len();
+        Some(&entry.insert(CachedRow { value: value.into(), written_height: Height(0) }).value)
     }
 
-    /// Caches `rows`, all events, seats and tickets of `partition` in the store, unless that passes `max_bytes`.
+    /// Caches the `rows` from the store of which no newer value is cached. Returns how many of them still exist.
+    fn insert_stored(&mut self, rows: impl Iterator<Item = EncodedRow>) -> usize {
+        let mut live_count = 0;
+        for (key, value) in rows.filter(|(key, _)| !self.absent_rows.contains_key(key)) {
+            live_count += 1;
+            self.rows.entry(key).or_insert_with(|| {
+                self.loaded_bytes += ROW_OVERHEAD_BYTES + value.len();
+                CachedRow { value, written_height: Height(0) }
+            });
+        }
+        live_count
+    }
+
+    /// Caches `pages`, all events, seats and tickets of `partition` in the store, unless that passes `max_bytes`.
     pub fn insert_partition(&mut self, partition: Partition, pages: Vec<Vec<EncodedRow>>, max_bytes: usize) {
-        let size_bytes: usize = pages.iter().flatten().map(|(_, value)| measure_row(Some(value))).sum();
+        let size_bytes: usize =
+            pages.iter().flatten().map(|(_, value)| ROW_OVERHEAD_BYTES + value.len()).sum();
         if self.loaded_bytes + size_bytes <= max_bytes {
-            self.loaded_bytes += size_bytes;
-            for (key, value) in pages.into_iter().flatten() {
-                self.rows.entry(key).or_insert(CachedRow { value: Some(value), written_height: Height(0) });
-            }
+            self.insert_stored(pages.into_iter().flatten());
             self.complete_partitions.insert(partition);
         }
+    }
+
+    /// Caches `rows`, all that the store has in `range`. Returns how many of them still exist.
+    pub fn insert_range(&mut self, range: Range<RowKey>, rows: Vec<EncodedRow>) -> usize {
+        let previous = self.complete_ranges.range(..=range.start).next_back();
+        let start = previous.filter(|(_, end)| **end >= range.start).map_or(range.start, |(start, _)| *start);
+        let merged = self.complete_ranges.extract_if(start..=range.end, |_, _| true);
+        let end = merged.fold(range.end, |max_end, (_, end)| max_end.max(end));
+        self.complete_ranges.insert(start, end);
+        self.loaded_bytes += ROW_OVERHEAD_BYTES;
+        self.insert_stored(rows.into_iter())
+    }
+
+    /// Returns the end of the longest prefix of `range` that is wholly cached or wholly not, and which of the two.
+    pub fn split_range(&self, range: Range<RowKey>) -> (RowKey, bool) {
+        if range.start.is_ticketing_row() && self.complete_partitions.contains(&range.start.get_partition()) {
+            return (range.end, true);
+        }
+        match self.complete_ranges.range(..=range.start).next_back() {
+            Some((_, end)) if *end > range.start => (range.end.min(*end), true),
+            _ => (
+                self.complete_ranges.range(range.clone()).next().map_or(range.end, |(start, _)| *start),
+                false,
+            ),
+        }
+    }
+
+    /// Iterates over the cached rows in `range` that exist.
+    pub fn list_rows(&self, range: Range<RowKey>) -> impl Iterator<Item = (&RowKey, &[u8])> {
+        self.rows.range(range).map(|(key, row)| (key, &*row.value))
     }
 
     /// Returns the previous value if it was cached.
@@ -69,34 +117,14 @@ impl RowCache {
         value: Option<Box<[u8]>>,
         written_height: Height,
     ) -> Option<Box<[u8]>> {
-        self.rows.insert(key, CachedRow { value, written_height })?.value
-    }
-
-    /// Visits the keys in `start..end` in ascending order until `visit` returns false. It passes the value, and the
-    /// height of the last write or 0. A value is `None` if the row was deleted recently.
-    pub fn scan(
-        &self,
-        store: &dyn StateReader,
-        start: RowKey,
-        end: RowKey,
-        mut visit: impl FnMut(&RowKey, Option<&[u8]>, Height) -> bool,
-    ) {
-        let mut cached_rows = self.rows.range(start..end).peekable();
-        let mut is_running = true;
-        store.scan(start.as_bytes(), end.as_bytes(), &mut |stored_key, stored_value| {
-            let stored_key = RowKey::from_bytes(stored_key);
-            while let Some((key, row)) = cached_rows.next_if(|(key, _)| **key <= stored_key) {
-                is_running = visit(key, row.value.as_deref(), row.written_height);
-                if !is_running || *key == stored_key {
-                    return is_running;
-                }
+        let old_row = match value {
+            Some(value) => self.rows.insert(key, CachedRow { value, written_height }),
+            None => {
+                self.absent_rows.insert(key, written_height);
+                self.rows.remove(&key)
             }
-            is_running = visit(&stored_key, Some(stored_value), Height(0));
-            is_running
-        });
-        while is_running && let Some((key, row)) = cached_rows.next() {
-            is_running = visit(key, row.value.as_deref(), row.written_height);
-        }
+        };
+        Some(old_row?.value)
     }
 
     pub fn get_loaded_bytes(&self) -> usize {
@@ -105,23 +133,23 @@ impl RowCache {
 
     /// Removes the rows written at or below `evictable_height` that are absent or belong to no bucket.
     pub fn remove_transient_rows(&mut self, evictable_height: Height) {
-        self.loaded_bytes = 0;
+        self.loaded_bytes = self.complete_ranges.len() * ROW_OVERHEAD_BYTES;
+        self.absent_rows.retain(|_, height| *height > evictable_height);
         self.rows.retain(|key, row| {
             if row.written_height > evictable_height {
                 return true;
             }
-            let is_kept = row.value.is_some() && key.is_ticketing_row();
-            self.loaded_bytes += if is_kept { measure_row(row.value.as_deref()) } else { 0 };
-            is_kept
+            self.loaded_bytes +=
+                if key.is_ticketing_row() { ROW_OVERHEAD_BYTES + row.value.len() } else { 0 };
+            key.is_ticketing_row()
         });
     }
 
     /// Removes all rows written at or below `evictable_height`.
     pub fn evict(&mut self, evictable_height: Height) {
         // Rebuilding from sorted input is linear, unlike removing rows one by one.
-        let rows = std::mem::take(&mut self.rows).into_iter();
-        self.rows = rows.filter(|(_, row)| row.written_height > evictable_height).collect();
-        self.loaded_bytes = 0;
-        self.complete_partitions.clear();
+        let Self { rows, absent_rows, .. } = std::mem::take(self);
+        self.rows = rows.into_iter().filter(|(_, row)| row.written_height > evictable_height).collect();
+        self.absent_rows = absent_rows.into_iter().filter(|(_, height)| *height > evictable_height).collect();
     }
 }

@@ -1,23 +1,38 @@
 //! Reads and writes of all rows but accounts and records.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::storage::{Partition, SharedReader};
-use mojave_types::{BucketId, Height};
+use mojave_types::{BucketId, Height, MAX_PAGE_SIZE};
 
 use crate::bucket::BucketTable;
 use crate::journal::Journal;
 use crate::keys::{EncodedRow, RowKey, decode_row};
 use crate::row_cache::RowCache;
+use crate::row_scan::{NO_LIMITS, QUERY_LIMITS, RangeRows, RowScan};
+
+/// A height is unreadable for a scan once its range has had more writes since.
+const MAX_UNDONE_WRITES: usize = 16_384;
+/// The most ranges that wait to be cached.
+const MAX_QUEUED_RANGES: usize = 256;
 
 pub struct RowStore {
     store: SharedReader,
     cache: RowCache,
     max_bytes: usize,
+    /// The rows that `get_at` and `list_at` have passed. It wraps around.
+    read_count: u64,
+    /// The ranges on which scans gave up, oldest first. The first is shared while it is being read. One read at a time
+    /// leaves the other threads to their work.
+    queued_ranges: VecDeque<Arc<Range<RowKey>>>,
 }
 
 impl RowStore {
     pub(crate) fn new(store: SharedReader, max_bytes: usize) -> Self {
-        Self { store, cache: RowCache::default(), max_bytes }
+        Self { store, cache: RowCache::default(), max_bytes, read_count: 0, queued_ranges: VecDeque::new() }
     }
 
     /// Returns the newest value of `key` and caches it.
@@ -49,7 +64,7 @@ impl RowStore {
     /// Returns the newest value of `key` without caching it.
     pub fn get_uncached(&self, key: RowKey) -> Option<Vec<u8>> {
         match self.cache.find(&key) {
-            Some(row) => row.value.as_deref().map(<[u8]>::to_vec),
+            Some((value, _)) => value.map(<[u8]>::to_vec),
             None => self.store.get(key.as_bytes()),
         }
     }
@@ -59,10 +74,23 @@ impl RowStore {
         self.cache.write(key, value.map(Vec::into_boxed_slice), journal.get_open_height());
     }
 
-    /// Visits the newest rows in `start..end` in ascending order until `visit` returns false.
-    pub fn scan(&self, start: RowKey, end: RowKey, mut visit: impl FnMut(&RowKey, &[u8]) -> bool) {
-        self.cache
-            .scan(&*self.store, start, end, |key, value, _| value.is_none_or(|value| visit(key, value)));
+    /// Visits the newest rows in `start..end`, which has no deletions, in ascending order until `visit` returns false.
+    pub fn scan(&self, start: RowKey, end: RowKey, visit: impl FnMut(&RowKey, &[u8]) -> bool) {
+        let mut scan = RowScan {
+            cache: &self.cache,
+            store: &*self.store,
+            remainder: start..end,
+            visit,
+            passed_count: 0,
+        };
+        assert!(
+            scan.visit_rows(NO_LIMITS).is_ok(),
+            "one pass without limits covers a range that no query reads"
+        );
+    }
+
+    pub fn get_read_count(&self) -> u64 {
+        self.read_count
     }
 
     pub fn get_at<T: BorshDeserialize>(
@@ -71,8 +99,9 @@ impl RowStore {
         height: Height,
         key: RowKey,
     ) -> Option<T> {
+        self.read_count = self.read_count.wrapping_add(1);
         if height < journal.get_open_height()
-            && self.cache.find(&key).is_some_and(|row| row.written_height > height)
+            && self.cache.find(&key).is_some_and(|(_, written_height)| written_height > height)
             && let Some(old_value) = journal.undo.find_row(height, &key)
         {
             return old_value.as_deref().map(decode_row);
@@ -80,19 +109,68 @@ impl RowStore {
         self.load(key)
     }
 
-    /// Like `scan`, at `height`.
-    pub fn scan_at(
-        &self,
+    /// Returns the first `limit` rows in `range` at `height`, or `None` if that needs too much work. A newer height
+    /// then succeeds, at the latest once the ranges from `start_range_load` are cached.
+    pub fn list_at<T: BorshDeserialize>(
+        &mut self,
         journal: &mut Journal,
         height: Height,
-        start: RowKey,
-        end: RowKey,
-        mut visit: impl FnMut(&RowKey, &[u8]) -> bool,
-    ) {
-        self.cache.scan(&*self.store, start, end, |key, value, written_height| {
-            let old_value = (written_height > height).then(|| journal.undo.find_row(height, key)).flatten();
-            old_value.map_or(value, Option::as_deref).is_none_or(|value| visit(key, value))
-        });
+        range: Range<RowKey>,
+        limit: usize,
+    ) -> Option<Vec<(RowKey, T)>> {
+        let mut old_rows = BTreeMap::new();
+        for (index, (key, old_value)) in journal.undo.list_rows(height, range.clone()).enumerate() {
+            self.read_count = self.read_count.wrapping_add(1);
+            if index == MAX_UNDONE_WRITES {
+                return None;
+            }
+            old_rows.entry(*key).or_insert(old_value.as_deref());
+        }
+        let mut rows = Vec::new();
+        let visit = |key: &RowKey, value: &[u8]| {
+            rows.extend((!old_rows.contains_key(key)).then(|| (*key, decode_row(value))));
+            rows.len() < limit
+        };
+        let mut scan =
+            RowScan { cache: &self.cache, store: &*self.store, remainder: range, visit, passed_count: 0 };
+        let result = scan.visit_rows(QUERY_LIMITS);
+        self.read_count = self.read_count.wrapping_add(scan.passed_count);
+        if let Err(range) = result {
+            self.queue_range(range);
+            return None;
+        }
+        rows.extend(
+            old_rows.into_iter().filter_map(|(key, value)| Some((key, decode_row(value?)))).take(limit),
+        );
+        rows.sort_by_key(|(key, _)| *key);
+        rows.truncate(limit);
+        Some(rows)
+    }
+
+    /// Overlapping ranges are those of one account, which thus takes one turn in the queue.
+    fn queue_range(&mut self, range: Range<RowKey>) {
+        let is_queued =
+            self.queued_ranges.iter().any(|queued| queued.start < range.end && range.start < queued.end);
+        if !is_queued && !range.is_empty() && self.queued_ranges.len() < MAX_QUEUED_RANGES {
+            self.queued_ranges.push_back(Arc::new(range));
+        }
+    }
+
+    /// Returns a range for `RangeRows::read`. It returns no other
+    /// until the result is dropped or passed to `finish_range_load`.
+    pub fn start_range_load(&self) -> Option<Arc<Range<RowKey>>> {
+        self.queued_ranges.front().filter(|range| Arc::strong_count(range) == 1).cloned()
+    }
+
+    /// `is_current` holds if no row has become evictable since the load started. Otherwise the load is repeated.
+    pub fn finish_range_load(&mut self, loaded: RangeRows, is_current: bool) {
+        let RangeRows { rows, range, loaded_end } = loaded;
+        self.queued_ranges.pop_front();
+        if !is_current {
+            self.queue_range(range.start..range.end);
+        } else if self.cache.insert_range(range.start..loaded_end, rows) < MAX_PAGE_SIZE.into() {
+            self.queue_range(loaded_end..range.end);
+        }
     }
 
     /// Caches `pages`, all events, seats and tickets of `partition` in the store, if the budget allows.

@@ -3,6 +3,7 @@
 //! Execution only appends. A block's lists are sorted by the first read that needs them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use mojave_types::{AccountId, Amount, BucketId, Height, Value};
 
@@ -32,12 +33,17 @@ impl<K: Ord, V> UndoList<K, V> {
         self.entries.push((key, old_value));
     }
 
-    fn find(&mut self, key: &K) -> Option<&V> {
+    /// Returns the entries from `key` on, in ascending order.
+    fn list_from(&mut self, key: &K) -> &[(K, V)] {
         if !self.is_sorted {
             self.entries.sort_by(|left, right| left.0.cmp(&right.0));
             self.is_sorted = true;
         }
-        let (found_key, value) = self.entries.get(self.entries.partition_point(|entry| entry.0 < *key))?;
+        &self.entries[self.entries.partition_point(|entry| entry.0 < *key)..]
+    }
+
+    fn find(&mut self, key: &K) -> Option<&V> {
+        let (found_key, value) = self.list_from(key).first()?;
         (found_key == key).then_some(value)
     }
 }
@@ -112,6 +118,17 @@ impl UndoLog {
 
     pub fn find_bucket_total(&mut self, height: Height, bucket: BucketId) -> Option<Value> {
         self.list_blocks_after(height).find_map(|block| block.bucket_totals.find(&bucket).copied())
+    }
+
+    /// Iterates over what the writes in `range` after `height` overwrote. The first of each key is its value at `height`.
+    pub fn list_rows(
+        &mut self,
+        height: Height,
+        range: Range<RowKey>,
+    ) -> impl Iterator<Item = &(RowKey, OldRow)> {
+        let Range { start, end } = range;
+        self.list_blocks_after(height)
+            .flat_map(move |block| block.rows.list_from(&start).iter().take_while(move |(key, _)| *key < end))
     }
 
     pub fn find_row(&mut self, height: Height, key: &RowKey) -> Option<&OldRow> {

@@ -135,7 +135,8 @@ impl Executor {
     }
 
     /// Answers `query` at `height`, exactly as every honest validator does. Returns `None` if that height is not
-    /// executed yet or no longer readable.
+    /// executed yet or no longer readable, or if the answer is behind so many deleted rows that a plan of `plan_preload`
+    /// must run first.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
         if self.error.is_some() {
             return None;
@@ -144,14 +145,19 @@ impl Executor {
         self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query)
     }
 
+    /// Returns the work of all calls of `read` since the previous call, in rows.
+    pub fn take_read_row_count(&mut self) -> u64 {
+        self.history.take_read_row_count()
+    }
+
     pub fn plan_prefetch<'a>(&self, items: impl Iterator<Item = &'a Item>) -> PrefetchPlan {
         PrefetchPlan::for_items(&self.state, &self.channels, items)
     }
 
-    /// Returns a plan that reads one bucket that is moving in or has moved in, if one is not loaded yet. Call it after
-    /// each commit until it returns `None`.
+    /// Returns a plan that reads a bucket that is moving in, or a range on which `read` gave up. Call it until it returns
+    /// `None` after each commit, each failed read and each `insert_prefetched`, which must get every result.
     pub fn plan_preload(&mut self) -> Option<PrefetchPlan> {
-        self.preloads.take_plan(&self.state, self.block.header.ledger_time_ms)
+        self.preloads.take_plan(&mut self.state, self.block.header.ledger_time_ms)
     }
 
     /// Caches the rows that are certain to be up to date.

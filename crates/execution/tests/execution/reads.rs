@@ -129,3 +129,36 @@ fn moved_bucket_is_executed_without_the_store() {
     assert_eq!(test.run(holder, Operation::TransferTicket { ticket, to: buyer }), Status::Settled);
     test.buy_ticket(buyer, 1);
 }
+
+#[test]
+fn ticket_list_behind_many_deletions_is_loaded_once_and_then_cheap() {
+    const TICKET_COUNT: u32 = 10_000;
+    let mut test = TestNetwork::new(1);
+    let [issuer, holder, to] = test.get_wallets();
+    let (event, terms) =
+        (EventId { issuer, number: 0 }, TicketTerms { face_price: 0, ..DERIVED_TICKET_TERMS });
+    let range = SeatRange { first_seat: 0, seat_count: TICKET_COUNT, terms, opens_at_ms: 0 };
+    test.run(issuer, Operation::IssueTickets { event_number: 0, range });
+    let purchase = Operation::Purchase { seller: issuer, event, seats: SeatChoice::Any(8), max_total: 0 };
+    let items = (0..TICKET_COUNT / 8).map(|_| Item::Request(test.sign(holder, purchase.clone()))).collect();
+    test.commit(0, items);
+    test.wait_for_snapshots();
+    // The tickets do not fit in this cache, so a scan needs the store.
+    let config = mojave_execution::CacheConfig { row_bytes: 64 << 10, ..Default::default() };
+    let store = test.shards[0].primary.store.clone();
+    *test.get_executor(0) = mojave_execution::Executor::open(test.network.clone(), ShardId(0), store, config);
+    let transfers =
+        (0..TICKET_COUNT - 1).map(|seat| Operation::TransferTicket { ticket: TicketId { event, seat }, to });
+    let items = transfers.map(|operation| Item::Request(test.sign(holder, operation))).collect();
+    let height = test.commit(0, items).last().unwrap().header.height;
+
+    let (executor, query) = (test.get_executor(0), Query::Tickets { holder, after: None, limit: 1000 });
+    assert_eq!(executor.read(height, &query), None);
+    assert!((2000..10_000).contains(&executor.take_read_row_count()));
+    while let Some(plan) = executor.plan_preload() {
+        executor.insert_prefetched(plan.run());
+    }
+    assert!(matches!(test.read(query), Answer::Tickets(tickets) if tickets.len() == 1));
+    assert_eq!(test.get_executor(0).take_read_row_count(), 2);
+    test.verify_history();
+}
