@@ -157,3 +157,12 @@ fn bad_arguments_fail_before_the_network_starts() {
     );
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn colluding_validator_and_faulty_client_leave_nothing_unresolved() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 5, &[(0.5, 4.0, "all", "collude"), (0.5, 4.0, "all", "faulty_client")]);
+    let report = run_bench(directory.path(), "workload.toml");
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.len() == 2 && faults.iter().all(|fault| fault["exercised"] == true), "{faults:?}");
+}

@@ -8,6 +8,7 @@ use mojave_types::{
     BucketId, CONTROL_SHARD, Height, Micros, Network, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
+use super::client_flood::ClientFlood;
 use super::follower::Follower;
 use super::monitor::Monitor;
 use super::operator::Operator;
@@ -58,6 +59,8 @@ pub struct FaultContext<'a> {
 pub struct FaultInjector {
     pub records: Vec<FaultRecord>,
     applied: BTreeMap<ValidatorId, Condition>,
+    /// By the index of their record.
+    client_floods: BTreeMap<usize, ClientFlood>,
     load_started_at: Micros,
 }
 
@@ -100,6 +103,7 @@ impl FaultInjector {
         Self {
             records: faults.iter().map(create_record).collect(),
             applied: BTreeMap::new(),
+            client_floods: BTreeMap::new(),
             load_started_at,
         }
     }
@@ -118,6 +122,13 @@ impl FaultInjector {
                 record.ended_at = Some(now);
                 record.recovering.clone_from(&record.validators);
             }
+        }
+        for (index, flood) in self
+            .client_floods
+            .extract_if(.., |index, _| !self.records[*index].is_active())
+            .collect::<Vec<_>>()
+        {
+            self.records[index].is_exercised = flood.stop()? > 0;
         }
         self.apply_conditions(context)?;
         for index in 0..self.records.len() {
@@ -213,6 +224,10 @@ impl FaultInjector {
             FaultKind::Partition => (1..context.monitor.views.len()).contains(&validators.len()),
             kind => !kind.is_byzantine() && !validators.is_empty(),
         };
+        if fault.kind == FaultKind::FaultyClient {
+            self.client_floods
+                .insert(index, ClientFlood::start(context.local.get_network().clone(), validators.clone())?);
+        }
         self.update_sources(context);
         self.apply_conditions(context)?;
         validators.into_iter().try_for_each(|id| match fault.kind {
@@ -239,6 +254,7 @@ impl FaultInjector {
                             .extend(network.validators().filter(|id| !record.validators.contains(id)));
                     }
                     FaultKind::Byzantine(behavior) => condition.behavior = Some(behavior),
+                    FaultKind::FaultyClient => {}
                 }
             }
         }

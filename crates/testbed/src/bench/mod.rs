@@ -1,6 +1,7 @@
 //! Runs a workload on a local network, and records everything that the report and the checker need.
 
 pub(crate) mod chain;
+mod client_flood;
 mod cluster;
 pub(crate) mod faults;
 mod final_state;

@@ -159,6 +159,7 @@ pub enum FaultKind {
     Partition,
     WipeDisk,
     RestoreOldDisk,
+    FaultyClient,
     #[serde(untagged)]
     Byzantine(Behavior),
 }
@@ -214,12 +215,19 @@ impl TryFrom<String> for FaultKind {
     type Error = String;
 
     fn try_from(name: String) -> Result<Self, String> {
-        let benign_kinds = [Self::Kill, Self::Pause, Self::Partition, Self::WipeDisk, Self::RestoreOldDisk];
-        if let Some(kind) = benign_kinds.into_iter().find(|kind| kind.to_string() == name) {
+        let other_kinds = [
+            Self::Kill,
+            Self::Pause,
+            Self::Partition,
+            Self::WipeDisk,
+            Self::RestoreOldDisk,
+            Self::FaultyClient,
+        ];
+        if let Some(kind) = other_kinds.into_iter().find(|kind| kind.to_string() == name) {
             return Ok(kind);
         }
         serde_json::from_value(name.into()).map(Self::Byzantine).map_err(|error| {
-            benign_kinds.iter().fold(error.to_string(), |message, kind| format!("{message}, `{kind}`"))
+            other_kinds.iter().fold(error.to_string(), |message, kind| format!("{message}, `{kind}`"))
         })
     }
 }
