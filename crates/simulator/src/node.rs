@@ -164,6 +164,7 @@ impl Node {
             log: Box::new(directory.log),
             store: directory.store,
             archive: Box::new(directory.archive),
+            volumes: directory.volumes,
         };
         let config = Config { seed: self.rng.random(), ..self.config.clone() };
         let adversary =

@@ -49,7 +49,7 @@ impl World {
     }
 
     pub fn is_ready(&self, node: NodeIndex) -> bool {
-        self.get_status(node).is_some_and(|status| status.is_ready)
+        self.get_status(node).is_some_and(|status| status.is_ready && status.missing_volume_count == 0)
     }
 
     /// Returns the highest round of any running validator of `shard`.

@@ -105,7 +105,7 @@ const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
     },
     ProtocolConfig {
         version: ProtocolVersion::V2,
-        seals_records: false,
+        seals_records: true,
         voids_invalid_batches: true,
         block_limit_bytes: 8 << 20,
         deduplicates_proofs: true,

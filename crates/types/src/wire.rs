@@ -137,6 +137,10 @@ pub struct ValidatorStatus {
     pub misbehaving: ValidatorSet,
     pub dag_bytes: u64,
     pub log_bytes: u64,
+    /// An estimate of what a validator with an empty disk must download before it is ready.
+    pub snapshot_bytes: u64,
+    /// The volumes of sealed records that it has yet to download from its committee.
+    pub missing_volume_count: u64,
     /// Admitted requests that are not yet committed.
     pub pending_request_count: u64,
     /// Segments on outgoing channels that are not yet acknowledged.

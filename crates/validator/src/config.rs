@@ -7,6 +7,7 @@ use mojave_crypto::coin::CoinSecret;
 use mojave_execution::CacheConfig;
 use mojave_sync::StateStore;
 use mojave_types::storage::{BlockArchive, DiskCondition, Log};
+use mojave_types::volume::SharedVolumeStore;
 use mojave_types::{Micros, Network, ShardId, ValidatorId};
 
 use crate::verified_item::ItemVerifier;
@@ -90,4 +91,5 @@ pub struct Storage {
     pub log: Box<dyn Log>,
     pub store: Arc<dyn StateStore>,
     pub archive: Box<dyn BlockArchive>,
+    pub volumes: SharedVolumeStore,
 }

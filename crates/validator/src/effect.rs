@@ -56,4 +56,5 @@ pub(crate) enum JobResult {
         rows: Prefetched,
     },
     Sync(mojave_sync::Completion),
+    Volume(mojave_volume::Completion),
 }

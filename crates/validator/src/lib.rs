@@ -21,6 +21,7 @@ mod pipeline;
 mod prepared_batch;
 mod readiness;
 mod relay;
+mod sealed_records;
 mod statistics;
 mod submission;
 #[cfg(test)]

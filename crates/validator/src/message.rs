@@ -53,6 +53,7 @@ pub enum PeerMessage {
     /// From another shard.
     ChannelPull(ChannelPull),
     Sync(mojave_sync::Message),
+    Volume(mojave_volume::Message),
 }
 
 impl PeerMessage {
@@ -65,13 +66,14 @@ impl PeerMessage {
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => is_from_member,
             Self::Bundle { .. } | Self::ChannelPull(_) => !is_from_member,
-            Self::Sync(_) => true,
+            Self::Sync(_) | Self::Volume(_) => true,
         }
     }
 
     pub fn lane(&self) -> Lane {
         match self {
             Self::Consensus(message) => message.lane(),
+            Self::Volume(message) => message.lane(),
             Self::BatchesVerified(_)
             | Self::BlockSignature(_)
             | Self::GetCertificate { .. }

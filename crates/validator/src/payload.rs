@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use crate::verified_item::accept_unsigned;
 use mojave_consensus::{Batch, MAX_BATCH_BYTES, PayloadSource};
-use mojave_execution::{Executor, VerifiedItem};
-use mojave_types::{Micros, encode_into};
+use mojave_execution::{Executor, SealedLookup, VerifiedItem};
+use mojave_types::{Item, Micros, encode_into};
 
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
@@ -19,33 +20,53 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 pub(crate) const STREAMED_BATCH_REQUESTS: usize = 1024;
 
 /// Builds the encoding of a `Vec<Item>` one item at a time.
-struct BatchBuilder {
+struct BatchBuilder<'a> {
+    sealed: SealedLookup<'a>,
     bytes: Vec<u8>,
     items: Vec<VerifiedItem>,
     origins: Vec<Origin>,
 }
 
-impl BatchBuilder {
-    fn new() -> Self {
-        Self { bytes: vec![0; size_of::<u32>()], items: Vec::new(), origins: Vec::new() }
+impl<'a> BatchBuilder<'a> {
+    fn new(executor: &'a Executor) -> Self {
+        Self {
+            sealed: executor.borrow_sealed(),
+            bytes: vec![0; size_of::<u32>()],
+            items: Vec::new(),
+            origins: Vec::new(),
+        }
     }
 
+    /// Returns whether an item and its witness fit.
+    fn has_item_capacity(&self) -> bool {
+        self.items.len() + 2 <= MAX_ITEMS_PER_BATCH
+    }
+
+    /// Appends `item`, after the witness of its record if that is sealed.
     fn push(&mut self, item: VerifiedItem) {
+        if let Some(witness) = self.sealed.find_witness(&item.item) {
+            self.push(
+                accept_unsigned(Item::Witness(Box::new(witness.clone())))
+                    .expect("a witness has no signature"),
+            );
+        }
         encode_into(&item.item, &mut self.bytes);
         self.items.push(item);
     }
 
     /// Moves items from the front of `queue` while they fit.
     fn fill_from(&mut self, queue: &mut VecDeque<VerifiedItem>) {
-        while self.items.len() < MAX_ITEMS_PER_BATCH
+        while self.has_item_capacity()
             && let Some(item) = queue.pop_front()
         {
-            let previous_length = self.bytes.len();
+            let (previous_length, previous_count) = (self.bytes.len(), self.items.len());
             self.push(item);
             if self.bytes.len() > MAX_BATCH_BYTES {
                 self.bytes.truncate(previous_length);
                 // An item that fits no batch is dropped; no honest peer or client produces one.
-                if let Some(item) = self.items.pop().filter(|_| !self.items.is_empty()) {
+                if let Some(item) =
+                    self.items.drain(previous_count..).next_back().filter(|_| previous_count > 0)
+                {
                     queue.push_front(item);
                     return;
                 }
@@ -67,10 +88,10 @@ pub(crate) struct Payload<'a> {
 }
 
 impl Payload<'_> {
-    fn seal(&mut self, mut builder: BatchBuilder, includes_requests: bool) -> Option<Batch> {
+    fn finish_batch(&mut self, mut builder: BatchBuilder<'_>, includes_requests: bool) -> Option<Batch> {
         while includes_requests
             && builder.bytes.len() < TARGET_BATCH_BYTES
-            && builder.items.len() < MAX_ITEMS_PER_BATCH
+            && builder.has_item_capacity()
             && let Some((origin, item)) = self.mempool.admission.pop_verified()
         {
             builder.push(item);
@@ -88,7 +109,7 @@ impl Payload<'_> {
 
     /// Returns a batch of verified requests alone.
     pub fn take_request_batch(&mut self) -> Option<Batch> {
-        self.seal(BatchBuilder::new(), self.allows_requests)
+        self.finish_batch(BatchBuilder::new(self.executor), self.allows_requests)
     }
 }
 
@@ -107,9 +128,9 @@ impl PayloadSource for Payload<'_> {
         }
         let mut batches = Vec::new();
         while batches.len() < max_count {
-            let mut builder = BatchBuilder::new();
+            let mut builder = BatchBuilder::new(self.executor);
             builder.fill_from(&mut items);
-            let Some(batch) = self.seal(builder, self.allows_requests) else { break };
+            let Some(batch) = self.finish_batch(builder, self.allows_requests) else { break };
             batches.push(batch);
         }
         self.mempool.protocol_queue.restore_items(items);

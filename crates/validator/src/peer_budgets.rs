@@ -20,10 +20,10 @@ pub(crate) enum BudgetKind {
 }
 
 impl BudgetKind {
-    /// Returns `None` for the messages of consensus and of state transfer, which have budgets of their own.
+    /// Returns `None` for the messages of consensus, state transfer and volumes, which have budgets of their own.
     pub fn for_message(message: &PeerMessage) -> Option<Self> {
         match message {
-            PeerMessage::Consensus(_) | PeerMessage::Sync(_) => None,
+            PeerMessage::Consensus(_) | PeerMessage::Sync(_) | PeerMessage::Volume(_) => None,
             PeerMessage::BatchesVerified(_) => Some(Self::Verdicts),
             PeerMessage::BlockSignature(_) => Some(Self::BlockSignature),
             PeerMessage::GetCertificate { .. } => Some(Self::GetCertificate),

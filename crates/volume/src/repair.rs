@@ -43,10 +43,6 @@ impl Repair {
         Self { id, committee_size, store, missing_roots: Vec::new(), download: None, peer_offset: 0 }
     }
 
-    pub fn count_missing(&self) -> usize {
-        self.missing_roots.len()
-    }
-
     pub fn set_missing(&mut self, mut roots: Vec<Digest>) {
         let current = self.download.as_ref().map(|download| download.root);
         let current_index = roots.iter().position(|root| Some(*root) == current);

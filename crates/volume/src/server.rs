@@ -38,6 +38,10 @@ impl Server {
         }
     }
 
+    pub fn has_intact(&self, root: &Digest) -> bool {
+        self.stored_roots.contains(root) && !self.damaged_roots.contains(root)
+    }
+
     pub fn handle_request(
         &mut self,
         from: ValidatorId,

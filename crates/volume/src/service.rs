@@ -29,6 +29,7 @@ pub struct VolumeService {
     pending_seal: Option<(Height, Option<Digest>)>,
     /// Whether the stored volumes must be compared with `volumes` again.
     needs_reconciliation: bool,
+    has_built_volume: bool,
 }
 
 impl VolumeService {
@@ -45,6 +46,7 @@ impl VolumeService {
             volumes: Arc::default(),
             pending_seal: None,
             needs_reconciliation: true,
+            has_built_volume: false,
         }
     }
 
@@ -64,9 +66,11 @@ impl VolumeService {
         self.lookups.start((bucket, key), range, &mut self.server, &mut self.outbox, now);
     }
 
-    /// Returns the number of the shard's volumes that this validator has yet to download.
+    /// Returns the number of the shard's volumes that this validator lacks. Until it has built one, that of the pending
+    /// seal counts too, since it may have attested to it with a disk that is lost.
     pub fn count_missing_volumes(&self) -> usize {
-        self.repair.count_missing()
+        self.volumes.iter().filter(|volume| !self.server.has_intact(&volume.root)).count()
+            + usize::from(self.pending_seal.is_some() && !self.has_built_volume)
     }
 
     pub fn handle_message(&mut self, from: ValidatorId, message: Message, now: Micros) {
@@ -89,6 +93,7 @@ impl VolumeService {
                 self.add_volume(root);
                 if self.pending_seal == Some((height, None)) {
                     self.pending_seal = Some((height, Some(root)));
+                    self.has_built_volume = true;
                     self.outbox.0.push(Output::Sealed { height, root });
                 }
             }
@@ -131,8 +136,7 @@ impl VolumeService {
 
     fn reconcile_volumes(&mut self) {
         let is_missing = |volume: &&Volume| {
-            (!self.server.stored_roots.contains(&volume.root)
-                || self.server.damaged_roots.contains(&volume.root))
+            !self.server.has_intact(&volume.root)
                 && self.sealer.list_task_heights().all(|height| height != volume.height)
         };
         self.repair

@@ -15,5 +15,6 @@ mod moves;
 mod random_traffic;
 mod reads;
 mod records;
+mod seals;
 mod tickets;
 mod versions;

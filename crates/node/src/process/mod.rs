@@ -91,8 +91,13 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         open_data_directory(&network, id, &options.data_directory, &options.genesis_store, on_durable)?;
     disk.log.preallocate(options.preallocated_log_bytes)?;
     let condition = disk.condition;
-    let storage =
-        Storage { condition, log: Box::new(disk.log), store: disk.store, archive: Box::new(disk.archive) };
+    let storage = Storage {
+        condition,
+        log: Box::new(disk.log),
+        store: disk.store,
+        volumes: disk.volumes,
+        archive: Box::new(disk.archive),
+    };
     let mut tuning = options.tuning;
     tuning.cache.account_bytes =
         options.account_cache_bytes.unwrap_or_else(|| memory::choose_account_cache_bytes(&network, id));

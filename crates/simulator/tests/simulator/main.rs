@@ -15,6 +15,7 @@ mod planted_bugs;
 mod recovery;
 mod relay;
 mod requests;
+mod sealed_records;
 mod seeds;
 mod support;
 

@@ -71,6 +71,8 @@ impl Validator {
         let executor = self.pipeline.executor();
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor);
+        let sealed = executor.borrow_sealed();
+        self.sealed.volumes.set_tasks(sealed.get_pending_seal(), sealed.get_volumes());
         self.sync.set_move_tasks(executor.get_height(), executor.list_move_tasks(self.config.id.index), now);
     }
 

@@ -11,6 +11,7 @@ use mojave_types::storage::Log;
 use mojave_types::{
     ClientId, ClientMessage, Micros, ProtocolVersion, ValidatorId, ValidatorSet, ValidatorStatus,
 };
+use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -26,6 +27,7 @@ use crate::peer_budgets::{BudgetKind, PeerBudgets};
 use crate::pipeline::Pipeline;
 use crate::readiness::{Readiness, StallTimer};
 use crate::relay::Relay;
+use crate::sealed_records::SealedRecords;
 use crate::statistics::Statistics;
 
 /// A shell passes in the events that have arrived, calls [`Self::poll`], and carries out [`Self::take_effects`].
@@ -41,6 +43,7 @@ pub struct Validator {
     pipeline: Pipeline,
     relay: Relay,
     clients: ClientService,
+    sealed: SealedRecords,
 
     peer_budgets: PeerBudgets,
     readiness: Readiness,
@@ -55,7 +58,9 @@ pub struct Validator {
 impl Validator {
     pub fn open(config: Config, storage: Storage, now: Micros) -> Self {
         let config = Arc::new(config);
-        let Storage { condition, mut log, store, archive } = storage;
+        let Storage { condition, mut log, store, archive, volumes } = storage;
+        let sealed =
+            SealedRecords::new(VolumeService::open(&config.network, config.id, store.clone(), volumes));
         let mut rng = ChaCha20Rng::from_seed(config.seed);
         let sync_config = mojave_sync::Config {
             network: config.network.clone(),
@@ -91,6 +96,7 @@ impl Validator {
             log,
             sync,
             pipeline,
+            sealed,
         };
         validator.adopt_snapshot(now);
         validator
@@ -117,6 +123,10 @@ impl Validator {
         match message {
             PeerMessage::Sync(message) => {
                 self.sync.handle_message(from, message, now);
+                0
+            }
+            PeerMessage::Volume(message) => {
+                self.sealed.volumes.handle_message(from, message, now);
                 0
             }
             PeerMessage::Consensus(message) => {
@@ -147,12 +157,15 @@ impl Validator {
     }
 
     pub fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
-        let (clients, mut context) = self.borrow_clients(now);
-        clients.handle_message(client, message, &mut context);
+        if let Some(message) = self.sealed.defer_if_sealed(client, message, self.pipeline.executor(), now) {
+            let (clients, mut context) = self.borrow_clients(now);
+            clients.handle_message(client, message, &mut context);
+        }
     }
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.clients.remove_client(client);
+        self.sealed.remove_client(client);
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
@@ -166,6 +179,7 @@ impl Validator {
             JobResult::Prefetch { generation, rows } => {
                 self.pipeline.state.handle_job_result(generation, rows, &self.sync)
             }
+            JobResult::Volume(completion) => self.sealed.volumes.handle_completion(completion, now),
             JobResult::Sync(completion) => {
                 self.sync.handle_completion(completion, now);
                 self.process_sync_outputs(now);
@@ -204,6 +218,8 @@ impl Validator {
             misbehaving: ValidatorSet(consensus.misbehaving.0 | self.pipeline.certification.misbehaving.0),
             dag_bytes: consensus.dag_bytes,
             log_bytes: self.log.get_size_bytes(),
+            snapshot_bytes: executor.estimate_state_bytes(),
+            missing_volume_count: self.sealed.volumes.count_missing_volumes() as u64,
             pending_request_count: self.mempool.admission.count_pending() as u64,
             unacknowledged_segment_count: channels
                 .map(|channel| channel.sent_count - channel.acknowledged_count)

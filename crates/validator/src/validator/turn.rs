@@ -38,6 +38,7 @@ impl Validator {
         if self.readiness.is_ready {
             self.relay.poll(self.pipeline.executor(), &mut self.outbox, now);
         }
+        let has_resumed_clients = self.poll_volumes(now);
         self.serve_clients(now);
         self.outbox.release_durable(&mut *self.log);
         self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
@@ -47,7 +48,8 @@ impl Validator {
             || !had_protocol_items && !self.mempool.protocol_queue.is_empty();
         let can_resume =
             if is_postponed { !self.outbox.has_held() } else { self.pipeline.verification.has_received() };
-        self.has_more_work = has_new_payload || can_resume || was_execution_paused && has_certified;
+        self.has_more_work =
+            has_new_payload || has_resumed_clients || can_resume || was_execution_paused && has_certified;
     }
 
     /// Returns when to poll again if no event arrives. `None` means that the validator is idle.
@@ -57,6 +59,7 @@ impl Validator {
             self.has_more_work.then_some(now),
             self.consensus.next_deadline(),
             self.sync.next_deadline(),
+            self.sealed.volumes.next_deadline(),
             self.mempool.next_deadline(self.readiness.is_ready),
             self.pipeline.next_deadline(),
             self.relay.next_deadline(self.readiness.is_ready, now),
@@ -79,6 +82,20 @@ impl Validator {
         if self.stall_timer.poll(&status, &self.pipeline, self.config.tuning.stall_timeout, now) {
             self.sync.start_state_sync(self.pipeline.executor().get_height(), now);
         }
+    }
+
+    /// Returns whether it handled deferred client messages.
+    fn poll_volumes(&mut self, now: Micros) -> bool {
+        let flushed_height = self.sync.get_certificate().map(|certificate| certificate.header.height);
+        self.sealed.volumes.poll(flushed_height.unwrap_or_default(), self.readiness.is_ready, now);
+        let executor = &mut self.pipeline.state.executor;
+        let messages = self.sealed.process_outputs(executor, &mut self.mempool, &mut self.outbox);
+        let has_messages = !messages.is_empty();
+        for (client, message) in messages {
+            let (clients, mut context) = self.borrow_clients(now);
+            clients.handle_message(client, message, &mut context);
+        }
+        has_messages
     }
 
     fn serve_clients(&mut self, now: Micros) {

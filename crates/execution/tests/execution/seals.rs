@@ -1,0 +1,241 @@
+//! Resends, first submissions, late hops and reads of ids that are frozen or sealed.
+
+use mojave_storage::memory::MemoryDisk;
+use mojave_types::Status::Settled;
+use mojave_types::storage::{FIRST_EXPIRING_TABLE, get_row_time_ms};
+use mojave_types::volume::{RecordWitness, SharedVolumeStore, VolumeKey};
+use mojave_types::*;
+use mojave_volume::{Extent, Output, VolumeService, read_pages};
+use rand::{RngExt, SeedableRng};
+
+use crate::harness::*;
+
+/// A network and the volumes of all its shards.
+struct SealingNetwork {
+    test: TestNetwork,
+    volumes: SharedVolumeStore,
+}
+
+impl SealingNetwork {
+    fn new(record_retention_ms: u64) -> Self {
+        let test =
+            TestNetwork::with_parameters(3, Parameters { record_retention_ms, ..Parameters::default() });
+        Self { test, volumes: MemoryDisk::default().open().volumes }
+    }
+
+    fn has_pending_seal(&mut self, shard: u16) -> bool {
+        self.test.get_executor(shard).borrow_sealed().get_pending_seal().is_some()
+    }
+
+    fn start_seal(&mut self, shard: u16) {
+        assert!((0..20).any(|_| (self.test.wait_for_snapshots(), self.has_pending_seal(shard)).1));
+    }
+
+    /// Builds the volume of the pending seal on both replicas, which must agree.
+    fn build_volume(&mut self, shard: u16) -> Item {
+        let TestShard { primary, secondary, .. } = &mut self.test.shards[usize::from(shard)];
+        let [first, second] = [primary, secondary].map(|replica| {
+            while replica.flush_snapshot() {}
+            let id = ValidatorId { shard: ShardId(shard), index: ValidatorIndex(0) };
+            let mut service =
+                VolumeService::open(&self.test.network, id, replica.store.clone(), self.volumes.clone());
+            service.set_tasks(replica.executor.borrow_sealed().get_pending_seal(), &Default::default());
+            loop {
+                service.poll(Height::MAX, false, Micros::MAX);
+                match service.take_outputs().pop().unwrap() {
+                    Output::Run(job) => service.handle_completion(job(), 0),
+                    _ => panic!("expected a job"),
+                }
+                if let Some(Output::Sealed { height, root }) = service.take_outputs().pop() {
+                    return Attestation::Sealed { height, root };
+                }
+            }
+        });
+        assert_eq!(first, second);
+        Item::Attestation(first)
+    }
+
+    fn finish_seal(&mut self, shard: u16) {
+        let item = self.build_volume(shard);
+        self.test.commit_from(shard, (1..4).map(|index| (ValidatorIndex(index), item.clone())).collect());
+    }
+
+    fn seal(&mut self, shard: u16) {
+        self.start_seal(shard);
+        self.finish_seal(shard);
+        (0..2).for_each(|_| self.test.wait_for_snapshots());
+    }
+
+    fn fetch_witness(&mut self, key: RequestKey, account: AccountId) -> Option<RecordWitness> {
+        let bucket = account.bucket();
+        let shard = self.test.find_active_shard(bucket)?;
+        let executor = self.test.get_executor(shard);
+        if let Some(range) = executor.borrow_sealed().find_missing_range(bucket, key) {
+            let proof =
+                read_pages(&*self.volumes, &range.root, VolumeKey::new(bucket, key), Extent::Page).unwrap();
+            executor.insert_witness(RecordWitness { bucket, key, end_ms: range.end_ms, proof });
+        }
+        executor.borrow_sealed().find_witness(&Item::Prove { key, account }).cloned()
+    }
+
+    fn submit_with(
+        &mut self,
+        witness: Option<RecordWitness>,
+        signed: &SignedRequest,
+    ) -> Result<Entry, Refusal> {
+        let shard = self.test.find_active_shard(signed.request.key.account.bucket()).unwrap();
+        let items = witness.map(|witness| Item::Witness(Box::new(witness))).into_iter();
+        let block = &self.test.commit(shard, items.chain([Item::Request(signed.clone())]).collect())[0];
+        block.refusals.first().map_or_else(|| Ok(block.entries.get(0)), |refused| Err(refused.refusal))
+    }
+
+    fn submit(&mut self, signed: &SignedRequest) -> Result<Entry, Refusal> {
+        let witness = self.fetch_witness(signed.request.key, signed.request.key.account);
+        self.submit_with(witness, signed)
+    }
+
+    /// Returns two transfers of 7 from wallet 0 to wallet 1, of which the first has settled.
+    fn sign_transfers(&mut self) -> [SignedRequest; 2] {
+        let [sender, to] = self.test.get_wallets();
+        let transfers = [(); 2].map(|()| self.test.sign(sender, Operation::Transfer { to, amount: 7 }));
+        assert_eq!(self.test.settle(&transfers[0]).status, Settled);
+        transfers
+    }
+
+    fn list_expiring_tables(&self, shard: usize) -> Vec<u8> {
+        let replica = &self.test.shards[shard].primary;
+        let rows = replica.read_partitions(&replica.live_partitions).0;
+        rows.iter().filter(|(key, _)| get_row_time_ms(key).is_some()).map(|(key, _)| key[4]).collect()
+    }
+}
+
+const DAY_MS: u64 = 86_400_000;
+
+#[test]
+fn sealed_record_leaves_the_state_and_each_old_id_still_executes_once() {
+    let mut network = SealingNetwork::new(DAY_MS);
+    let [sent, unsent] = network.sign_transfers();
+    (0..2).for_each(|shard| network.seal(shard));
+    assert!(!network.list_expiring_tables(0).contains(&FIRST_EXPIRING_TABLE));
+    for signed in [&sent, &unsent] {
+        assert_eq!(network.submit_with(None, signed), Err(Refusal::RecordUnavailable));
+    }
+    assert_eq!(network.submit(&sent).unwrap().step, Step::Replay);
+    assert_eq!(network.submit_with(None, &sent), Err(Refusal::RecordUnavailable));
+    assert!(matches!(network.submit(&unsent).unwrap().step, Step::Request { .. }));
+    // The witness of its absence from the volume is still valid.
+    assert_eq!(network.submit(&unsent).unwrap().step, Step::Replay);
+    network.test.drain();
+    let recipient = network.test.get_wallet(1);
+    assert_eq!(network.test.get_balance(recipient), INITIAL_BALANCE + 14);
+    for key in [sent.request.key, unsent.request.key] {
+        network.fetch_witness(key, recipient);
+        assert_eq!(network.test.get_record(key, recipient).unwrap().status, Settled);
+    }
+
+    network.test.now_ms += 2 * DAY_MS;
+    (0..2).for_each(|_| network.test.wait_for_snapshots());
+    assert_eq!(network.submit(&unsent), Err(Refusal::OutcomeUnknown));
+    assert_eq!(network.list_expiring_tables(0), [0_u8; 0]);
+    assert!(network.test.get_executor(0).borrow_sealed().get_volumes().is_empty());
+    network.test.verify_history();
+}
+
+#[test]
+fn witness_from_another_volume_or_with_an_altered_page_does_not_execute_a_request_again() {
+    let mut network = SealingNetwork::new(DAY_MS);
+    let [old, _] = network.sign_transfers();
+    network.seal(0);
+    let [newer, _] = network.sign_transfers();
+    (0..2).for_each(|_| network.seal(0));
+    let [valid, other] = [&old, &newer]
+        .map(|signed| network.fetch_witness(signed.request.key, old.request.key.account).unwrap());
+    let mut without_rows = valid.clone();
+    without_rows.proof.pages[0] = [VolumeKey::MIN.0, VolumeKey::MAX.0].concat();
+    for witness in [
+        without_rows,
+        RecordWitness { key: valid.key, ..other.clone() },
+        RecordWitness { proof: other.proof.clone(), ..valid.clone() },
+        RecordWitness { bucket: BucketId(u16::MAX), ..valid.clone() },
+        RecordWitness { end_ms: 0, ..valid.clone() },
+        RecordWitness { end_ms: u64::MAX, ..valid },
+        other,
+    ] {
+        assert_eq!(network.submit_with(Some(witness), &old), Err(Refusal::RecordUnavailable));
+    }
+    network.test.verify_history();
+}
+
+#[test]
+fn seal_needs_the_same_root_from_a_quorum() {
+    let mut network = SealingNetwork::new(DAY_MS);
+    network.sign_transfers();
+    network.start_seal(0);
+    let item = network.build_volume(0);
+    let Item::Attestation(Attestation::Sealed { height, .. }) = item else {
+        panic!("expected an attestation")
+    };
+    let false_item = Item::Attestation(Attestation::Sealed { height, root: Default::default() });
+    for (index, item) in [(0, &false_item), (0, &item), (1, &item), (1, &item), (2, &item), (3, &item)] {
+        assert!(network.has_pending_seal(0));
+        network.test.commit_from(0, vec![(ValidatorIndex(index), item.clone())]);
+    }
+    assert!(!network.has_pending_seal(0));
+}
+
+/// Seals stay pending across moves, restarts, state syncs and the expiry of their records.
+#[test]
+fn random_seals_moves_and_old_requests_pass_the_history_check() {
+    let (mut witnessed_counts, mut volume_count) = ([0; 2], 0);
+    for seed in 0..16 {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut network = SealingNetwork::new(if seed % 2 == 0 { DAY_MS } else { 600_000 });
+        let (wallets, event) = (network.test.get_wallets::<4>(), network.test.get_genesis_event());
+        let mut requests = Vec::new();
+        for seat in 0..400 {
+            let ([sender, to], shard) =
+                ([(); 2].map(|()| wallets[rng.random_range(0..4)]), rng.random_range(0..3));
+            let operation = match rng.random_bool(0.5) {
+                true => Operation::Transfer { to, amount: 3 },
+                false => build_purchase(event.issuer, event, &[seat / 40], 5000),
+            };
+            requests.push(network.test.sign(sender, operation));
+            network.test.now_ms += rng.random_range(0..15_000);
+            let signed = &requests
+                [if rng.random_bool(0.5) { seat as usize } else { rng.random_range(0..requests.len()) }];
+            let (key, is_moving) = (signed.request.key, !network.test.get_control_view().moves.is_empty());
+            match rng.random_range(0..16) {
+                0 if network.has_pending_seal(shard) => network.finish_seal(shard),
+                1 | 2 if !is_moving && network.test.find_active_shard(to.bucket()) != Some(shard) => {
+                    network.test.start_move(to.bucket(), shard);
+                }
+                3 => network.test.restart_secondary(shard),
+                4 if !is_moving => network.test.sync_secondary(shard),
+                5 => network.test.drain(),
+                6 if network.has_pending_seal(shard) => network.finish_seal(shard),
+                _ => _ = network.test.relay(rng.random_range(0..3), shard) | network.test.attest(shard),
+            }
+            if let Some(owner) = network.test.find_active_shard(key.account.bucket()) {
+                let has_witness = network.fetch_witness(key, key.account).is_some();
+                match network.submit(signed) {
+                    Ok(entry) => {
+                        witnessed_counts[usize::from(entry.step == Step::Replay)] += u32::from(has_witness)
+                    }
+                    Err(refusal) => assert_eq!(refusal, Refusal::OutcomeUnknown),
+                }
+                let (height, query) = (
+                    network.test.get_executor(owner).get_height(),
+                    Query::Record { key, account: key.account },
+                );
+                network.test.read_at(owner, height - 1, query.clone());
+                assert!(network.test.read_at(owner, height, query).is_some());
+            }
+        }
+        volume_count += network.volumes.list_roots().len();
+        network.test.verify_history();
+    }
+    assert!(
+        witnessed_counts.iter().all(|count| *count > 200) && volume_count > 100,
+        "{witnessed_counts:?}, {volume_count}"
+    );
+}
