@@ -1,7 +1,11 @@
 //! The memory allocator.
 
+use mimalloc::MiMalloc;
+use mojave_simulator::CountingAllocator;
+
+/// The count lets `mojave simulate` check its bounds on memory. See `journal/simulated-cost.md`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;

@@ -163,7 +163,7 @@ impl Selection {
     }
 }
 
-fn encode_row(key: &[u8], value: &[u8], previous_key: &mut Vec<u8>, bytes: &mut Vec<u8>) {
+pub fn encode_row(key: &[u8], value: &[u8], previous_key: &mut Vec<u8>, bytes: &mut Vec<u8>) {
     let shared_length = key.iter().zip(&*previous_key).take_while(|(left, right)| left == right).count();
     let suffix = &key[shared_length..];
     for length in [shared_length, suffix.len(), value.len()] {

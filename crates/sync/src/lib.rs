@@ -13,6 +13,8 @@ mod discovery;
 mod download;
 mod export_order;
 mod flusher;
+#[cfg(any(test, feature = "fuzzing"))]
+mod fuzz_chunks;
 mod history;
 mod ingestion;
 mod message;
@@ -29,6 +31,8 @@ mod writes;
 
 pub use config::{Config, Tuning};
 pub use flusher::FlushRequest;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use fuzz_chunks::CHUNKS;
 pub use message::{ChunkInfo, Message, Offer, SnapshotId, SnapshotScope, Subject};
 pub use output::{Completion, JobQueue, Output};
 pub use sections::SectionSet;

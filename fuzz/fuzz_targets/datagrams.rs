@@ -1,0 +1,3 @@
+#![no_main]
+
+mojave_fuzz::run_target!(mojave_network::DATAGRAMS);
