@@ -5,12 +5,13 @@ use std::sync::Arc;
 use mojave_crypto::SecretKey;
 use mojave_crypto::coin::CoinSecret;
 use mojave_types::storage::LogPosition;
-use mojave_types::{Micros, Network, Round, ValidatorId, ValidatorIndex, ValidatorSet};
+use mojave_types::{Micros, Network, ProtocolVersion, Round, ValidatorId, ValidatorIndex, ValidatorSet};
 
 use crate::batch::Batch;
 use crate::message::Message;
 
 /// Local tuning. Validators may differ, and neither safety nor liveness depends on a value.
+/// The limits grow with the measured round trip once that exceeds them.
 #[derive(Clone, Debug)]
 pub struct Timing {
     /// The shortest time between two proposals. It paces a committee without network delay.
@@ -33,6 +34,10 @@ pub struct Timing {
     pub max_retry_timeout: Micros,
     /// After this much idle time, an empty round refreshes ledger time before payload is proposed.
     pub max_timestamp_age: Micros,
+    /// Timestamps follow a wall clock that jumps further ahead only once another clock confirms it, or once no client
+    /// has contradicted it for `clock_confirmation_timeout`.
+    pub max_clock_jump: Micros,
+    pub clock_confirmation_timeout: Micros,
 }
 
 impl Default for Timing {
@@ -48,6 +53,8 @@ impl Default for Timing {
             retry_timeout: 100_000,
             max_retry_timeout: 1_000_000,
             max_timestamp_age: 50_000,
+            max_clock_jump: 600_000_000,
+            clock_confirmation_timeout: 3_600_000_000,
         }
     }
 }
@@ -74,7 +81,7 @@ pub trait PayloadSource {
 pub struct Commit {
     /// The round of the block's last leader. It never decreases, but two commits may share it.
     pub round: Round,
-    /// The (f+1)-th smallest timestamp among the last leader's parents. It may decrease.
+    /// It lies between the clocks of two honest validators. It may decrease.
     pub timestamp_ms: u64,
     pub eligible: ValidatorSet,
     /// Each batch with its author, in commit order.
@@ -112,9 +119,16 @@ pub struct Status {
     pub pending_commit_count: usize,
     /// Whether f+1 peers have reported a commit that this validator has not decided.
     pub lacks_commits: bool,
-    /// The validator may sign, its DAG has caught up with the committee, and it stores the uncommitted
-    /// vertices and batches that it may have voted for in a lost log.
+    /// The validator may sign, and its DAG has caught up with the committee.
+    pub has_caught_up: bool,
+    /// It has caught up, and stores the uncommitted vertices and batches that it may have voted for in a lost log.
     pub is_ready: bool,
     /// `next_commit` has returned every decision that was in the log at the start.
     pub has_replayed: bool,
+    /// How far own timestamps stay behind the wall clock, because no other clock has confirmed it.
+    pub unconfirmed_clock_jump_ms: u64,
+    /// The version of the commit rule.
+    pub protocol_version: ProtocolVersion,
+    /// The committee has switched to this version, which this release does not support. Consensus has stopped.
+    pub unsupported_version: Option<ProtocolVersion>,
 }

@@ -22,6 +22,9 @@ pub(crate) struct BatchStore {
     unreferenced: Vec<VecDeque<Batch>>,
     /// The newest decision does not keep records before this position alive.
     horizon: LogPosition,
+    /// A vertex that names a batch from before this position gets a new copy. It follows the floor whatever vertices
+    /// name, so one batch that is named again and again cannot hold back the horizon.
+    reuse_start: LogPosition,
 }
 
 impl BatchStore {
@@ -32,6 +35,7 @@ impl BatchStore {
             cache_bytes: 0,
             unreferenced: vec![VecDeque::new(); size.0],
             horizon: LogPosition(0),
+            reuse_start: LogPosition(0),
         }
     }
 
@@ -60,10 +64,10 @@ impl BatchStore {
         true
     }
 
-    /// Logs `batch` unless the log has it at or after the horizon, and returns its position.
+    /// Logs `batch` unless the log has it at or after `reuse_start`, and returns its position.
     pub fn log_batch(&mut self, batch: &Batch, log: &mut dyn Log) -> LogPosition {
         if let Some(&position) =
-            self.positions.get(&batch.digest()).filter(|position| **position >= self.horizon)
+            self.positions.get(&batch.digest()).filter(|position| **position >= self.reuse_start)
         {
             return position;
         }
@@ -86,7 +90,8 @@ impl BatchStore {
         let queue = &mut self.unreferenced[author.index()];
         let queued =
             queue.iter().position(|batch| batch.digest() == *digest).and_then(|index| queue.remove(index));
-        if let Some(&position) = self.positions.get(digest).filter(|position| **position >= self.horizon) {
+        if let Some(&position) = self.positions.get(digest).filter(|position| **position >= self.reuse_start)
+        {
             return Some(position);
         }
         let batch = queued.or_else(|| self.read_batch(digest, log))?;
@@ -112,9 +117,14 @@ impl BatchStore {
         }
     }
 
+    pub fn raise_reuse_start(&mut self, position: LogPosition) {
+        self.reuse_start = self.reuse_start.max(position);
+    }
+
     /// Returns the new horizon, which never decreases.
     pub fn raise_horizon(&mut self, horizon: LogPosition) -> LogPosition {
         self.horizon = self.horizon.max(horizon);
+        self.raise_reuse_start(horizon);
         self.shrink_cache();
         self.horizon
     }

@@ -7,7 +7,7 @@ use mojave_types::storage::{Log, LogPosition};
 
 use crate::record::{Decision, DecisionKind, Record};
 
-/// This many decisions after the cursor are in memory, and their batches are fetched. The rest wait on disk.
+/// This many decisions after the cursor are in memory. The rest wait on disk.
 const MAX_LOADED_DECISIONS: usize = 128;
 
 #[derive(Clone, Copy)]
@@ -19,6 +19,15 @@ struct Entry {
     record_position: LogPosition,
     /// A position at or after the end of the record.
     record_end: LogPosition,
+}
+
+impl Entry {
+    fn read_decision(&self, log: &dyn Log) -> Decision {
+        match Record::read(log, self.record_position) {
+            Some(Record::Decision(decision)) => *decision,
+            _ => unreachable!("the log retains the unconsumed decision at {:?}", self.record_position),
+        }
+    }
 }
 
 pub(crate) struct CommitQueue {
@@ -90,13 +99,18 @@ impl CommitQueue {
     /// Reads decisions from the log until enough are in memory, and returns those.
     pub fn load_decisions(&mut self, log: &dyn Log) -> &VecDeque<Decision> {
         while self.loaded.len() < self.count_pending().min(MAX_LOADED_DECISIONS) {
-            let position = self.entries[self.cursor + 1 + self.loaded.len()].record_position;
-            match Record::read(log, position) {
-                Some(Record::Decision(decision)) => self.loaded.push_back(*decision),
-                _ => unreachable!("the log retains the unconsumed decision at {position:?}"),
-            }
+            self.loaded.push_back(self.entries[self.cursor + 1 + self.loaded.len()].read_decision(log));
         }
         &self.loaded
+    }
+
+    /// Reads the first decision above `round` that is neither consumed nor loaded.
+    pub fn read_unloaded_decision(&self, round: Round, log: &dyn Log) -> Option<Decision> {
+        let index = self
+            .entries
+            .partition_point(|entry| entry.round <= round)
+            .max(self.cursor + 1 + self.loaded.len());
+        Some(self.entries.get(index)?.read_decision(log))
     }
 
     pub fn peek_decision(&self) -> Option<&Decision> {

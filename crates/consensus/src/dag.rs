@@ -128,6 +128,11 @@ impl Dag {
         self.get_entry(id)?.node.as_ref()
     }
 
+    /// Returns a vertex in the history of a complete one, at or above the floor.
+    pub fn get_complete_node(&self, id: VertexId) -> &Node {
+        self.get_node(id).expect("the history of a complete vertex is held down to the floor")
+    }
+
     pub fn get_certified_digest(&self, id: VertexId) -> Option<Digest> {
         self.get_entry(id)?.certified_digest
     }

@@ -54,6 +54,7 @@ impl Decider {
         let position = self.position().clone();
         let batches = block.map(|block| block.batches.clone()).unwrap_or_default();
         store.log_index.set_floor(position.floor);
+        store.batches.raise_reuse_start(store.log_index.find_floor_position().unwrap_or_default());
         let replay_from =
             store.batches.raise_horizon(store.log_index.find_first_position().unwrap_or(log.get_end()));
         let previous_round = self.commits.get_commit_round();

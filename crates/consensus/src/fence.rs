@@ -110,6 +110,10 @@ impl Fence {
         });
     }
 
+    pub fn has_open_query(&self) -> bool {
+        self.query.is_some()
+    }
+
     /// Repeats the open query to the peers that have not replied.
     pub fn poll_query(&mut self, context: &mut Context) {
         let Some(Query { nonce, timer, repliers, .. }) = &mut self.query else { return };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
-use mojave_types::{CommitteeSize, Lane, Round};
+use mojave_types::{CommitteeSize, Lane, Micros, Round};
 
 use crate::batch::Batch;
 use crate::vertex::{MAX_ROUND, Proposal, VertexId, Votes};
@@ -59,6 +59,13 @@ pub enum Message {
         votes: Vec<Arc<Votes>>,
         progress: Progress,
     },
+    /// Measures the round trip. `sent_at` is the sender's time, which the `Pong` repeats.
+    Ping {
+        sent_at: Micros,
+    },
+    Pong {
+        sent_at: Micros,
+    },
 }
 
 /// Signed statements that anyone may forward. 2f+1 votes or f+1 strong links prove a vertex certified.
@@ -107,6 +114,8 @@ impl Message {
             | Self::FetchBatches { .. }
             | Self::Progress { .. }
             | Self::FenceQuery { .. }
+            | Self::Ping { .. }
+            | Self::Pong { .. }
             | Self::FenceReply { .. } => Lane::Control,
         }
     }
@@ -114,7 +123,11 @@ impl Message {
     /// Checks every limit and index, but no signature. An honest validator's messages always pass.
     pub(crate) fn is_well_formed(&self, size: CommitteeSize) -> bool {
         match self {
-            Self::Batch(_) | Self::FetchedBatch { .. } | Self::FenceQuery { .. } => true,
+            Self::Batch(_)
+            | Self::FetchedBatch { .. }
+            | Self::Ping { .. }
+            | Self::Pong { .. }
+            | Self::FenceQuery { .. } => true,
             Self::Proposal(proposal) => proposal.vertex.is_well_formed(size),
             Self::Votes(votes) => votes.is_well_formed(size),
             Self::FetchVertices(ids) => {

@@ -1,11 +1,12 @@
 //! The committer's state between two blocks. It is a function of the decided sequence alone.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, ProtocolVersion, Round, ValidatorIndex, ValidatorSet, decode};
 
-use crate::vertex::VertexId;
+use crate::vertex::{Node, VertexId};
 
 /// The floor trails the first undecided round by this many rounds. All validators must share it.
 pub const GC_DEPTH: u64 = 48;
@@ -14,8 +15,39 @@ const MISS_UNIT: u32 = 1024;
 /// Each round removes this fraction of a score.
 const MISS_DECAY_ROUNDS: u32 = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Precedes an encoded `Activation`. Protocol 1 without signals omits both, and starts with the round.
+const ACTIVATION_MARKER: Round = Round::MAX;
+
+/// The version of the commit rule, and the progress towards the next. Its encoding never changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Activation {
+    version: ProtocolVersion,
+    /// Per author, the highest version above `version` in a committed vertex.
+    signals: BTreeMap<ValidatorIndex, ProtocolVersion>,
+}
+
+impl Activation {
+    fn record_signal(&mut self, author: ValidatorIndex, version: ProtocolVersion) {
+        if version > self.version {
+            let signal = self.signals.entry(author).or_insert(version);
+            *signal = version.max(*signal);
+        }
+    }
+
+    /// Switches to the highest version that 2f+1 authors have signaled.
+    fn apply_signals(&mut self, size: CommitteeSize) {
+        let mut versions: Vec<_> = self.signals.values().copied().collect();
+        versions.sort_unstable();
+        if let Some(&version) = versions.iter().nth_back(size.quorum() - 1) {
+            self.version = version;
+            self.signals.retain(|_, signal| *signal > version);
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Position {
+    activation: Activation,
     /// The first round with an undecided slot.
     pub round: Round,
     /// Vertices below this round are never committed.
@@ -29,9 +61,45 @@ pub(crate) struct Position {
     unscored_links: BTreeMap<Round, Vec<ValidatorSet>>,
 }
 
+impl BorshSerialize for Position {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { activation, round, floor, miss_scores, committed, unscored_links } = self;
+        if *activation != Activation::default() {
+            (ACTIVATION_MARKER, activation).serialize(writer)?;
+        }
+        (round, floor, miss_scores, committed, unscored_links).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Position {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (activation, round) = match Round::deserialize_reader(reader)? {
+            ACTIVATION_MARKER => BorshDeserialize::deserialize_reader(reader)?,
+            round => (Activation::default(), round),
+        };
+        let (floor, miss_scores, committed, unscored_links) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { activation, round, floor, miss_scores, committed, unscored_links })
+    }
+}
+
 impl Position {
-    pub fn create_genesis(size: CommitteeSize) -> Self {
+    /// Decodes a `Commit::position`, or returns its version if this release does not support that.
+    pub fn decode_supported(bytes: &[u8]) -> Result<Self, ProtocolVersion> {
+        match <(Round, ProtocolVersion)>::deserialize(&mut &*bytes) {
+            Ok((ACTIVATION_MARKER, version)) if version.find_config().is_none() => Err(version),
+            // A position comes from certified state, so one that does not decode is a bug of this program.
+            _ => Ok(decode(bytes).expect("position must be the Commit::position of a block")),
+        }
+    }
+
+    /// Returns the version whose rules decide the next block.
+    pub fn version(&self) -> ProtocolVersion {
+        self.activation.version
+    }
+
+    pub fn create_genesis(size: CommitteeSize, version: ProtocolVersion) -> Self {
         Self {
+            activation: Activation { version, signals: BTreeMap::new() },
             round: Round(1),
             floor: Round(1),
             miss_scores: vec![0; size.0],
@@ -48,11 +116,12 @@ impl Position {
         self.get_committed_authors(id.round).contains(id.author)
     }
 
-    /// Commits the vertex `id`, whose strong links are `parents`.
-    pub fn mark_committed(&mut self, id: VertexId, parents: ValidatorSet) {
+    pub fn mark_committed(&mut self, node: &Node) {
+        let id = node.id();
+        self.activation.record_signal(id.author, node.vertex().protocol_version);
         self.committed.entry(id.round).or_default().insert(id.author);
         if id.round >= self.get_first_unscored_round() {
-            self.unscored_links.entry(id.round).or_default().push(parents);
+            self.unscored_links.entry(id.round).or_default().push(node.parent_set);
         }
     }
 
@@ -61,12 +130,13 @@ impl Position {
         (self.round - 1).max(Round(2))
     }
 
-    /// Moves the decision to `next_round`, scores the rounds that it passes, and raises the floor.
+    /// Moves the decision to `next_round`, scores the rounds that it passes, raises the floor and counts the signals.
     pub fn advance_round(&mut self, size: CommitteeSize, next_round: Round, gc_depth: u64) {
         for round in self.get_first_unscored_round().iter_until(next_round - 1) {
             let parent_sets = self.unscored_links.remove(&round).unwrap_or_default();
             self.score_links(size, &parent_sets);
         }
+        self.activation.apply_signals(size);
         self.round = next_round;
         self.floor = self.floor.max(next_round.saturating_sub(gc_depth));
         self.committed = self.committed.split_off(&self.floor);

@@ -84,10 +84,20 @@ pub(crate) fn read_batch(log: &dyn Log, position: LogPosition, digest: Digest) -
 
 #[cfg(test)]
 mod tests {
-    use mojave_fixtures::{assert_fixture, generate_samples};
+    use mojave_fixtures::{assert_fixture, generate_samples, list_fixture_paths};
 
     #[test]
     fn log_record_format_is_pinned() {
         assert_fixture("log-record", generate_samples::<super::Record>());
+    }
+
+    #[test]
+    fn records_of_every_release_encode_to_the_same_bytes() {
+        for path in list_fixture_paths("log-record.txt") {
+            for line in std::fs::read_to_string(path).unwrap().lines().skip(1).step_by(2) {
+                let bytes = hex::decode(line).unwrap();
+                assert_eq!(mojave_types::encode(&super::Record::decode(&bytes)), bytes);
+            }
+        }
     }
 }

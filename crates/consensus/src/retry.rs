@@ -8,69 +8,138 @@ use crate::api::Timing;
 
 /// Keeps a timeout of zero from repeating without any time passing.
 const MIN_TIMEOUT: Micros = 1000;
+/// A round of a bare quorum needs every one of its exchanges, so under heavy loss some take several attempts.
+const ATTEMPTS_PER_DOUBLING: u32 = 4;
 const ROUND_TRIP_SAMPLE_COUNT: usize = 9;
 const INITIAL_ROUND_TRIP: Micros = 50_000;
 
-/// Derives the timeouts from `Timing` and the median time from an own proposal to its certificate.
-pub(crate) struct Timeouts {
-    pub timing: Timing,
+/// The median of the newest samples.
+struct Estimate {
     samples: VecDeque<Micros>,
-    round_trip: Micros,
+    median: Micros,
 }
 
-impl Timeouts {
-    pub fn new(timing: Timing) -> Self {
-        Self { timing, samples: VecDeque::new(), round_trip: INITIAL_ROUND_TRIP }
+impl Estimate {
+    fn new() -> Self {
+        Self { samples: VecDeque::new(), median: INITIAL_ROUND_TRIP }
     }
 
-    pub fn record_round_trip(&mut self, sample: Micros) {
+    fn record_sample(&mut self, sample: Micros) {
         self.samples.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
         self.samples.push_front(sample);
         let mut sorted = Vec::from(self.samples.clone());
         sorted.sort_unstable();
-        self.round_trip = sorted[(sorted.len() - 1) / 2];
-    }
-
-    pub fn round_trip(&self) -> Micros {
-        self.round_trip
-    }
-
-    pub fn get_grace(&self) -> Micros {
-        let grace = self.round_trip.saturating_mul(self.timing.grace_percent) / 100;
-        grace.max(self.timing.min_grace).min(self.timing.max_grace)
-    }
-
-    pub fn get_vote_delay(&self) -> Micros {
-        (self.round_trip / 8).min(self.timing.max_vote_delay)
-    }
-
-    pub fn get_retry_timeout(&self, attempt_count: u32) -> Micros {
-        let first = self.timing.retry_timeout.max(self.round_trip.saturating_mul(3));
-        compute_backoff(first, attempt_count, self.timing.max_retry_timeout.max(MIN_TIMEOUT))
+        self.median = sorted[(sorted.len() - 1) / 2];
     }
 }
 
-/// A timer whose timeout doubles each time that it fires.
+/// Derives the timeouts from `Timing` and the measured round trips.
+pub(crate) struct Timeouts {
+    pub timing: Timing,
+    /// From an own proposal to its certificate.
+    certificate_time: Estimate,
+    /// From an own proposal to the votes of f+1 peers. Unlike a certificate, those rarely wait for a retransmission,
+    /// so timeouts that follow them do not lengthen their own samples.
+    vote_time: Estimate,
+    /// The round trip of pings. It is measured only while rounds are slow, and extends every limit of `timing`.
+    long_round_trip: Micros,
+}
+
+impl Timeouts {
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, certificate_time: Estimate::new(), vote_time: Estimate::new(), long_round_trip: 0 }
+    }
+
+    pub fn record_certificate_time(&mut self, sample: Micros) {
+        self.certificate_time.record_sample(sample);
+    }
+
+    pub fn record_vote_time(&mut self, sample: Micros) {
+        self.lower_long_round_trip(sample);
+        self.vote_time.record_sample(sample);
+    }
+
+    /// Moves the estimate to `sample`, but at most doubles it: pings that were queued during an outage give a few
+    /// samples of any size.
+    pub fn raise_long_round_trip(&mut self, sample: Micros) {
+        self.long_round_trip =
+            sample.min(self.long_round_trip.saturating_mul(2).max(self.get_configured_limit() / 3));
+    }
+
+    pub fn lower_long_round_trip(&mut self, sample: Micros) {
+        self.long_round_trip = self.long_round_trip.min(sample);
+    }
+
+    pub fn long_round_trip(&self) -> Micros {
+        self.long_round_trip
+    }
+
+    /// The limit keeps an outage among the first samples from becoming the estimate.
+    pub fn round_trip(&self) -> Micros {
+        self.certificate_time.median.max(self.long_round_trip).min(self.get_retry_limit())
+    }
+
+    pub fn get_grace(&self) -> Micros {
+        let grace = self.round_trip().saturating_mul(self.timing.grace_percent) / 100;
+        grace.max(self.timing.min_grace).min(self.timing.max_grace.max(self.long_round_trip))
+    }
+
+    pub fn get_vote_delay(&self) -> Micros {
+        (self.round_trip() / 8).min(self.timing.max_vote_delay.max(self.long_round_trip / 16))
+    }
+
+    pub fn get_fetch_delay(&self) -> Micros {
+        self.timing.fetch_delay.max(self.long_round_trip / 8)
+    }
+
+    pub fn get_vote_postponement(&self) -> Micros {
+        self.timing.vote_postponement.max(self.long_round_trip)
+    }
+
+    pub fn get_configured_limit(&self) -> Micros {
+        self.timing.max_retry_timeout.max(MIN_TIMEOUT)
+    }
+
+    pub fn get_retry_limit(&self) -> Micros {
+        self.get_configured_limit().max(self.long_round_trip.saturating_mul(3))
+    }
+
+    pub fn get_retry_timeout(&self, attempt_count: u32) -> Micros {
+        let first =
+            self.timing.retry_timeout.max(self.vote_time.median.max(self.long_round_trip).saturating_mul(3));
+        compute_backoff(first, attempt_count, self.get_retry_limit())
+    }
+
+    /// Returns the duration above which a round has stalled.
+    pub fn get_stall_duration(&self) -> Micros {
+        self.get_retry_limit().saturating_mul(3)
+    }
+}
+
+/// A timer whose timeout doubles after every `ATTEMPTS_PER_DOUBLING` expiries.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backoff {
     pub deadline: Option<Micros>,
     attempt_count: u32,
+    /// The reply is large and may be queued on a full link, so the timeout doubles at each expiry after the second.
+    pub is_bulk: bool,
 }
 
 impl Backoff {
     pub fn fire_at(deadline: Micros) -> Self {
-        Self { deadline: Some(deadline), attempt_count: 0 }
-    }
-
-    pub fn reset_attempts(&mut self) {
-        self.attempt_count = 0;
+        Self { deadline: Some(deadline), ..Self::default() }
     }
 
     /// Returns whether the timer has fired, and then restarts it. Starts a stopped timer.
     pub fn poll_expiry(&mut self, timeouts: &Timeouts, now: Micros) -> bool {
         let has_fired = self.deadline.is_some_and(|deadline| deadline <= now);
         if has_fired || self.deadline.is_none() {
-            self.deadline = Some(now.saturating_add(timeouts.get_retry_timeout(self.attempt_count)));
+            let doubling_count = if self.is_bulk {
+                self.attempt_count.saturating_sub(1)
+            } else {
+                self.attempt_count / ATTEMPTS_PER_DOUBLING
+            };
+            self.deadline = Some(now.saturating_add(timeouts.get_retry_timeout(doubling_count)));
             self.attempt_count = self.attempt_count.saturating_add(1);
         }
         has_fired

@@ -1,11 +1,14 @@
 //! Vertices, votes, their signatures and their stateless validity.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::coin::CoinShare;
 use mojave_crypto::{Digest, Domain, SecretKey, Signature};
-use mojave_types::{CommitteeSize, Network, Round, ValidatorIndex, ValidatorSet, hash_value};
+use mojave_types::{
+    CommitteeSize, Network, ProtocolVersion, Round, ValidatorIndex, ValidatorSet, hash_value,
+};
 
 pub const MAX_BATCHES_PER_VERTEX: usize = 8;
 pub(crate) const MAX_WEAK_LINKS: usize = 32;
@@ -28,7 +31,7 @@ pub struct VertexRef {
     pub digest: Digest,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Vertex {
     pub id: VertexId,
     /// The strong links: at least 2f+1 certified vertices of the previous round, by ascending author.
@@ -41,8 +44,69 @@ pub struct Vertex {
     pub timestamp_ms: u64,
     /// The author has payload that this vertex does not carry, so the committee should run another round.
     pub has_pending_payload: bool,
+    /// The active version of the author's execution. Any value is valid, also one that this release does not support.
+    pub protocol_version: ProtocolVersion,
     /// The author's share of the coin of this round. `CoinShare::default()`, a missing share, is invalid.
     pub coin_share: CoinShare,
+}
+
+/// In the flags of an encoded vertex. Protocol 1 is implied, so its vertices have a `bool` in that byte.
+const PENDING_PAYLOAD_FLAG: u8 = 1;
+const VERSION_FLAG: u8 = 2;
+
+impl BorshSerialize for Vertex {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            id,
+            parents,
+            weak_links,
+            abstentions,
+            batches,
+            timestamp_ms,
+            has_pending_payload,
+            protocol_version,
+            coin_share,
+        } = self;
+        (id, parents, weak_links, abstentions, batches, timestamp_ms).serialize(writer)?;
+        let flags = if *has_pending_payload { PENDING_PAYLOAD_FLAG } else { 0 };
+        match *protocol_version {
+            ProtocolVersion::V1 => flags.serialize(writer)?,
+            version => (flags | VERSION_FLAG, version).serialize(writer)?,
+        }
+        coin_share.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Vertex {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, parents, weak_links, abstentions, batches, timestamp_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let flags = u8::deserialize_reader(reader)?;
+        let version = match flags & !PENDING_PAYLOAD_FLAG {
+            0 => Some(ProtocolVersion::V1),
+            VERSION_FLAG => Some(ProtocolVersion::deserialize_reader(reader)?)
+                .filter(|version| *version != ProtocolVersion::V1),
+            _ => None,
+        };
+        let Some(protocol_version) = version else {
+            let message =
+                format!("the flags of a vertex must be at most 3, and at most 1 for protocol 1, got {flags}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        };
+        let has_pending_payload = flags & PENDING_PAYLOAD_FLAG != 0;
+        let coin_share = CoinShare::deserialize_reader(reader)?;
+        Ok(Self {
+            id,
+            parents,
+            weak_links,
+            abstentions,
+            batches,
+            timestamp_ms,
+            has_pending_payload,
+            protocol_version,
+            coin_share,
+        })
+    }
 }
 
 /// A vertex with its author's vote: `sequence` and `signature` are those of a [`Votes`] for this vertex alone.

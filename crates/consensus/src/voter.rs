@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::Micros;
 use mojave_types::storage::Log;
+use mojave_types::{Micros, Round};
 
 use crate::coins::Coins;
 use crate::context::Context;
@@ -21,6 +21,14 @@ struct Candidate {
     node: Arc<Node>,
     arrival: Micros,
     is_share_verified: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Selection {
+    /// The candidates for the next ballot, in ascending order.
+    pub nodes: Vec<Arc<Node>>,
+    /// Whether a candidate waits for the rounds below the fresh round to be decided.
+    pub needs_fresh_round: bool,
 }
 
 pub(crate) struct Voter {
@@ -47,28 +55,38 @@ impl Voter {
         self.candidates.clear();
     }
 
-    /// Returns the candidates for the next ballot, in ascending order.
+    /// `fresh_round` is the first round whose block has a current time, or 0 once the earlier ones are decided.
     pub fn select_candidates(
         &mut self,
+        fresh_round: Round,
         store: &Store,
         coins: &mut Coins,
         context: &mut Context,
-    ) -> Vec<Arc<Node>> {
+    ) -> Selection {
         self.prune_candidates(store, context);
         self.verify_shares(&store.dag, coins, context);
-        let mut selected = Vec::new();
-        for Candidate { node, arrival, .. } in self.candidates.values() {
-            if !is_votable(node, store) {
-                continue;
+        let mut selection = Selection::default();
+        for Candidate { node, arrival, .. } in
+            self.candidates.values().filter(|candidate| is_votable(&candidate.node, store))
+        {
+            let (round, has_payload) = (node.id().round, !node.vertex().batches.is_empty());
+            if has_payload && round < fresh_round {
+                selection.needs_fresh_round = true;
+                // An honest vertex may just have been delayed, and then its round may depend on this vote.
+                if round <= store.dag.quorum_round()
+                    || !context.poll_elapsed(*arrival, context.timeouts.get_retry_timeout(1))
+                {
+                    continue;
+                }
             }
-            let is_postponed = self.is_execution_behind
-                && !node.vertex().batches.is_empty()
-                && !context.poll_elapsed(*arrival, context.timeouts.timing.vote_postponement);
-            if !is_postponed && selected.len() < MAX_VOTES_PER_BALLOT {
-                selected.push(node.clone());
+            let is_postponed = has_payload
+                && self.is_execution_behind
+                && !context.poll_elapsed(*arrival, context.timeouts.get_vote_postponement());
+            if !is_postponed && selection.nodes.len() < MAX_VOTES_PER_BALLOT {
+                selection.nodes.push(node.clone());
             }
         }
-        selected
+        selection
     }
 
     /// Signs, logs and sends one ballot for `nodes`, unless there is none.
@@ -128,6 +146,17 @@ impl Voter {
             self.candidates.remove(&id);
             context.reputation.report_offense(id.author, "an invalid coin share");
         }
+    }
+}
+
+/// Sends the own votes of the first round without a quorum to all peers again. A repeated proposal gets them only to
+/// its author, while every validator needs the certificate.
+pub(crate) fn repeat_ballots(store: &Store, context: &mut Context) {
+    let entries = store.dag.iter_entries(store.dag.quorum_round() + 1);
+    let ballots: BTreeMap<_, _> =
+        entries.flat_map(|(_, entry)| &entry.own_vote).map(|ballot| (ballot.sequence, ballot)).collect();
+    for ballot in ballots.into_values() {
+        context.send_to_all(context.peers, Message::Votes(ballot.clone()), store.signed_end);
     }
 }
 

@@ -70,6 +70,12 @@ impl fmt::Display for ProtocolVersion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProtocolConfig {
     pub version: ProtocolVersion,
+    /// Whether the coin's permutation of the authors orders a whole commit. Otherwise older rounds come first.
+    pub orders_commit_by_author: bool,
+    /// Whether the leaders' own timestamps count for a commit's time. Otherwise only the last leader's parents do.
+    pub takes_block_time_from_leaders: bool,
+    /// A commit has at most this many batches of one author, and each of them once.
+    pub max_author_batches_per_commit: Option<usize>,
     /// Whether old request records leave the state for volumes.
     pub seals_records: bool,
     /// Whether a batch with an invalid item is skipped whole. Otherwise its valid items are executed, and finding them
@@ -94,6 +100,9 @@ pub struct ProtocolConfig {
 const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
     ProtocolConfig {
         version: ProtocolVersion::V1,
+        orders_commit_by_author: false,
+        takes_block_time_from_leaders: false,
+        max_author_batches_per_commit: None,
         seals_records: false,
         voids_invalid_batches: false,
         block_limit_bytes: usize::MAX,
@@ -105,6 +114,9 @@ const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
     },
     ProtocolConfig {
         version: ProtocolVersion::V2,
+        orders_commit_by_author: true,
+        takes_block_time_from_leaders: true,
+        max_author_batches_per_commit: Some(32),
         seals_records: true,
         voids_invalid_batches: true,
         block_limit_bytes: 8 << 20,

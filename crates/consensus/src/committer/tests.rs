@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_crypto::Signature;
-use mojave_types::{Round, decode, encode};
+use mojave_types::{ProtocolVersion, Round, decode, encode};
 use proptest::prelude::*;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::planted::select_bug;
+use crate::vertex::Node;
 
 use crate::{GC_DEPTH, Proposal, Vertex, VertexRef};
 
@@ -36,6 +37,8 @@ fn create_node(
         batches: Vec::new(),
         timestamp_ms,
         has_pending_payload: false,
+        // The authors signal protocol 2 one after another.
+        protocol_version: ProtocolVersion(1 + u16::from(id.round.0 > 8 + u64::from(id.author.0))),
         coin_share: Default::default(),
     };
     Node::new(Arc::new(Proposal { vertex, sequence: 0, signature: Signature([0; 64]) }))
@@ -53,7 +56,7 @@ struct View {
 
 impl View {
     fn new(size: CommitteeSize, gc_depth: u64, seed: u64) -> Self {
-        let committer = Committer::new(size, gc_depth, Position::create_genesis(size));
+        let committer = Committer::new(size, gc_depth, Position::create_genesis(size, ProtocolVersion::V1));
         Self { size, gc_depth, seed, dag: Dag::new(size, Round(1)), committer, blocks: Vec::new() }
     }
 
@@ -74,8 +77,10 @@ impl View {
 
     /// Forgets everything except the encoded position of the last block.
     fn restart(&mut self) {
-        let position =
-            self.blocks.last().map_or(Position::create_genesis(self.size), |block| block.1.clone());
+        let position = self
+            .blocks
+            .last()
+            .map_or(Position::create_genesis(self.size, ProtocolVersion::V1), |block| block.1.clone());
         self.dag = Dag::new(self.size, position.floor);
         self.committer = Committer::new(self.size, self.gc_depth, decode(&encode(&position)).unwrap());
     }
@@ -246,11 +251,14 @@ fn omitted_links_affect_eligibility_only_from_more_than_f_children() {
 }
 
 #[test]
-fn ledger_time_is_the_smallest_timestamp_that_f_authors_cannot_lower() {
+fn ledger_time_excludes_f_timestamps_and_its_rule_switches_after_2f_plus_1_signals() {
     let view = run_scheduler(CommitteeSize(10), |_, _, _| false);
     assert_eq!(view.blocks.len(), 199);
-    for (block, _) in &view.blocks[1..] {
-        assert_eq!(block.timestamp_ms, 1000 * (block.last_leader.round.0 - 1) + 3);
+    // The seventh signal is in round 15. Protocol 2 takes the fourth highest timestamp of the leaders.
+    for (block, position) in &view.blocks[1..] {
+        let round = block.last_leader.round.0;
+        assert_eq!(position.version(), ProtocolVersion(1 + u16::from(round >= 15)));
+        assert_eq!(block.timestamp_ms, if round <= 15 { 1000 * (round - 1) + 3 } else { 1000 * round + 6 });
     }
     let first_authors: ValidatorSet = view.blocks.iter().map(|(block, _)| block.vertices[0].author).collect();
     assert_eq!(first_authors.len(), 10, "every author is sometimes first in a block");
@@ -284,4 +292,13 @@ fn block_does_not_depend_on_committed_vertices_outside_its_history() {
         }
     }
     assert!(closed_count > 0, "no block closed without the withheld vertex");
+}
+
+#[test]
+fn position_and_vertex_format_is_pinned() {
+    let view = run_scheduler(CommitteeSize(4), |_, _, _| false);
+    // Without signals, with some, and after the switch.
+    let positions = [5, 9, 12].map(|index| encode(&view.blocks[index].1));
+    let vertex = encode(view.dag.get_complete_node(VertexId::first_of(Round(200))).vertex());
+    mojave_fixtures::assert_fixture("consensus-versions", positions.iter().chain([&vertex]).map(hex::encode));
 }

@@ -3,18 +3,21 @@
 mod receiving;
 mod recovery;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{Micros, Round};
+use mojave_types::{Micros, ProtocolVersion, Round};
 
 use crate::api::{Commit, Output, PayloadSource, Status};
 use crate::batch::Batch;
 use crate::certifier::Certifier;
 use crate::claims::Claims;
+use crate::clock::Clock;
 use crate::coins::Coins;
 use crate::context::{Context, IMMEDIATELY};
 use crate::decider::Decider;
+use crate::delay_probe::DelayProbe;
 use crate::fetcher::{Fetcher, LocalView};
 use crate::inbox::Inbox;
 use crate::message::Message;
@@ -23,7 +26,7 @@ use crate::server::Server;
 use crate::store::Store;
 use crate::verifier::Verifier;
 use crate::vertex::{Node, VertexId, VertexRef, Votes};
-use crate::voter::Voter;
+use crate::voter::{Selection, Voter, repeat_ballots};
 
 pub struct Consensus {
     context: Context,
@@ -38,8 +41,13 @@ pub struct Consensus {
     proposer: Proposer,
     fetcher: Fetcher,
     server: Server,
-    /// The wall clock minus `now`.
-    clock_offset_us: i64,
+    clock: Clock,
+    delay_probe: DelayProbe,
+    /// The active version of execution.
+    signaled_version: ProtocolVersion,
+    /// The version of the commit rule, once it is one that this release does not support. Nothing runs from then on.
+    unsupported_version: Option<ProtocolVersion>,
+
     /// The newest decision that was in the log at the start.
     replayed_round: Round,
 }
@@ -68,6 +76,9 @@ impl Consensus {
             return;
         }
         self.context.deadline = None;
+        if self.unsupported_version.is_some() {
+            return;
+        }
         let commit_round = self.decider.commits.get_commit_round();
         self.store.fence.poll_query(&mut self.context);
         self.poll_inbox(log);
@@ -82,11 +93,12 @@ impl Consensus {
             self.context.request_poll();
         }
         let Self { context, store, claims, inbox, decider, proposer, fetcher, .. } = self;
-        fetcher.rounds.poll_timers(
-            create_view(store, decider, claims, proposer),
-            &mut fetcher.requester,
-            context,
-        );
+        let view = create_view(store, decider, claims, proposer);
+        let is_waiting = view.is_active || view.is_catching_up() || store.fence.has_open_query();
+        self.delay_probe.poll_timer(is_waiting, store.dag.quorum_round(), context);
+        if fetcher.rounds.poll_timers(view, &mut fetcher.requester, context) {
+            repeat_ballots(store, context);
+        }
         fetcher.send_requests(store, inbox, &mut decider.commits, claims, context, log);
         if decider.commits.get_commit_round() != commit_round {
             log.request_sync();
@@ -143,12 +155,49 @@ impl Consensus {
     }
 
     /// Sets the wall clock, from which timestamps come, to `now + offset_us`.
-    pub fn set_clock_offset(&mut self, offset_us: i64) {
-        self.clock_offset_us = offset_us;
+    pub fn set_clock_offset(&mut self, offset_us: i64, now: Micros) {
+        self.clock.set_offset(offset_us, now);
+    }
+
+    /// Reports the id time of a request, which may confirm or contradict a jump of the wall clock.
+    pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
+        self.clock.observe_client_time(time_ms, now);
+    }
+
+    /// Reports the ledger time of another shard, which may confirm a jump of the wall clock.
+    pub fn observe_ledger_time(&mut self, time_ms: u64, now: Micros) {
+        self.clock.observe_time(time_ms, now);
+    }
+
+    /// Reports the expiry of a plan, which confirms a jump of the wall clock if it is close to that.
+    pub fn observe_expiry_time(&mut self, time_ms: u64, now: Micros) {
+        self.clock.observe_expiry_time(time_ms, now);
+    }
+
+    /// Returns the times in milliseconds that may have passed, although the timestamps have not reached them.
+    pub fn get_unconfirmed_times(&self, now: Micros) -> Range<u64> {
+        self.clock.get_unconfirmed_times(now)
+    }
+
+    /// Returns the measured round trip within the committee, which follows delays of any length.
+    pub fn get_round_trip(&self) -> Micros {
+        self.context.timeouts.round_trip()
+    }
+
+    /// Sets the version that own vertices signal, which is the active one of this validator's execution.
+    pub fn set_protocol_version(&mut self, version: ProtocolVersion) {
+        if std::mem::replace(&mut self.signaled_version, version).max(self.decider.position().version())
+            < version
+        {
+            // One round carries the signal, and two more commit it even for an ineligible author.
+            self.proposer.require_round(self.proposer.proposed_round() + 3);
+            self.context.request_poll();
+        }
     }
 
     pub fn get_status(&self) -> Status {
         let (Store { dag, batches, fence, .. }, commits) = (&self.store, &self.decider.commits);
+        let has_caught_up = fence.can_sign(dag.quorum_round() + 1) && !self.get_view().is_catching_up();
         Status {
             round: self.proposer.proposed_round().max(dag.quorum_round()),
             is_active: self.proposer.is_active(),
@@ -157,9 +206,11 @@ impl Consensus {
             dag_bytes: (dag.estimate_bytes() + batches.get_memory_bytes()) as u64,
             pending_commit_count: commits.count_pending(),
             lacks_commits: self.claims.has_commit_above(commits.get_commit_round()),
-            is_ready: fence.can_sign(dag.quorum_round() + 1)
-                && !self.get_view().is_catching_up()
-                && !self.store.has_open_lost_votes(),
+            has_caught_up,
+            is_ready: has_caught_up && !self.store.has_open_lost_votes(),
+            protocol_version: self.decider.position().version(),
+            unsupported_version: self.unsupported_version,
+            unconfirmed_clock_jump_ms: self.clock.get_unconfirmed_jump(self.context.now) / 1000,
             has_replayed: commits.get_consumed_round() >= self.replayed_round,
         }
     }
@@ -181,7 +232,8 @@ impl Consensus {
 
     fn insert_votes(&mut self, ballot: &Arc<Votes>, is_verified: bool) {
         self.certifier.insert_votes(ballot, is_verified, &mut self.store, &mut self.context);
-        while let Some(reference) = self.certifier.pop_newly_voted() {
+        while let Some((reference, vote_count)) = self.certifier.pop_newly_voted() {
+            self.proposer.observe_vote_count(reference.id, vote_count, &mut self.context);
             self.request_vouched_contents(reference);
         }
     }
@@ -213,7 +265,14 @@ impl Consensus {
 
     /// Votes for the candidates that are ready. Returns whether there was one.
     fn cast_ballot(&mut self, log: &mut dyn Log) -> bool {
-        let nodes = self.voter.select_candidates(&self.store, &mut self.coins, &mut self.context);
+        let fresh_round = Some(self.proposer.freshness.get_peer_fresh_round(&self.context))
+            .filter(|round| *round > self.decider.position().round)
+            .unwrap_or_default();
+        let Selection { nodes, needs_fresh_round } =
+            self.voter.select_candidates(fresh_round, &self.store, &mut self.coins, &mut self.context);
+        if needs_fresh_round {
+            self.proposer.require_round(fresh_round);
+        }
         let Some(ballot) = self.voter.cast_ballot(&nodes, &mut self.store, &mut self.context, log) else {
             return false;
         };
@@ -241,6 +300,7 @@ impl Consensus {
     /// Evicts what the committer's position no longer needs.
     fn apply_position(&mut self) {
         let position = self.decider.position();
+        self.unsupported_version = Some(position.version()).filter(|version| version.find_config().is_none());
         self.proposer.apply_position(position, self.context.own_index);
         self.coins.evict_before(position.round);
         self.store.dag.raise_floor(position.floor);
@@ -256,7 +316,8 @@ impl Consensus {
         let input = VertexInput {
             id,
             eligible: decider.eligible(),
-            timestamp_ms: context.now.saturating_add_signed(self.clock_offset_us) / 1000,
+            timestamp_ms: self.clock.get_timestamp_ms(context.now),
+            protocol_version: self.signaled_version.max(decider.position().version()),
             coin_share: self.coins.create_share(id),
         };
         let node = proposer.propose_vertex(input, source, store, context, log);

@@ -6,6 +6,7 @@ use mojave_types::storage::Log;
 use mojave_types::{Micros, ValidatorIndex};
 
 use super::Consensus;
+use crate::context::IMMEDIATELY;
 use crate::evidence::apply_evidence;
 use crate::fetcher::Subject;
 use crate::message::{Evidence, Message, Progress};
@@ -20,7 +21,7 @@ impl Consensus {
     /// Takes a message whose sender the transport has authenticated. Call `poll` afterwards.
     pub fn handle_message(&mut self, from: ValidatorIndex, message: Message, log: &mut dyn Log, now: Micros) {
         self.context.now = now;
-        if !self.context.peers.contains(from) {
+        if !self.context.peers.contains(from) || self.unsupported_version.is_some() {
             return;
         }
         if !message.is_well_formed(self.context.size) {
@@ -52,6 +53,8 @@ impl Consensus {
                 }
                 self.receive_progress(from, progress);
             }
+            Message::Ping { sent_at } => context.send_to(from, Message::Pong { sent_at }, IMMEDIATELY),
+            Message::Pong { sent_at } => self.delay_probe.handle_pong(from, sent_at, context),
             Message::FenceQuery { nonce } => {
                 server.serve_fence_query(from, nonce, source, context);
                 self.store.fence.repeat_query(from, context);
@@ -77,6 +80,7 @@ impl Consensus {
             None => {
                 let node = Node::new(proposal);
                 self.store.fence.observe_votes(&node.author_vote);
+                self.clock.observe_vertex(node.vertex(), self.context.now);
                 let is_repeated = self.claims.get_claimed_round(from) >= id.round;
                 self.claims.observe_round(from, id.round);
                 self.context.request_poll();

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use mojave_types::storage::{DiskCondition, Log, LogPosition};
-use mojave_types::{Micros, Round, decode};
+use mojave_types::{Micros, Round};
 use rand::RngExt;
 
 use super::Consensus;
 use crate::api::Config;
 use crate::certifier::Certifier;
 use crate::claims::Claims;
+use crate::clock::Clock;
 use crate::coins::Coins;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::decider::Decider;
+use crate::delay_probe::DelayProbe;
 use crate::fetcher::Fetcher;
 use crate::inbox::Inbox;
 use crate::planted::PlantedBug;
@@ -36,16 +38,21 @@ impl Consensus {
         log: &mut dyn Log,
         now: Micros,
     ) -> Self {
-        let log_end = log.get_end();
+        let (log_end, mut durable_time_ms) = (log.get_end(), config.network.genesis.created_at_ms);
         let mut consensus = Self::create_empty(config, log_end, now);
         let Self { store, decider, .. } = &mut consensus;
-        let consumed = position.map_or_else(|| decider.position().clone(), decode_position);
+        let consumed = match position.map(Position::decode_supported) {
+            None => decider.position().clone(),
+            Some(Ok(position)) => position,
+            Some(Err(version)) => return Self { unsupported_version: Some(version), ..consensus },
+        };
         // `commit_round` is that of the newest commit or jump, whose record may have been deleted.
         let (mut newest, mut commit_round) = (decider.position().clone(), Round(1));
         let log_start = store.scan_log(log, |decision, record_position| {
             decider.commits.push_decision(&decision, record_position, log_end);
             let is_empty = decision.kind == DecisionKind::Empty;
             commit_round = if is_empty { decision.previous_round } else { decision.position.round };
+            durable_time_ms = durable_time_ms.max(decision.timestamp_ms);
             newest = decision.position;
         });
         store.log_index.set_oldest_round(decider.commits.find_oldest_round(log_start));
@@ -61,6 +68,8 @@ impl Consensus {
             consensus.jump_to(consumed, newest.floor, log);
         }
         consensus.replayed_round = consensus.decider.commits.get_commit_round();
+        consensus.clock.observe_start(durable_time_ms, now);
+        consensus.proposer.freshness.observe_start(consensus.store.dag.quorum_round());
         if !PlantedBug::NoRecoveryFence.is_selected() {
             consensus.store.fence.start_query(consensus.context.rng.random());
         }
@@ -81,12 +90,15 @@ impl Consensus {
             inbox: Inbox::default(),
             certifier: Certifier::default(),
             voter: Voter::new(signer.clone()),
-            decider: Decider::new(size, Position::create_genesis(size)),
+            decider: Decider::new(size, Position::create_genesis(size, network.genesis.protocol_version)),
             proposer: Proposer::new(size, signer),
             fetcher: Fetcher::new(&context),
             server: Server::new(),
+            delay_probe: DelayProbe::new(size),
+            signaled_version: network.genesis.protocol_version,
+            unsupported_version: None,
+            clock: Clock::new(&context.timeouts.timing),
             context,
-            clock_offset_us: 0,
             replayed_round: Round(0),
         }
     }
@@ -151,7 +163,10 @@ impl Consensus {
     /// Makes commits continue after `position`, the `Commit::position` of a snapshot from state sync.
     pub fn install_position(&mut self, position: &[u8], log: &mut dyn Log, now: Micros) {
         self.context.now = now;
-        let position = decode_position(position);
+        let position = match Position::decode_supported(position) {
+            Ok(position) => position,
+            Err(version) => return self.unsupported_version = Some(version),
+        };
         if !self.decider.commits.seek_round(position.round) {
             self.jump_to(position, self.store.dag.floor(), log);
         }
@@ -160,9 +175,4 @@ impl Consensus {
         self.fetcher.rounds.restart_request();
         self.context.request_poll();
     }
-}
-
-/// A position comes from certified state, so one that does not decode is a bug of this program.
-fn decode_position(bytes: &[u8]) -> Position {
-    decode(bytes).expect("position must be the Commit::position of a block")
 }

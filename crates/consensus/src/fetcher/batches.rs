@@ -16,11 +16,15 @@ use crate::claims::Claims;
 use crate::commit_queue::CommitQueue;
 use crate::context::{Context, IMMEDIATELY};
 use crate::message::{MAX_BATCHES_PER_FETCH, Message};
+use crate::record::Decision;
 use crate::store::Store;
 use crate::vertex::{Node, VertexId};
 
-/// The most open requests for batches of decided blocks.
+/// With this many open requests for batches of decided blocks, those of further blocks wait.
 const MAX_BATCH_REQUESTS: usize = 192;
+
+/// The most decisions that one poll reads from the log in order to fetch their batches.
+const MAX_PREFETCHED_DECISIONS: usize = 128;
 
 #[derive(Clone, Copy)]
 struct BatchNeed {
@@ -35,11 +39,18 @@ pub(crate) struct BatchFetcher {
     awaited: BTreeMap<Digest, VertexId>,
     /// Whether the loaded decisions may have missing batches without a request.
     needs_commit_scan: bool,
+    /// The missing batches of the decisions up to this round are requested, also of those that are not loaded.
+    prefetched_round: Round,
 }
 
 impl BatchFetcher {
     pub fn new() -> Self {
-        Self { requests: BTreeMap::new(), awaited: BTreeMap::new(), needs_commit_scan: true }
+        Self {
+            requests: BTreeMap::new(),
+            awaited: BTreeMap::new(),
+            needs_commit_scan: true,
+            prefetched_round: Round(0),
+        }
     }
 
     pub fn evict_before(&mut self, floor: Round) {
@@ -54,6 +65,7 @@ impl BatchFetcher {
     /// Drops the requests for decided blocks, after the cursor has moved past some of them.
     pub fn restart_commit_requests(&mut self) {
         self.requests.retain(|_, (_, need)| !need.is_committed);
+        self.prefetched_round = Round(0);
         self.needs_commit_scan = true;
     }
 
@@ -105,7 +117,7 @@ impl BatchFetcher {
         commits: &mut CommitQueue,
         batch_store: &BatchStore,
         log: &dyn Log,
-        now: Micros,
+        context: &mut Context,
     ) {
         if !self.needs_commit_scan {
             return;
@@ -115,17 +127,42 @@ impl BatchFetcher {
         if request_count > MAX_BATCH_REQUESTS / 2 {
             return;
         }
-        self.needs_commit_scan = false;
-        let needed = commits.load_decisions(log).iter().flat_map(|decision| &decision.batches);
-        for &(vertex, digest) in needed.filter(|(_, digest)| !batch_store.is_logged(digest)) {
+        for decision in commits.load_decisions(log) {
+            request_count += self.request_decided_batches(decision, batch_store, context.now);
             if request_count >= MAX_BATCH_REQUESTS {
-                return self.needs_commit_scan = true;
+                return;
             }
+        }
+        // Peers delete their copies long before a consumer that waits for a snapshot has come this far.
+        for _ in 0..MAX_PREFETCHED_DECISIONS {
+            let Some(decision) = commits.read_unloaded_decision(self.prefetched_round, log) else {
+                return self.needs_commit_scan = false;
+            };
+            self.prefetched_round = decision.position.round;
+            request_count += self.request_decided_batches(&decision, batch_store, context.now);
+            if request_count >= MAX_BATCH_REQUESTS {
+                return;
+            }
+        }
+        context.request_poll();
+    }
+
+    /// Returns how many requests for decided blocks were added.
+    fn request_decided_batches(
+        &mut self,
+        decision: &Decision,
+        batch_store: &BatchStore,
+        now: Micros,
+    ) -> usize {
+        let mut added_count = 0;
+        for &(vertex, digest) in decision.batches.iter().filter(|(_, digest)| !batch_store.is_logged(digest))
+        {
             let new_request = (Request::start_at(now), BatchNeed { vertex, is_committed: false });
             let need = &mut self.requests.entry(digest).or_insert(new_request).1;
-            request_count += usize::from(!need.is_committed);
+            added_count += usize::from(!need.is_committed);
             *need = BatchNeed { vertex, is_committed: true };
         }
+        added_count
     }
 
     pub(super) fn send_requests(
@@ -148,10 +185,11 @@ impl BatchFetcher {
                 if store.batches.is_logged(digest) || !is_proven && request.has_asked_all(context.peers) {
                     return false;
                 }
+                let is_bulk = !is_recent(need.vertex.round, claims);
+                request.timer.is_bulk = is_bulk;
                 if let Some(peer) =
                     requester.poll_peer(request, list_holders(need.vertex, &store.dag, claims), context)
                 {
-                    let is_bulk = !is_recent(need.vertex.round, claims);
                     digests_by_peer.entry((peer, is_bulk)).or_default().push(*digest);
                 }
             }

@@ -15,7 +15,12 @@ pub(super) fn is_recent(round: Round, claims: &Claims) -> bool {
 
 /// Returns the voters of `id`, without its author if there are others: the author has already failed once.
 pub(super) fn list_holders(id: VertexId, dag: &Dag, claims: &Claims) -> ValidatorSet {
-    let votes = dag.get_entry(id).into_iter().flat_map(|entry| &entry.votes);
+    let entry = dag.get_entry(id);
+    let certified_digest = entry.and_then(|entry| entry.certified_digest);
+    let votes = entry
+        .into_iter()
+        .flat_map(|entry| &entry.votes)
+        .filter(|vote| certified_digest.is_none_or(|digest| digest == vote.digest));
     let mut voters: ValidatorSet = votes.map(|vote| vote.ballot.voter).collect();
     voters.remove(id.author);
     match is_recent(id.round, claims) {

@@ -61,7 +61,8 @@ impl Fetcher {
         context: &mut Context,
         log: &dyn Log,
     ) {
-        self.batches.request_committed_batches(commits, &store.batches, log, context.now);
+        self.requester.reply_times.set_retry_limit(context.timeouts.get_retry_limit());
+        self.batches.request_committed_batches(commits, &store.batches, log, context);
         self.vertices.send_requests(&store.dag, inbox, claims, &mut self.requester, context);
         self.batches.send_requests(store, claims, &mut self.requester, context);
     }

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use mojave_crypto::Digest;
 use mojave_types::{CommitteeSize, Micros, ValidatorIndex};
 
-use crate::api::Timing;
-
-/// A timeout is at most this many times `Timing::max_retry_timeout`.
+/// A timeout is at most this many times the limit of the retry timeout.
 const MAX_DELAY_FACTOR: u64 = 16;
 /// Per peer. Further requests are not timed.
 const MAX_TIMED_REQUESTS: usize = 256;
@@ -36,9 +34,14 @@ pub(crate) struct ReplyTimes {
 }
 
 impl ReplyTimes {
-    pub fn new(size: CommitteeSize, timing: &Timing) -> Self {
-        let max_delay = timing.max_retry_timeout.saturating_mul(MAX_DELAY_FACTOR);
-        Self { size, peers: vec![Peer::default(); size.0], max_delay }
+    pub fn new(size: CommitteeSize, retry_limit: Micros) -> Self {
+        let mut times = Self { size, peers: vec![Peer::default(); size.0], max_delay: 0 };
+        times.set_retry_limit(retry_limit);
+        times
+    }
+
+    pub fn set_retry_limit(&mut self, retry_limit: Micros) {
+        self.max_delay = retry_limit.saturating_mul(MAX_DELAY_FACTOR);
     }
 
     pub fn record_request(
@@ -82,7 +85,7 @@ mod tests {
 
     #[test]
     fn timeout_needs_more_than_f_slow_peers_and_expires() {
-        let mut times = ReplyTimes::new(CommitteeSize(4), &Timing::default());
+        let mut times = ReplyTimes::new(CommitteeSize(4), 1_000_000);
         for (peer, expected_timeout) in [(ValidatorIndex(1), 0), (ValidatorIndex(2), 6_000_000)] {
             times.record_request(peer, [Subject::Rounds].into_iter(), 0);
             times.record_reply(peer, Subject::Rounds, 3_000_000);

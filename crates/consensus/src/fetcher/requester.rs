@@ -26,7 +26,7 @@ impl Request {
 
     /// Returns a request for an item that may still be in transit.
     pub fn start_after_delay(context: &mut Context) -> Self {
-        let deadline = context.now.saturating_add(context.timeouts.timing.fetch_delay);
+        let deadline = context.now.saturating_add(context.timeouts.get_fetch_delay());
         context.schedule_poll(Some(deadline));
         Self::start_at(deadline)
     }
@@ -58,7 +58,7 @@ impl Requester {
         Self {
             unresponsive: ValidatorSet::default(),
             expected_reply_counts: vec![0; context.size.0],
-            reply_times: ReplyTimes::new(context.size, &context.timeouts.timing),
+            reply_times: ReplyTimes::new(context.size, context.timeouts.get_retry_limit()),
         }
     }
 
@@ -78,8 +78,7 @@ impl Requester {
         std::mem::replace(count, count.saturating_sub(1)) > 0
     }
 
-    /// Returns the peer to ask if the timer of `request` has fired. The timeout doubles only from the third peer
-    /// on, because the first ones usually just lack the data.
+    /// Returns the peer to ask if the timer of `request` has fired.
     pub(super) fn poll_peer(
         &mut self,
         request: &mut Request,
@@ -89,9 +88,8 @@ impl Requester {
         if !request.timer.poll_expiry(&context.timeouts, context.now) {
             return None;
         }
-        match request.last_asked {
-            Some(previous) => _ = self.unresponsive.insert(previous),
-            None => request.timer.reset_attempts(),
+        if let Some(previous) = request.last_asked {
+            self.unresponsive.insert(previous);
         }
         if 2 * self.unresponsive.len() > context.peers.len() {
             self.unresponsive = ValidatorSet::default();

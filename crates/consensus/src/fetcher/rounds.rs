@@ -74,7 +74,8 @@ impl RoundFetcher {
         self.request = Request::start_at(0);
     }
 
-    pub fn poll_timers(&mut self, view: LocalView, requester: &mut Requester, context: &mut Context) {
+    /// Returns whether this validator needs more rounds and a timeout has passed without one.
+    pub fn poll_timers(&mut self, view: LocalView, requester: &mut Requester, context: &mut Context) -> bool {
         let is_stalled = self.poll_stall_timer(view, context);
         if view.is_catching_up() || is_stalled || !self.peers_ahead.is_empty() {
             self.request_rounds(view, requester, context);
@@ -83,6 +84,7 @@ impl RoundFetcher {
             context.schedule_poll(self.request.timer.deadline);
         }
         self.poll_snapshot_need(view, context);
+        is_stalled
     }
 
     /// While no round completes, tells the peers that have something to do: all of them if this validator needs
@@ -120,6 +122,7 @@ impl RoundFetcher {
         } else {
             self.peers_ahead
         };
+        self.request.timer.is_bulk = view.is_catching_up();
         self.request.extend_timeout(requester.reply_times.compute_timeout(context.now));
         if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context) {
             self.peers_ahead = ValidatorSet::default();

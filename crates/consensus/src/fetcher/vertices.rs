@@ -18,15 +18,14 @@ const MAX_LINK_GAP_ROUNDS: u64 = 6;
 
 #[derive(Default)]
 pub(crate) struct VertexFetcher {
-    /// With the proposers that link the vertex and must therefore know its certificate.
-    requests: BTreeMap<VertexId, (Request, ValidatorSet)>,
+    /// A request without a linker is for the vertex. One with a linker is for the certificate, which that proposer
+    /// must know. Each linker has its own timer and rotation, so invented links cannot use up those of an honest one.
+    requests: BTreeMap<(VertexId, Option<ValidatorIndex>), Request>,
 }
 
 impl VertexFetcher {
     pub fn request_vertex(&mut self, id: VertexId, linker: Option<ValidatorIndex>, context: &mut Context) {
-        let request = Request::start_after_delay(context);
-        let linkers = &mut self.requests.entry(id).or_insert((request, ValidatorSet::default())).1;
-        linkers.0 |= ValidatorSet::from_iter(linker).0;
+        self.requests.entry((id, linker)).or_insert_with(|| Request::start_after_delay(context));
     }
 
     /// Requests the certificates that a vote for `node` needs, unless whole rounds are missing in between.
@@ -42,7 +41,7 @@ impl VertexFetcher {
     }
 
     pub fn evict_before(&mut self, floor: Round) {
-        self.requests.retain(|id, _| id.round >= floor);
+        self.requests.retain(|(id, _), _| id.round >= floor);
     }
 
     pub(super) fn send_requests(
@@ -54,20 +53,24 @@ impl VertexFetcher {
         context: &mut Context,
     ) {
         let mut ids_by_peer: BTreeMap<ValidatorIndex, Vec<VertexId>> = BTreeMap::new();
-        self.requests.retain(|&id, (request, linkers)| {
+        self.requests.retain(|&(id, linker), request| {
             let is_certified = dag.get_certified_digest(id).is_some();
             // An uncertified vertex may not exist, so it gets one rotation. A repeated proposal starts another.
             let is_abandoned = !is_certified && request.has_asked_all(context.peers);
-            let needs_certificate = !is_certified && !linkers.is_empty();
-            if is_abandoned || !needs_certificate && dag.get_node(id).is_some() {
+            let is_answered = if linker.is_some() { is_certified } else { dag.get_node(id).is_some() };
+            if is_abandoned || is_answered {
                 return false;
             }
-            if linkers.is_empty() && inbox.get_node(id).is_some() {
+            if linker.is_none() && inbox.get_node(id).is_some() {
                 // The waiting proposal decides whether the request is still needed.
                 let deadline = context.now.saturating_add(context.timeouts.get_vote_delay().max(1));
                 request.timer.deadline = request.timer.deadline.max(Some(deadline));
-            } else {
-                let preferred = if needs_certificate { *linkers } else { list_holders(id, dag, claims) };
+            } else if request.is_due(context.now) {
+                let preferred = if linker.is_some() {
+                    ValidatorSet::from_iter(linker)
+                } else {
+                    list_holders(id, dag, claims)
+                };
                 if let Some(peer) = requester.poll_peer(request, preferred, context) {
                     ids_by_peer.entry(peer).or_default().push(id);
                 }
@@ -75,7 +78,8 @@ impl VertexFetcher {
             context.schedule_poll(request.timer.deadline);
             true
         });
-        for (peer, ids) in ids_by_peer {
+        for (peer, mut ids) in ids_by_peer {
+            ids.dedup();
             for chunk in ids.chunks(MAX_VERTICES_PER_FETCH) {
                 requester.expect_evidence(peer);
                 context.send_to(peer, Message::FetchVertices(chunk.to_vec()), IMMEDIATELY);

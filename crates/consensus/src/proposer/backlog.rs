@@ -28,7 +28,8 @@ const MAX_REQUEUED_BATCHES: usize = 1024;
 pub(crate) struct Backlog {
     /// Batches that were sent ahead of the next vertex.
     staged: Vec<Batch>,
-    /// Batches whose vertex fell below the floor uncommitted or was abandoned, and whether to send them again.
+    /// Batches whose vertex fell below the floor uncommitted or was abandoned, or that exceeded the limit of their
+    /// commit, and whether to send them again.
     requeued: VecDeque<(Digest, bool)>,
     /// The batches of the vertices that are outside a closed block.
     uncommitted: BTreeMap<Round, Vec<Digest>>,
@@ -90,10 +91,17 @@ impl Backlog {
         self.uncertified.remove(&round).is_some()
     }
 
-    /// Forgets the vertices of `block`. They may be below the new floor, where the position forgets them.
+    /// Forgets the vertices of `block`, and requeues the batches that it omits.
     pub fn apply_block(&mut self, block: &Block, own_index: ValidatorIndex) {
+        let mut included = block.batches.iter().filter(|(id, _)| id.author == own_index).peekable();
         for id in block.vertices.iter().filter(|id| id.author == own_index) {
-            self.uncommitted.remove(&id.round);
+            for digest in self.uncommitted.remove(&id.round).unwrap_or_default() {
+                if included.next_if_eq(&&(*id, digest)).is_none()
+                    && self.requeued.len() < MAX_REQUEUED_BATCHES
+                {
+                    self.requeued.push_back((digest, false));
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Proposing: when, in which round, and with which links and batches.
 
 mod backlog;
+mod freshness;
 mod pacer;
 
 use std::collections::BTreeSet;
@@ -8,9 +9,10 @@ use std::sync::Arc;
 
 use mojave_crypto::coin::CoinShare;
 use mojave_types::storage::Log;
-use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, ProtocolVersion, Round, ValidatorIndex, ValidatorSet};
 
 use self::backlog::Backlog;
+use self::freshness::Freshness;
 use self::pacer::Pacer;
 use crate::api::PayloadSource;
 use crate::batch::Batch;
@@ -23,18 +25,12 @@ use crate::record::Record;
 use crate::store::Store;
 use crate::vertex::{MAX_WEAK_LINK_AGE, MAX_WEAK_LINKS, Node, Signer, Vertex, VertexId};
 
-/// A time since which no round has run, and the first round whose parents are all newer.
-#[derive(Clone, Copy)]
-struct IdlePeriod {
-    start: Option<Micros>,
-    fresh_round: Round,
-}
-
 /// What other components contribute to a vertex.
 pub(crate) struct VertexInput {
     pub id: VertexId,
     pub eligible: ValidatorSet,
     pub timestamp_ms: u64,
+    pub protocol_version: ProtocolVersion,
     pub coin_share: CoinShare,
 }
 
@@ -49,9 +45,7 @@ pub(crate) struct Proposer {
     required_round: Round,
     /// Whether there was a reason to propose at the last poll.
     is_active: bool,
-    idle_period: Option<IdlePeriod>,
-    /// Vertices of lower rounds carry no payload.
-    first_payload_round: Round,
+    pub freshness: Freshness,
     /// Complete vertices with payload that are outside a closed block.
     uncommitted_vertices: BTreeSet<VertexId>,
 }
@@ -66,8 +60,7 @@ impl Proposer {
             eligible_round: Round(0),
             required_round: Round(0),
             is_active: false,
-            idle_period: Some(IdlePeriod { start: None, fresh_round: Round(0) }),
-            first_payload_round: Round(0),
+            freshness: Freshness::default(),
             uncommitted_vertices: BTreeSet::new(),
         }
     }
@@ -111,7 +104,17 @@ impl Proposer {
             && id.round == self.proposed_round
             && let Some(time) = self.pacer.proposal_time()
         {
-            context.timeouts.record_round_trip(context.now.saturating_sub(time));
+            context.timeouts.record_certificate_time(context.now.saturating_sub(time));
+        }
+    }
+
+    /// Measures the time until f+1 peers have voted for the newest own vertex.
+    pub fn observe_vote_count(&self, id: VertexId, vote_count: usize, context: &mut Context) {
+        if id == (VertexId { round: self.proposed_round, author: context.own_index })
+            && vote_count == context.size.weak_quorum() + 1
+            && let Some(time) = self.pacer.proposal_time()
+        {
+            context.timeouts.record_vote_time(context.now.saturating_sub(time));
         }
     }
 
@@ -143,8 +146,7 @@ impl Proposer {
             || !self.backlog.is_empty()
             || source.has_payload();
         if !self.is_active {
-            let period = IdlePeriod { start: Some(context.now), fresh_round: self.proposed_round + 2 };
-            self.idle_period.get_or_insert(period);
+            self.freshness.observe_idleness(self.proposed_round, context.now);
             return None;
         }
         if claims.get_committee_round() > quorum_round + 2 {
@@ -167,21 +169,6 @@ impl Proposer {
         rounds.find(|&round| round > self.proposed_round && fence.can_sign(round) && has_parents(round))
     }
 
-    fn can_carry_payload(&mut self, round: Round, context: &Context) -> bool {
-        if let Some(IdlePeriod { start, fresh_round }) = self.idle_period.take() {
-            match start {
-                None => self.first_payload_round = round + 1,
-                Some(start)
-                    if context.now.saturating_sub(start) >= context.timeouts.timing.max_timestamp_age =>
-                {
-                    self.first_payload_round = fresh_round;
-                }
-                Some(_) => {}
-            }
-        }
-        round >= self.first_payload_round
-    }
-
     /// Signs, logs and sends a vertex. The caller adds it to the DAG.
     pub fn propose_vertex(
         &mut self,
@@ -191,7 +178,7 @@ impl Proposer {
         context: &mut Context,
         log: &mut dyn Log,
     ) -> Arc<Node> {
-        let VertexInput { id, eligible, timestamp_ms, coin_share } = input;
+        let VertexInput { id, eligible, timestamp_ms, protocol_version, coin_share } = input;
         let (round, dag) = (id.round, &store.dag);
         self.backlog.requeue_abandoned_batches(self.eligible_round, dag, context);
         if eligible.contains(id.author) {
@@ -199,7 +186,8 @@ impl Proposer {
         }
         // Nobody waits for an ineligible author's late vertex, so its payload is better off in the next one.
         let is_awaited = round > dag.quorum_round() || eligible.contains(id.author);
-        let (batches, unsent) = if self.can_carry_payload(round, context) && is_awaited {
+        let is_fresh = self.freshness.observe_proposal(round, self.pacer.proposal_time(), context);
+        let (batches, unsent) = if is_fresh && is_awaited {
             self.backlog.collect_batches(source, &store.batches, log)
         } else {
             Default::default()
@@ -218,6 +206,7 @@ impl Proposer {
             batches: batches.iter().map(Batch::digest).collect(),
             timestamp_ms,
             has_pending_payload: self.backlog.has_unproposed_batches() || source.has_payload(),
+            protocol_version,
             coin_share,
         };
         let node = Node::new(Arc::new(self.signer.sign_vertex(vertex, store.fence.allocate_sequence(round))));

@@ -196,6 +196,7 @@ fn repeated_proposals_with_invented_batches_do_not_starve_a_catch_up() {
             batches: (0..8_u8).map(|index| hash_value("invented", &(round, index))).collect(),
             timestamp_ms: 0,
             has_pending_payload: false,
+            protocol_version: Default::default(),
             coin_share: cluster.keys.create_coin_share(0, Round(round)),
         };
         Message::Proposal(Arc::new(signer.sign_vertex(vertex, round)))

@@ -6,11 +6,11 @@ use mojave_consensus::{Commit, Config, Consensus, Message, Output, Status, Timin
 use mojave_crypto::Digest;
 use mojave_types::hash_value;
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{Micros, ShardId, ValidatorId, ValidatorIndex, decode, encode};
+use mojave_types::{Micros, ProtocolVersion, ShardId, ValidatorId, ValidatorIndex, decode, encode};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::keys::Keys;
+use crate::keys::{GENESIS_TIME_MS, Keys};
 use crate::links::Links;
 use crate::replica::{Mempool, Process, Replica, Snapshot, list_request_ids};
 
@@ -46,6 +46,7 @@ pub struct Cluster {
     pub requests: Vec<Request>,
     /// The hash of each commit and its ledger time.
     pub commits: Vec<(Digest, u64)>,
+    pub max_commit_batch_count: usize,
     pub message_count: usize,
     pub sent_bytes: usize,
     pub sync_count: usize,
@@ -58,9 +59,9 @@ impl Cluster {
     pub fn create_stopped(validator_count: usize, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         Self {
-            keys: Keys::generate(validator_count, &mut rng),
+            keys: Keys::generate(validator_count, ProtocolVersion::LATEST, &mut rng),
             rng,
-            now: 1000 * SECOND,
+            now: GENESIS_TIME_MS * MILLISECOND,
             links: Links::with_round_trip(50 * MILLISECOND),
             timing: Timing::default(),
             sync_duration: MILLISECOND,
@@ -70,6 +71,7 @@ impl Cluster {
             replicas: (0..validator_count).map(|_| Replica::default()).collect(),
             requests: Vec::new(),
             commits: Vec::new(),
+            max_commit_batch_count: 0,
             message_count: 0,
             sent_bytes: 0,
             sync_count: 0,
@@ -130,6 +132,13 @@ impl Cluster {
 
     pub fn get_process(&self, index: usize) -> &Process {
         self.replicas[index].process.as_ref().unwrap()
+    }
+
+    /// Returns the consensus of a running validator, and polls it afterwards.
+    pub fn get_consensus_mut(&mut self, index: usize) -> &mut Consensus {
+        let process = self.replicas[index].process.as_mut().unwrap();
+        process.deadline = Some(self.now);
+        &mut process.consensus
     }
 
     pub fn get_status(&self, index: usize) -> Status {
@@ -338,6 +347,7 @@ impl Cluster {
     }
 
     fn apply_commit(&mut self, index: usize, process: &mut Process, commit: Commit) {
+        self.max_commit_batch_count = self.max_commit_batch_count.max(commit.batches.len());
         let digests: Vec<_> =
             commit.batches.iter().map(|(author, batch)| (*author, batch.digest())).collect();
         let summary = (

@@ -11,6 +11,8 @@ use mojave_types::{
 };
 use rand::{CryptoRng, RngExt};
 
+pub const GENESIS_TIME_MS: u64 = 1_000_000;
+
 pub struct Keys {
     pub network: Arc<Network>,
     pub secret_keys: Vec<SecretKey>,
@@ -18,7 +20,11 @@ pub struct Keys {
 }
 
 impl Keys {
-    pub fn generate(validator_count: usize, rng: &mut impl CryptoRng) -> Self {
+    pub fn generate(
+        validator_count: usize,
+        protocol_version: ProtocolVersion,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
         let secret_keys: Vec<_> = (0..validator_count).map(|_| SecretKey::from_seed(&rng.random())).collect();
         let coin_secrets = deal(validator_count, CommitteeSize(validator_count).quorum(), rng);
         let validators = secret_keys.iter().zip(&coin_secrets).map(|(key, coin_secret)| ValidatorInfo {
@@ -29,10 +35,10 @@ impl Keys {
         let (key, id) = (secret_keys[0].public_key(), AccountId::default());
         let genesis = Genesis {
             format_version: DOCUMENT_VERSION,
-            protocol_version: ProtocolVersion::LATEST,
+            protocol_version,
             name: "test".to_owned(),
             is_test_network: true,
-            created_at_ms: 0,
+            created_at_ms: GENESIS_TIME_MS,
             parameters: Default::default(),
             committees: vec![Committee { validators: validators.collect() }],
             planner_key: key,

@@ -1,5 +1,8 @@
 //! Progress under partitions and extreme timers, idling, and back-pressure.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use mojave_consensus::{GC_DEPTH, Message, Timing};
 use mojave_types::Round;
 use mojave_types::storage::Log;
@@ -171,4 +174,52 @@ fn execution_lag_slows_rounds_but_does_not_stop_them() {
     cluster.run_load(&ALL, 20 * MILLISECOND, 3 * SECOND);
     assert!((10..30).contains(&cluster.get_status(0).round.0), "{:?}", cluster.get_status(0));
     assert_all_requests_commit(&mut cluster);
+}
+
+#[test]
+fn commits_at_30_seconds_of_delay_need_few_messages_and_timeouts_shrink_afterwards() {
+    for starts_cold in [true, false] {
+        let mut cluster = Cluster::create(4, 14);
+        if !starts_cold {
+            cluster.run_load(&ALL, 20 * MILLISECOND, SECOND);
+        }
+        cluster.links = Links::with_round_trip(60 * SECOND);
+        let first_count = cluster.message_count;
+        cluster.run_load(&ALL, 10 * SECOND, 300 * SECOND);
+        let (message_count, commit_count) = (cluster.message_count, cluster.commits.len());
+        cluster.run_load(&ALL, 10 * SECOND, 1200 * SECOND);
+        let commit_count = cluster.commits.len() - commit_count;
+        let messages_per_commit = (cluster.message_count - message_count) / commit_count / ALL.len();
+        let initial_messages_per_s = (message_count - first_count) / 300 / ALL.len();
+        println!(
+            "{initial_messages_per_s} messages/s at first, then {commit_count} commits with {messages_per_commit} each"
+        );
+        assert!(initial_messages_per_s <= 10 && commit_count >= 17 && messages_per_commit <= 25);
+
+        cluster.links = Links::with_round_trip(50 * MILLISECOND);
+        cluster.run_load(&ALL, SECOND, 100 * SECOND);
+        cluster.links.drop_probability = 0.2;
+        cluster.run_load(&ALL, 100 * MILLISECOND, 5 * SECOND);
+        assert_all_requests_commit(&mut cluster);
+    }
+}
+
+#[test]
+fn outage_of_an_hour_does_not_lengthen_timeouts() {
+    let mut cluster = Cluster::create(4, 15);
+    cluster.run_for(SECOND);
+    let (outage_end, now) = (cluster.now + 3600 * SECOND, Rc::new(Cell::new(cluster.now)));
+    let send_time = now.clone();
+    // Messages of the first minute are queued until the end of the outage, and later ones are lost.
+    cluster.links.is_unordered = true;
+    cluster.interceptor =
+        Box::new(move |_, _, _| Some(outage_end - send_time.get()).filter(|delay| *delay > 3540 * SECOND));
+    cluster.submit_request(0);
+    while cluster.now < outage_end {
+        cluster.run_for(SECOND);
+        now.set(cluster.now);
+    }
+    cluster.heal_network();
+    cluster.links.drop_probability = 0.2;
+    cluster.assert_progress(&ALL, 10 * SECOND);
 }

@@ -2,12 +2,17 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod budgets;
 mod byzantine;
 mod cluster;
+mod faulty_authors;
+mod fetching;
 mod keys;
 mod latency;
+mod ledger_time;
 mod links;
 mod liveness;
 mod random_faults;
 mod recovery;
 mod replica;
+mod versions;

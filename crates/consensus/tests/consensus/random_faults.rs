@@ -19,6 +19,7 @@ pub fn create_uniform_timing(duration: Micros) -> Timing {
         retry_timeout: duration,
         max_retry_timeout: duration,
         max_timestamp_age: duration,
+        ..Timing::default()
     }
 }
 

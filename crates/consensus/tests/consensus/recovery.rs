@@ -175,3 +175,27 @@ fn restarted_peers_report_deleted_rounds_while_their_logs_still_have_the_first_c
     cluster.start_all();
     cluster.wait_until(5 * SECOND, |cluster| cluster.replicas[0].state_sync_count > 0);
 }
+
+#[test]
+fn restart_before_the_installed_snapshot_is_durable_signs_nothing_twice() {
+    let mut cluster = Cluster::create(4, 11);
+    cluster.snapshot_interval = 10;
+    cluster.run_load(&ALL, 20 * MILLISECOND, SECOND);
+    let snapshots = cluster.replicas[0].disk.snapshots.clone();
+    cluster.crash_validator(0);
+    cluster.run_load(&ALL, 20 * MILLISECOND, 15 * SECOND);
+    cluster.replicas[0].is_execution_paused = true;
+    cluster.start_validator(0);
+    cluster.run_load(&ALL, 20 * MILLISECOND, 5 * SECOND);
+    assert!(cluster.replicas[0].state_sync_count == 1 && cluster.get_status(0).is_ready);
+    stall_committee(&mut cluster);
+    for run_ms in [2, 60, 2000, 2000] {
+        cluster.crash_validator(0);
+        cluster.replicas[0].disk.snapshots = snapshots.clone();
+        cluster.start_validator(0);
+        cluster.run_load(&ALL, MILLISECOND, run_ms * MILLISECOND);
+    }
+    cluster.heal_network();
+    cluster.replicas[0].is_execution_paused = false;
+    cluster.assert_progress(&ALL, 10 * SECOND);
+}

@@ -73,6 +73,7 @@ impl FaultyAuthor {
             batches,
             timestamp_ms: script.get_time() / 1000,
             has_pending_payload: false,
+            protocol_version: script.get_network().genesis.protocol_version,
             coin_share: script.create_coin_share(id, round),
         };
         let signer = Signer::new(script.get_network(), id.index, derive_validator_key(id));

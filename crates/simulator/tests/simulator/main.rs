@@ -7,7 +7,9 @@ mod decoders;
 mod faulty_author;
 mod faulty_relayers;
 mod invalid_batches;
+mod ledger_time;
 mod limits;
+mod log_release;
 mod long_delay;
 mod moves;
 #[cfg(feature = "planted-bugs")]

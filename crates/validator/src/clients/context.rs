@@ -1,5 +1,7 @@
 //! What the client service may use of the rest of a validator.
 
+use std::ops::Range;
+
 use mojave_execution::Executor;
 use mojave_types::Micros;
 
@@ -17,6 +19,8 @@ pub(crate) struct ClientContext<'a> {
     pub readiness: Readiness,
     /// False while a state sync replaces the store under `executor`.
     pub can_read_state: bool,
+    /// The times in milliseconds that the wall clock has passed, but that ledger time does not follow yet.
+    pub unconfirmed_times: Range<u64>,
     pub now: Micros,
 }
 

@@ -157,6 +157,10 @@ impl ClientService {
         if !context.readiness.admits_requests() || !self.watches.has_capacity(client) {
             return Err(OVERLOADED);
         }
+        // It would settle at the held time, although it may have expired.
+        if request.request.expires_at_ms.is_some_and(|time_ms| context.unconfirmed_times.contains(&time_ms)) {
+            return Err(OVERLOADED);
+        }
         context.executor.check_admission(&request)?;
         let (key, awaits_final) = (request.request.key, request.request.operation.is_round_trip());
         let signature = Some(request.signature);

@@ -66,13 +66,14 @@ impl Validator {
         }
     }
 
-    /// Brings the relay, the mempool and the bulk work in line with the executed state.
+    /// Brings consensus, the relay, the mempool and the bulk work in line with the executed state.
     fn follow_execution(&mut self, now: Micros) {
         let executor = self.pipeline.executor();
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor);
         let sealed = executor.borrow_sealed();
         self.sealed.volumes.set_tasks(sealed.get_pending_seal(), sealed.get_volumes());
+        self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
         self.sync.set_move_tasks(executor.get_height(), executor.list_move_tasks(self.config.id.index), now);
     }
 

@@ -9,7 +9,8 @@ use mojave_consensus::Consensus;
 use mojave_sync::SyncService;
 use mojave_types::storage::Log;
 use mojave_types::{
-    ClientId, ClientMessage, Micros, ProtocolVersion, ValidatorId, ValidatorSet, ValidatorStatus,
+    ClientId, ClientMessage, Epoch, Micros, ProtocolVersion, SystemConfig, ValidatorId, ValidatorSet,
+    ValidatorStatus,
 };
 use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
@@ -147,6 +148,7 @@ impl Validator {
                 certification.handle_certificate(from.index, *certificate, outbox, now)
             }
             PeerMessage::Bundle { bundle, purpose } if self.readiness.is_ready => {
+                self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 self.relay.handle_bundle(from, bundle, purpose, &state.executor, outbox, now)
             }
             PeerMessage::ChannelPull(pull) if !self.sync.is_replacing_store() => {
@@ -157,10 +159,29 @@ impl Validator {
     }
 
     pub fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
+        match &message {
+            ClientMessage::Submit(signed) => {
+                self.consensus.observe_client_time(signed.request.key.id.timestamp_ms(), now)
+            }
+            ClientMessage::SubmitPlan(signed) => {
+                self.consensus.observe_expiry_time(signed.plan.expires_at_ms, now)
+            }
+            _ => {}
+        }
         if let Some(message) = self.sealed.defer_if_sealed(client, message, self.pipeline.executor(), now) {
             let (clients, mut context) = self.borrow_clients(now);
             clients.handle_message(client, message, &mut context);
         }
+    }
+
+    /// Sets the wall clock to `now + offset_us`, after it was stepped. `now` stays monotonic.
+    pub fn set_clock_offset(&mut self, offset_us: i64, now: Micros) {
+        self.consensus.set_clock_offset(offset_us, now);
+    }
+
+    pub fn get_system_config(&self) -> (Epoch, &SystemConfig) {
+        let executor = self.pipeline.executor();
+        (executor.get_header().epoch, executor.get_system_config())
     }
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
@@ -196,6 +217,7 @@ impl Validator {
             outbox: &mut self.outbox,
             readiness: self.readiness,
             can_read_state: !self.sync.is_replacing_store(),
+            unconfirmed_times: self.consensus.get_unconfirmed_times(now),
             now,
         };
         (&mut self.clients, context)

@@ -1,6 +1,6 @@
 //! The order of work in one turn of the event loop.
 
-use mojave_types::Micros;
+use mojave_types::{Micros, ProtocolVersion};
 
 use super::Validator;
 use crate::effect::{JobQueue, JobResult};
@@ -73,6 +73,9 @@ impl Validator {
 
     fn update_readiness(&mut self, now: Micros) {
         let status = self.consensus.get_status();
+        if let Some(version) = status.unsupported_version {
+            self.outbox.halt(format!("the committee has switched to protocol version {version}, but this release supports at most {}; install a newer release", ProtocolVersion::LATEST));
+        }
         self.readiness.update(&status, &self.pipeline, &self.sync);
         self.consensus.set_execution_lag(self.readiness.is_behind);
         self.relay.set_active_round(status.is_active.then_some(status.round));

@@ -1,25 +1,18 @@
 //! The commit rule: leader slots, fallback leaders and the order within a block.
 
-use mojave_crypto::{Digest, hash_parts};
-use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
+mod block;
 
+use mojave_crypto::{Digest, hash_parts};
+use mojave_types::{CommitteeSize, ProtocolConfig, Round, ValidatorIndex, ValidatorSet};
+
+pub(crate) use self::block::Block;
 use crate::dag::Dag;
 use crate::planted::PlantedBug;
 use crate::position::Position;
-use crate::vertex::{Node, VertexId};
+use crate::vertex::VertexId;
 
 /// Returns the coin of a round, or `None` while too few of its shares are known.
 pub(crate) type CoinSource<'a> = dyn FnMut(Round) -> Option<Digest> + 'a;
-
-/// The vertices that were committed while the decision stayed in one round.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Block {
-    pub last_leader: VertexId,
-    pub timestamp_ms: u64,
-    pub vertices: Vec<VertexId>,
-    /// The payload, in commit order.
-    pub batches: Vec<(VertexId, Digest)>,
-}
 
 pub(crate) struct Committer {
     size: CommitteeSize,
@@ -44,10 +37,6 @@ pub fn shuffle_authors(coin: Digest, purpose: &str, authors: ValidatorSet) -> Ve
     order
 }
 
-fn get_complete_node(dag: &Dag, id: VertexId) -> &Node {
-    dag.get_node(id).expect("the history of a complete vertex is held down to the floor")
-}
-
 fn has_strong_path(dag: &Dag, source: VertexId, target: VertexId) -> bool {
     let get_parents = |authors: ValidatorSet, round: Round| {
         let nodes = authors.iter().filter_map(|author| dag.get_node(VertexId { round, author }));
@@ -55,6 +44,10 @@ fn has_strong_path(dag: &Dag, source: VertexId, target: VertexId) -> bool {
     };
     let start = ValidatorSet::from_iter([source.author]);
     (target.round + 1).iter_through(source.round).rev().fold(start, get_parents).contains(target.author)
+}
+
+fn get_rank(order: &[ValidatorIndex], author: ValidatorIndex) -> Option<usize> {
+    order.iter().position(|other| *other == author)
 }
 
 impl Committer {
@@ -83,7 +76,7 @@ impl Committer {
 
     /// Decides slots until one is undecided or the block closes. `dag` must have the floor of the position.
     pub fn decide_block(&mut self, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<Block> {
-        let round = self.position.round;
+        let (round, config) = (self.position.round, self.position.version().find_config()?);
         if self.author_order.is_empty() {
             let coin = get_coin(round + 1)?;
             self.slots = shuffle_authors(coin, "slots", self.eligible);
@@ -109,7 +102,7 @@ impl Committer {
                 leader
             }
         };
-        Some(self.close_block(last_leader, dag))
+        Some(self.close_block(last_leader, dag, config))
     }
 
     fn is_supported(&self, id: VertexId, dag: &Dag) -> bool {
@@ -161,35 +154,25 @@ impl Committer {
         let mut stack = vec![leader];
         while let Some(id) = stack.pop() {
             if id.round >= self.position.floor && !self.position.is_committed(id) {
-                let node = get_complete_node(dag, id);
-                self.position.mark_committed(id, node.parent_set);
+                let node = dag.get_complete_node(id);
+                self.position.mark_committed(node);
                 self.open_block.push(id);
                 stack.extend(node.vertex().iter_links().map(|link| link.id));
             }
         }
-        let get_rank = |id: &VertexId| self.author_order.iter().position(|author| *author == id.author);
-        self.open_block[first_index..].sort_by_key(|id| (id.round, get_rank(id)));
+        self.open_block[first_index..].sort_by_key(|id| (id.round, get_rank(&self.author_order, id.author)));
     }
 
-    fn close_block(&mut self, last_leader: VertexId, dag: &Dag) -> Block {
-        let parents = get_complete_node(dag, last_leader).vertex().iter_strong_links();
-        let mut timestamps: Vec<_> =
-            parents.map(|link| get_complete_node(dag, link.id).vertex().timestamp_ms).collect();
-        timestamps.sort_unstable();
-        let timestamp_ms = timestamps.get(self.size.max_faulty()).copied().unwrap_or(0);
+    fn close_block(&mut self, last_leader: VertexId, dag: &Dag, config: &ProtocolConfig) -> Block {
+        let mut vertices = std::mem::take(&mut self.open_block);
+        if config.orders_commit_by_author {
+            vertices.sort_by_key(|id| (get_rank(&self.author_order, id.author), id.round));
+        }
 
         self.position.advance_round(self.size, last_leader.round.max(self.position.round + 1), self.gc_depth);
         self.eligible = self.position.compute_eligible(self.size);
         self.author_order.clear();
-        let vertices = std::mem::take(&mut self.open_block);
-        let list_batches =
-            |&id| get_complete_node(dag, id).vertex().batches.iter().map(move |digest| (id, *digest));
-        Block {
-            last_leader,
-            timestamp_ms,
-            batches: vertices.iter().flat_map(list_batches).collect(),
-            vertices,
-        }
+        Block::new(last_leader, vertices, dag, self.size, config)
     }
 }
 

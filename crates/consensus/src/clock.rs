@@ -1,0 +1,114 @@
+//! The timestamps of own vertices, guarded against a wall clock that jumps ahead.
+//!
+//! Ledger time never decreases, so one block with a time far in the future would stop the ledger until then. A
+//! validator cannot tell such a clock from a long stop. It therefore holds back a large jump until a client, a peer
+//! or another shard has shown the same time.
+
+use std::ops::Range;
+
+use mojave_types::Micros;
+
+use crate::api::Timing;
+use crate::vertex::Vertex;
+
+const MICROS_PER_MS: u64 = 1000;
+
+pub(crate) struct Clock {
+    max_jump: Micros,
+    confirmation_timeout: Micros,
+    /// The wall clock minus `now`.
+    offset_us: i64,
+    /// The wall clock minus the timestamps, until `hold_end`. It is 0 or above `max_jump`.
+    jump: Micros,
+    hold_end: Micros,
+    has_warned: bool,
+}
+
+impl Clock {
+    pub fn new(timing: &Timing) -> Self {
+        let (max_jump, confirmation_timeout) = (timing.max_clock_jump, timing.clock_confirmation_timeout);
+        Self { max_jump, confirmation_timeout, offset_us: 0, jump: 0, hold_end: 0, has_warned: false }
+    }
+
+    fn get_wall_time(&self, now: Micros) -> Micros {
+        now.saturating_add_signed(self.offset_us)
+    }
+
+    pub fn get_unconfirmed_jump(&self, now: Micros) -> Micros {
+        if now < self.hold_end { self.jump } else { 0 }
+    }
+
+    pub fn get_timestamp_ms(&self, now: Micros) -> u64 {
+        self.get_wall_time(now).saturating_sub(self.get_unconfirmed_jump(now)) / MICROS_PER_MS
+    }
+
+    /// Compares the wall clock with the newest time that was durable at the start.
+    pub fn observe_start(&mut self, durable_time_ms: u64, now: Micros) {
+        self.set_jump(self.compute_lead(durable_time_ms, now));
+        self.restart_timeout(now);
+    }
+
+    pub fn set_offset(&mut self, offset_us: i64, now: Micros) {
+        let step_us = offset_us.saturating_sub(std::mem::replace(&mut self.offset_us, offset_us));
+        self.set_jump(self.get_unconfirmed_jump(now).saturating_add_signed(step_us));
+        if step_us.unsigned_abs() > self.max_jump {
+            self.restart_timeout(now);
+            self.warn_once();
+        }
+    }
+
+    /// Lets the timestamps advance to `time_ms`, the reading of another clock, as far as the wall clock agrees.
+    pub fn observe_time(&mut self, time_ms: u64, now: Micros) {
+        self.set_jump(self.get_unconfirmed_jump(now).min(self.compute_lead(time_ms, now)));
+    }
+
+    /// Like `observe_time`. A client that agrees with the held timestamps also contradicts the wall clock.
+    pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
+        self.observe_time(time_ms, now);
+        if self.jump > 0 && self.compute_lead(time_ms, now) - self.jump <= self.max_jump {
+            self.restart_timeout(now);
+            self.warn_once();
+        }
+    }
+
+    /// A vertex with payload stands for its author's clients.
+    pub fn observe_vertex(&mut self, vertex: &Vertex, now: Micros) {
+        if vertex.batches.is_empty() {
+            self.observe_time(vertex.timestamp_ms, now)
+        } else {
+            self.observe_client_time(vertex.timestamp_ms, now)
+        }
+    }
+
+    pub fn observe_expiry_time(&mut self, time_ms: u64, now: Micros) {
+        if self.get_wall_time(now).abs_diff(time_ms.saturating_mul(MICROS_PER_MS)) <= self.max_jump {
+            self.set_jump(0);
+        }
+    }
+
+    pub fn get_unconfirmed_times(&self, now: Micros) -> Range<u64> {
+        self.get_timestamp_ms(now)..self.get_wall_time(now) / MICROS_PER_MS
+    }
+
+    fn compute_lead(&self, time_ms: u64, now: Micros) -> Micros {
+        self.get_wall_time(now).saturating_sub(time_ms.saturating_mul(MICROS_PER_MS))
+    }
+
+    fn set_jump(&mut self, jump: Micros) {
+        self.jump = if jump > self.max_jump { jump } else { 0 };
+        self.has_warned &= self.jump > 0;
+    }
+
+    fn restart_timeout(&mut self, now: Micros) {
+        self.hold_end = now.saturating_add(self.confirmation_timeout);
+    }
+
+    fn warn_once(&mut self) {
+        if self.jump > 0 && !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(
+                jump_ms = self.jump / MICROS_PER_MS,
+                "the wall clock is far ahead of ledger time, and is ignored until a request confirms it; check the clock"
+            );
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Repair of lost and withheld messages.
+
+use std::sync::Arc;
+
+use mojave_consensus::{Message, Progress, Vertex};
+use mojave_crypto::Digest;
+use mojave_types::ValidatorIndex;
+
+use crate::cluster::{Cluster, MILLISECOND, SECOND};
+use crate::faulty_authors::{HONEST, create_vertex, get_id, send_proposal, start_honest};
+
+/// Returns the rounds in 20 s. In each, the faulty validators complete the certificate of one of their vertices on
+/// validator 3 alone, which links it. They answer no fetch.
+fn count_rounds(seed: u64, splits_votes: bool, invents_links: bool, claims_progress: bool) -> u64 {
+    let (mut cluster, view, _) = start_honest(seed, 8);
+    cluster.run_load(&HONEST, 20 * MILLISECOND, 2 * SECOND);
+    let first_round = view.borrow().get_newest_round();
+    let (mut round, mut withheld) = (first_round, Vec::new());
+    for step in 0..20_000 {
+        if step % 20 == 0 {
+            HONEST.iter().for_each(|index| _ = cluster.submit_request(*index));
+        }
+        cluster.run_for(MILLISECOND);
+        if !splits_votes {
+            continue;
+        }
+        if view.borrow().get_newest_round() > round {
+            round += 1;
+            // Four honest validators vote for one vertex, and three for another.
+            let vertex = create_vertex(&cluster, get_id(round, 0), view.borrow().list_links(round - 1));
+            send_proposal(&mut cluster, &vertex, &HONEST[..4], 20 * MILLISECOND);
+            send_proposal(
+                &mut cluster,
+                &Vertex { timestamp_ms: 0, ..vertex.clone() },
+                &HONEST[4..],
+                20 * MILLISECOND,
+            );
+            withheld.push(vertex.compute_reference());
+            for author in [1, 2].into_iter().filter(|_| invents_links) {
+                let parents =
+                    (0..7).map(|index| (ValidatorIndex(index), Digest([author as u8; 32]))).collect();
+                let vertex = create_vertex(&cluster, get_id(round + 1, author), parents);
+                send_proposal(&mut cluster, &vertex, &HONEST[1..], 25 * MILLISECOND);
+            }
+        }
+        let is_round_ending =
+            |round| view.borrow().voters.get(&get_id(round, 3)).is_some_and(|voters| voters.len() >= 6);
+        for reference in withheld.extract_if(.., |reference| is_round_ending(reference.id.round)) {
+            for voter in [1, 2] {
+                let votes = cluster.keys.create_signer(voter).sign_votes(vec![reference], round.0 << 20);
+                cluster.inject_message(
+                    voter,
+                    3,
+                    Message::Votes(Arc::new(votes)),
+                    cluster.now + 27 * MILLISECOND,
+                );
+            }
+        }
+        // A peer that claims to be ahead is preferred for `FetchRounds`.
+        if claims_progress && step % 50 == 0 {
+            let progress = Progress { round: round + 3, ..Progress::default() };
+            for (from, to) in (0..3).flat_map(|from| HONEST.map(|to| (from, to))) {
+                let message = Message::Progress { progress, needs_reply: false };
+                cluster.inject_message(from, to, message, cluster.now + 25 * MILLISECOND);
+            }
+        }
+    }
+    assert!(HONEST.iter().all(|index| cluster.get_status(*index).misbehaving.is_empty()));
+    view.borrow().get_newest_round() - first_round
+}
+
+#[test]
+fn certificates_that_one_honest_validator_holds_do_not_slow_rounds_tenfold() {
+    let control = count_rounds(1, false, false, false);
+    let counts: Vec<_> = (1..=4).map(|seed| count_rounds(seed, true, true, true)).collect();
+    println!("rounds in 20 s with three silent validators {control}, and with the faults by seed {counts:?}");
+    for (invents_links, claims_progress) in [(false, false), (true, false), (false, true)] {
+        let count = count_rounds(1, true, invents_links, claims_progress);
+        println!("invented links {invents_links}, false progress {claims_progress}: {count} rounds");
+    }
+    assert!(counts.iter().all(|count| 10 * count > control));
+}
+
+#[test]
+fn validator_that_pulls_no_commits_fetches_their_batches_before_peers_delete_them() {
+    let mut cluster = Cluster::create(4, 1);
+    cluster.snapshot_interval = 100;
+    cluster.replicas[3].is_execution_paused = true;
+    cluster.run_load(&[0], 20 * MILLISECOND, 10 * SECOND);
+    cluster.isolate_validators(&[3]);
+    cluster.run_load(&[0], 20 * MILLISECOND, 3 * SECOND);
+    cluster.heal_network();
+    cluster.run_load(&[0], 20 * MILLISECOND, 25 * SECOND);
+    cluster.replicas[3].is_execution_paused = false;
+    cluster.assert_progress(&[3], 10 * SECOND);
+    assert_eq!(cluster.replicas[3].state_sync_count, 0);
+}
