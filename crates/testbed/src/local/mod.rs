@@ -27,7 +27,8 @@ use self::process::Process;
 use self::process::Restart;
 use crate::Console;
 
-const READY_TIMEOUT: Duration = Duration::from_secs(180);
+/// In timeouts of the client, which follow the emulated round trip.
+const READY_TIMEOUT_FACTOR: u32 = 3;
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
@@ -161,9 +162,10 @@ impl LocalNetwork {
         let client = Client::connect(self.network.clone(), ClientConfig::default(), None)?;
         let started = Instant::now();
         while let Some(first) = waiting.first() {
+            let timeout = Duration::from_micros(client.get_timeout()) * READY_TIMEOUT_FACTOR;
             ensure!(
-                started.elapsed() < READY_TIMEOUT,
-                "{} validators were not ready after {READY_TIMEOUT:?}; see {}",
+                started.elapsed() < timeout,
+                "{} validators were not ready after {timeout:?}; see {}",
                 waiting.len(),
                 self.directory.get_log_path(&format!("validator-{first}")).display()
             );

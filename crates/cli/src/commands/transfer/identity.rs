@@ -83,23 +83,24 @@ fn find_sign_of_new_batch(
     let keys = stored.batch.assign_keys(payouts);
     let has_new_rows = keys.iter().any(|key| !payments.contains_key(key));
     for (payout, key) in payouts.iter().zip(&keys) {
-        let Some(payment) = payments.get(key).filter(|payment| payment.status == PaymentStatus::Paid) else {
+        let Some(payment) = payments.get(key).filter(|payment| payment.status != PaymentStatus::Rejected)
+        else {
             continue;
         };
         if payment.notes.is_some_and(|notes| notes != payout.notes)
             || (has_new_rows && payment.amount != payout.amount)
         {
-            return Some(format!("line {} differs from the row that was paid", payout.line));
+            return Some(format!("line {} differs from the row that was sent", payout.line));
         }
     }
     let keys = BTreeSet::from_iter(keys);
-    let paid_keys =
-        || payments.iter().filter(|(_, payment)| payment.status == PaymentStatus::Paid).map(|(key, _)| key);
-    let missing_count = paid_keys().filter(|key| !keys.contains(key)).count();
+    let sent = payments.iter().filter(|(_, payment)| payment.status != PaymentStatus::Rejected);
+    let missing_count = sent.filter(|(key, _)| !keys.contains(key)).count();
     if missing_count > 0 {
-        return Some(format!("it lacks {missing_count} of the rows that were paid"));
+        return Some(format!("it lacks {missing_count} of the rows that were sent"));
     }
-    let is_complete = !payments.is_empty() && paid_keys().count() == payments.len();
+    let is_complete =
+        !payments.is_empty() && payments.values().all(|payment| payment.status == PaymentStatus::Paid);
     let age = modified_at.duration_since(stored.modified_at).unwrap_or_default();
     let max_age = if has_new_rows { MAX_CORRECTION_AGE } else { Duration::ZERO };
     (is_complete && age > max_age).then(|| "it was written after that batch had been paid in full".to_owned())
