@@ -6,13 +6,11 @@ use std::rc::Rc;
 use mojave_types::{Micros, ValidatorId};
 use mojave_validator::JobQueue;
 
-use crate::faults::Fault;
+use crate::fault::{Fault, NodeIndex};
 
 /// The true time at which every run starts.
 pub const START_TIME: Micros = 1_800_000_000_000_000;
 
-/// An index of `World::nodes`. Twins are two nodes with one validator id.
-pub type NodeIndex = usize;
 pub type Frame = Rc<Vec<u8>>;
 
 /// What a validator process receives.

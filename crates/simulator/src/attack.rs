@@ -12,15 +12,16 @@ use mojave_types::{
 };
 use rand::RngExt;
 
-use crate::Fault;
 use crate::agenda::START_TIME;
+use crate::cluster::FIRST_DISCARDING_CONNECTION;
+use crate::fault::Fault;
 use crate::invariants::fairness::FairnessMonitor;
 use crate::invariants::latency::LatencyMonitor;
 use crate::invariants::log_age::LogAgeMonitor;
 use crate::invariants::resources::{Exposure, check_validator_usage};
 use crate::setup::{get_account_id, get_key_name};
 use crate::summary::Counter;
-use crate::world::{FIRST_DISCARDING_CONNECTION, World};
+use crate::world::World;
 
 /// The phase ends early when all validators together have used this much CPU time, or after this many events.
 const MAX_CPU_TIME: Micros = 5_000_000;
@@ -44,18 +45,18 @@ struct Attack<'a> {
 }
 
 pub fn run_attack(world: &mut World) -> Result<(), String> {
-    let (network, seed) = (world.network.clone(), world.rng.random());
+    let (network, seed) = (world.cluster.network.clone(), world.cluster.rng.random());
     let create_client = || {
         let secret_key = derive_key(&get_key_name(FAULTY_ACCOUNT, 0));
         FaultyClient::new(network.clone(), get_account_id(FAULTY_ACCOUNT), secret_key, seed)
     };
     let attack = Attack {
-        faulty_client: world.scenario.has_faulty_client.then(create_client),
+        faulty_client: world.cluster.scenario.has_faulty_client.then(create_client),
         probe_authors: BTreeMap::new(),
         latency: LatencyMonitor::default(),
         fairness: vec![FairnessMonitor::default(); network.shard_count()],
         observed_block_counts: vec![0; network.shard_count()],
-        log_ages: vec![LogAgeMonitor::default(); world.nodes.len()],
+        log_ages: vec![LogAgeMonitor::default(); world.cluster.nodes.len()],
         world,
     };
     attack.run()
@@ -64,21 +65,24 @@ pub fn run_attack(world: &mut World) -> Result<(), String> {
 impl Attack<'_> {
     fn run(mut self) -> Result<(), String> {
         // Probes are sent faster than rounds pass, so that every vertex has one.
-        let interval = 2 * self.world.scenario.base_delay;
-        let round_count = if self.world.scenario.committee_size == 4 { 8 * GC_DEPTH } else { 4 * GC_DEPTH };
-        let idle_probability = if self.world.rng.random_bool(0.3) { 0.02 } else { 0.0 };
+        let interval = 2 * self.world.cluster.scenario.base_delay;
+        let round_count =
+            if self.world.cluster.scenario.committee_size == 4 { 8 * GC_DEPTH } else { 4 * GC_DEPTH };
+        let idle_probability = if self.world.cluster.rng.random_bool(0.3) { 0.02 } else { 0.0 };
         for _ in 0..round_count {
             self.send_probes();
             for _ in 0..STEPS_PER_ROUND {
                 self.send_faulty_burst();
                 self.world.run_for(interval / STEPS_PER_ROUND)?;
             }
-            if self.world.rng.random_bool(idle_probability) {
-                self.world.traffic_paused_until =
-                    self.world.agenda.now + self.world.rng.random_range(0..6_000_000);
+            if self.world.cluster.rng.random_bool(idle_probability) {
+                self.world.workload.traffic_paused_until =
+                    self.world.cluster.agenda.now + self.world.cluster.rng.random_range(0..6_000_000);
             }
             self.check_invariants()?;
-            while self.world.agenda.now < self.world.traffic_paused_until && self.has_budget() {
+            while self.world.cluster.agenda.now < self.world.workload.traffic_paused_until
+                && self.has_budget()
+            {
                 self.world.run_for(interval)?;
                 self.check_invariants()?;
             }
@@ -87,33 +91,39 @@ impl Attack<'_> {
             }
         }
         // The heap of a process is measured at its end.
-        let node =
-            self.world.nodes.iter().position(|node| node.is_honest()).expect("most validators are correct");
+        let node = self
+            .world
+            .cluster
+            .nodes
+            .iter()
+            .position(|node| node.is_honest())
+            .expect("most validators are correct");
         self.world.inject_fault(Fault::Crash(node))?;
         self.check_invariants()?;
-        self.world.end_coalition();
+        self.world.cluster.end_coalition();
         self.fairness.iter().try_for_each(FairnessMonitor::check_fairness)
     }
 
     fn has_budget(&self) -> bool {
-        self.world.nodes.iter().map(|node| node.usage.cpu_time).sum::<Micros>() < MAX_CPU_TIME
-            && self.world.agenda.scheduled_count < MAX_EVENT_COUNT
+        self.world.cluster.nodes.iter().map(|node| node.usage.cpu_time).sum::<Micros>() < MAX_CPU_TIME
+            && self.world.cluster.agenda.scheduled_count < MAX_EVENT_COUNT
     }
 
     /// Sends each validator a transfer of its own, to the next shard.
     fn send_probes(&mut self) {
-        let (network, now) = (self.world.network.clone(), self.world.agenda.now);
+        let (network, now) = (self.world.cluster.network.clone(), self.world.cluster.agenda.now);
         for shard in network.shards() {
             let secret_key = derive_key(&get_key_name(shard.index(), 0));
             let to = get_account_id(1 - shard.index() % 2);
-            for node in self.world.list_nodes(shard) {
-                let (id, account) = (self.world.nodes[node].id(), get_account_id(shard.index()));
-                let key = RequestKey { account, id: RequestId::new(now / 1000, self.world.rng.random()) };
+            for node in self.world.cluster.list_nodes(shard) {
+                let (id, account) = (self.world.cluster.nodes[node].id(), get_account_id(shard.index()));
+                let key =
+                    RequestKey { account, id: RequestId::new(now / 1000, self.world.cluster.rng.random()) };
                 let request =
                     Request { key, expires_at_ms: None, operation: Operation::Transfer { to, amount: 0 } };
                 let signed = request.sign(&network, &secret_key);
                 self.probe_authors.insert(key, id.index);
-                if self.world.nodes[node].is_honest() {
+                if self.world.cluster.nodes[node].is_honest() {
                     self.latency.track_request(signed.clone(), id, now);
                 }
                 self.world.send_raw(FIRST_DISCARDING_CONNECTION, id, &ClientMessage::Submit(signed));
@@ -124,18 +134,21 @@ impl Attack<'_> {
     fn send_faulty_burst(&mut self) {
         let Some(client) = &mut self.faulty_client else { return };
         let world = &mut *self.world;
-        let Some(target) = world.nodes.iter().find(|node| node.is_honest()).map(|node| node.id()) else {
+        let Some(target) = world.cluster.nodes.iter().find(|node| node.is_honest()).map(|node| node.id())
+        else {
             return;
         };
-        for (connection, message) in client.compose_burst(world.get_height(ShardId(0)), world.agenda.now) {
+        for (connection, message) in
+            client.compose_burst(world.get_height(ShardId(0)), world.cluster.agenda.now)
+        {
             world.send_raw(FIRST_DISCARDING_CONNECTION + 1 + connection, target, &message);
-            world.count(Counter::FaultyClientMessages);
+            world.cluster.count(Counter::FaultyClientMessages);
         }
     }
 
     fn observe_new_blocks(&mut self, shard: ShardId) -> Result<(), String> {
         let blocks = self.world.get_blocks(shard);
-        let faulty = self.world.scenario.list_faulty(shard);
+        let faulty = self.world.cluster.scenario.list_faulty(shard);
         for block in
             &blocks[std::mem::replace(&mut self.observed_block_counts[shard.index()], blocks.len())..]
         {
@@ -151,24 +164,23 @@ impl Attack<'_> {
 
     fn check_invariants(&mut self) -> Result<(), String> {
         let world = &*self.world;
-        let now = world.agenda.now;
+        let now = world.cluster.agenda.now;
         // A peer that asks for a snapshot leases the log after it, for longer than this phase lasts.
-        let should_release_logs = !world.has_sync_traffic && now >= world.traffic_paused_until;
-        let block_count: usize = world.blocks.iter().map(Vec::len).sum();
-        for node in world.nodes.iter().filter(|node| node.is_honest()) {
+        let should_release_logs = !world.has_sync_traffic && now >= world.workload.traffic_paused_until;
+        for node in world.cluster.nodes.iter().filter(|node| node.is_honest()) {
             let id @ ValidatorId { shard, .. } = node.id();
             let exposure = Exposure {
                 elapsed: now - START_TIME,
-                faulty_party_count: world.scenario.list_faulty(shard).len() as u64
-                    + u64::from(world.scenario.has_faulty_client),
-                foreign_block_count: (block_count - world.get_blocks(shard).len()) as u64,
+                faulty_party_count: world.cluster.scenario.list_faulty(shard).len() as u64
+                    + u64::from(world.cluster.scenario.has_faulty_client),
+                foreign_block_count: world.chains.count_blocks() - world.get_height(shard).0,
             };
             check_validator_usage(id, &node.usage, &exposure)?;
-            if let Some(status) = node.get_status(&world.agenda).filter(|_| should_release_logs) {
+            if let Some(status) = node.get_status(&world.cluster.agenda).filter(|_| should_release_logs) {
                 self.log_ages[node.index].observe_log(id, &node.disk.open().log, status.round)?;
             }
         }
-        self.world.network.clone().shards().try_for_each(|shard| self.observe_new_blocks(shard))?;
+        self.world.cluster.network.clone().shards().try_for_each(|shard| self.observe_new_blocks(shard))?;
         for (recipient, request) in self.latency.take_due_resends(now) {
             self.world.send_raw(FIRST_DISCARDING_CONNECTION, recipient, &ClientMessage::Submit(request));
         }

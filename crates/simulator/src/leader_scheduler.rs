@@ -28,9 +28,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::Event;
+use crate::cluster::Cluster;
 use crate::scenario::Focus;
 use crate::summary::Counter;
-use crate::world::World;
 
 /// Everything is released when nobody has proposed for this long, as happens when the committee goes idle.
 const STALL_TIMEOUT: Micros = 1_500_000;
@@ -217,85 +217,78 @@ impl LeaderScheduler {
     fn sign_part(&self, votes: &Votes, references: Vec<mojave_consensus::VertexRef>) -> Message {
         Message::Votes(Arc::new(self.signers[votes.voter.index()].sign_votes(references, votes.sequence)))
     }
-}
 
-impl World {
-    pub(crate) fn start_leader_scheduler(&mut self) {
-        let shard = self.scenario.focus_shard;
-        let (splits_views, rng) =
-            (self.scenario.focus == Focus::SplitViews, ChaCha20Rng::from_rng(&mut self.rng));
-        let secrets = &self.coin_secrets[shard.index()];
-        self.leader_scheduler = Some(LeaderScheduler::new(&self.network, shard, secrets, splits_views, rng));
-        self.agenda.schedule_after(STALL_TIMEOUT, Event::ReleaseHeldMessages);
+    pub fn start(cluster: &mut Cluster) -> Self {
+        cluster.agenda.schedule_after(STALL_TIMEOUT, Event::ReleaseHeldMessages);
+        let (shard, rng) = (cluster.scenario.focus_shard, ChaCha20Rng::from_rng(&mut cluster.rng));
+        let splits_views = cluster.scenario.focus == Focus::SplitViews;
+        Self::new(&cluster.network, shard, &cluster.coin_secrets[shard.index()], splits_views, rng)
     }
 
-    pub(crate) fn stop_leader_scheduler(&mut self) {
-        if let Some(scheduler) = self.leader_scheduler.take() {
-            self.deliver_held(scheduler.held);
+    pub fn release_all(&mut self, cluster: &mut Cluster) {
+        let released = std::mem::take(&mut self.held);
+        self.deliver_held(cluster, released);
+    }
+
+    pub fn poll(&mut self, cluster: &mut Cluster) {
+        if cluster.agenda.now >= self.last_proposal_at + STALL_TIMEOUT {
+            self.release_all(cluster);
         }
+        cluster.agenda.schedule_after(STALL_TIMEOUT / 4, Event::ReleaseHeldMessages);
     }
 
-    pub(crate) fn poll_leader_scheduler(&mut self) {
-        let Some(scheduler) = &mut self.leader_scheduler else { return };
-        let is_stalled = self.agenda.now >= scheduler.last_proposal_at + STALL_TIMEOUT;
-        let released = if is_stalled { std::mem::take(&mut scheduler.held) } else { Vec::new() };
-        self.deliver_held(released);
-        self.agenda.schedule_after(STALL_TIMEOUT / 4, Event::ReleaseHeldMessages);
-    }
-
-    fn deliver_held(&mut self, messages: Vec<(ValidatorIndex, ValidatorIndex, Message)>) {
-        let shard = self.scenario.focus_shard;
+    fn deliver_held(&self, cluster: &mut Cluster, messages: Vec<(ValidatorIndex, ValidatorIndex, Message)>) {
+        let shard = self.scope.1;
         for (index, recipient, message) in messages {
             let frame = Rc::new(encode(&PeerMessage::Consensus(message)));
-            let sender = self.get_node_index(ValidatorId { shard, index });
-            self.transmit(sender, shard, ValidatorSet::from_iter([recipient]), &frame);
+            let sender = cluster.get_node_index(ValidatorId { shard, index });
+            cluster.transmit(sender, shard, ValidatorSet::from_iter([recipient]), &frame);
         }
     }
 
     /// Returns whether the leader scheduler has taken over the delivery of `message`.
-    pub(crate) fn intercept_message(
+    pub fn intercept_message(
         &mut self,
+        cluster: &mut Cluster,
         from: ValidatorId,
         to: ValidatorSet,
         message: &PeerMessage,
     ) -> bool {
         let PeerMessage::Consensus(message) = message else { return false };
-        let Some(scheduler) =
-            self.leader_scheduler.as_mut().filter(|scheduler| scheduler.scope.1 == from.shard)
-        else {
+        if from.shard != self.scope.1 {
             return false;
-        };
+        }
         let mut candidates = Vec::new();
         match message {
             Message::Vertices(_) | Message::Rounds { .. } => return true,
             Message::Proposal(proposal)
-                if proposal.vertex.id.round > scheduler.proposed_rounds[from.index.index()] =>
+                if proposal.vertex.id.round > self.proposed_rounds[from.index.index()] =>
             {
                 let round = proposal.vertex.id.round;
-                (scheduler.proposed_rounds[from.index.index()], scheduler.last_proposal_at) =
-                    (round, self.agenda.now);
-                scheduler.plan_round(round + 1);
-                let status = self
+                (self.proposed_rounds[from.index.index()], self.last_proposal_at) =
+                    (round, cluster.agenda.now);
+                self.plan_round(round + 1);
+                let status = cluster
                     .nodes
                     .iter()
                     .find(|node| node.id() == from)
-                    .and_then(|node| node.get_status(&self.agenda));
-                if let Some((coin, status)) = scheduler.learn_coin(proposal).zip(status)
-                    && let Some(counter) = scheduler.starve_leaders(round, coin, status.eligible)
+                    .and_then(|node| node.get_status(&cluster.agenda));
+                if let Some((coin, status)) = self.learn_coin(proposal).zip(status)
+                    && let Some(counter) = self.starve_leaders(round, coin, status.eligible)
                 {
-                    self.records.summary.add(counter, 1);
+                    cluster.records.summary.add(counter, 1);
                 }
-                candidates = std::mem::take(&mut scheduler.held);
+                candidates = std::mem::take(&mut self.held);
             }
             Message::Proposal(_) | Message::Votes(_) => {}
             _ => return false,
         }
         candidates.extend(to.iter().map(|recipient| (from.index, recipient, message.clone())));
         let released = candidates.into_iter().filter_map(|(sender, recipient, message)| {
-            Some((sender, recipient, scheduler.admit(sender, recipient, message)?))
+            Some((sender, recipient, self.admit(sender, recipient, message)?))
         });
         let released = released.collect();
-        self.deliver_held(released);
+        self.deliver_held(cluster, released);
         true
     }
 }

@@ -8,10 +8,13 @@
 
 mod agenda;
 mod attack;
+mod chains;
 mod client_host;
+mod cluster;
 mod cpu;
 mod ending;
-mod faults;
+mod fault;
+mod fault_injection;
 mod focus;
 mod generation;
 mod heap;
@@ -22,6 +25,7 @@ mod node;
 mod planning;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
+mod random_faults;
 mod routing;
 mod scenario;
 mod scripting;
@@ -29,11 +33,11 @@ mod setup;
 mod step_faults;
 mod summary;
 mod traffic;
+mod workload;
 mod world;
 
-pub use agenda::NodeIndex;
 pub use cpu::Usage;
-pub use faults::Fault;
+pub use fault::{Fault, NodeIndex};
 pub use heap::{CountingAllocator, measure_retained_bytes};
 pub use links::Direction;
 #[cfg(feature = "planted-bugs")]
@@ -51,6 +55,6 @@ pub fn simulate_seed(seed: u64) -> Result<RunSummary, String> {
 /// Runs the fault phase of the scenario's focus, and the checks after it.
 pub fn simulate_scenario(scenario: Scenario) -> Result<RunSummary, String> {
     let mut world = World::new(scenario);
-    world.run_focus()?;
+    focus::run_focus(&mut world)?;
     world.finish()
 }

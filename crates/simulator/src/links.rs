@@ -6,7 +6,7 @@ use mojave_types::Micros;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
-use crate::agenda::NodeIndex;
+use crate::fault::NodeIndex;
 use crate::scenario::Scenario;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

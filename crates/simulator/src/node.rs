@@ -12,8 +12,9 @@ use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
-use crate::agenda::{Agenda, Event, Input, NodeIndex, PollTimer};
+use crate::agenda::{Agenda, Event, Input, PollTimer};
 use crate::cpu::{CpuMeter, JobThread, Usage};
+use crate::fault::NodeIndex;
 use crate::heap::measure_retained_bytes;
 use crate::scenario::{Role, Scenario};
 
@@ -370,6 +371,10 @@ impl Node {
             }
         }
         effects
+    }
+
+    pub fn is_ready(&self, agenda: &Agenda) -> bool {
+        self.get_status(agenda).is_some_and(|status| status.is_ready)
     }
 
     pub fn get_status(&self, agenda: &Agenda) -> Option<ValidatorStatus> {

@@ -1,4 +1,4 @@
-//! What a directed test can see and do, besides injecting faults.
+//! What a directed test can see and do.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,40 +12,46 @@ use mojave_types::{
 };
 use mojave_validator::PeerMessage;
 
-use crate::agenda::{Event, Input, NodeIndex};
+use crate::agenda::{Event, Input};
+use crate::cluster::CLIENT_COUNT;
 use crate::cpu::Usage;
+use crate::fault::{Fault, NodeIndex};
 use crate::links::Direction;
 use crate::summary::Counter;
-use crate::world::{CLIENT_COUNT, World};
+use crate::world::World;
 
 impl World {
     pub fn get_network(&self) -> &Arc<Network> {
-        &self.network
+        &self.cluster.network
     }
 
     pub fn get_time(&self) -> Micros {
-        self.agenda.now
+        self.cluster.agenda.now
     }
 
     pub fn get_count(&self, counter: Counter) -> u64 {
-        self.records.summary.get_count(counter)
+        self.cluster.records.summary.get_count(counter)
     }
 
     pub fn get_node_index(&self, id: ValidatorId) -> NodeIndex {
-        id.shard.index() * self.network.committee_size.0 + id.index.index()
+        self.cluster.get_node_index(id)
     }
 
     pub fn list_nodes(&self, shard: ShardId) -> Vec<NodeIndex> {
-        self.nodes.iter().filter(|node| node.id().shard == shard).map(|node| node.index).collect()
+        self.cluster.list_nodes(shard)
+    }
+
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), String> {
+        self.cluster.inject_fault(fault)
     }
 
     /// Returns `None` while the node is down.
     pub fn get_status(&self, node: NodeIndex) -> Option<ValidatorStatus> {
-        self.nodes[node].get_status(&self.agenda)
+        self.cluster.nodes[node].get_status(&self.cluster.agenda)
     }
 
     pub fn get_usage(&self, node: NodeIndex) -> Usage {
-        self.nodes[node].usage
+        self.cluster.nodes[node].usage
     }
 
     pub fn is_ready(&self, node: NodeIndex) -> bool {
@@ -54,17 +60,17 @@ impl World {
 
     /// Returns the highest round of any running validator of `shard`.
     pub fn get_round(&self, shard: ShardId) -> Round {
-        let statuses = self.list_nodes(shard).into_iter().filter_map(|node| self.get_status(node));
+        let statuses = self.cluster.list_nodes(shard).into_iter().filter_map(|node| self.get_status(node));
         statuses.map(|status| status.round).max().unwrap_or(Round(0))
     }
 
     /// Returns the highest height that any validator of `shard` has seen certified.
     pub fn get_height(&self, shard: ShardId) -> Height {
-        Height(self.get_blocks(shard).len() as u64)
+        self.chains.get_height(shard)
     }
 
     pub fn get_blocks(&self, shard: ShardId) -> &[CertifiedBlock] {
-        &self.blocks[shard.index()]
+        &self.chains.blocks[shard.index()]
     }
 
     pub fn run_for(&mut self, duration: Micros) -> Result<(), String> {
@@ -82,44 +88,52 @@ impl World {
 
     /// Limits the rate at which `node` sends to other nodes or receives from them. Queued frames keep their times.
     pub fn limit_bandwidth(&mut self, node: NodeIndex, direction: Direction, bytes_per_second: u64) {
-        self.links.bottlenecks.entry((node, direction)).or_default().bytes_per_second = bytes_per_second;
+        self.cluster.links.bottlenecks.entry((node, direction)).or_default().bytes_per_second =
+            bytes_per_second;
+    }
+
+    /// Sets the typical one-way delay between clients and validators. `None` is that between validators.
+    pub fn set_client_delay(&mut self, delay: Option<Micros>) {
+        self.cluster.links.client_delay = delay;
     }
 
     /// Sends random requests and reads until the end of the run.
     pub fn start_traffic(&mut self) {
-        self.agenda.schedule_after(0, Event::SendRequest);
+        self.cluster.agenda.schedule_after(0, Event::SendRequest);
     }
 
     /// Has a production client send `request` until it is final.
     pub fn submit(&mut self, request: SignedRequest) {
-        self.records.results.remove(&request.request.key);
-        self.clients[0].submit(request, &mut self.records, &mut self.agenda);
+        self.cluster.records.results.remove(&request.request.key);
+        self.cluster.clients[0].submit(request, &mut self.cluster.records, &mut self.cluster.agenda);
     }
 
     /// Returns how the newest submission under `key` has ended.
     pub fn get_result(&self, key: RequestKey) -> Option<&Result<Outcome, ClientError>> {
-        self.records.results.get(&key)
+        self.cluster.records.results.get(&key)
     }
 
     pub fn submit_plan(&mut self, plan: SignedPlan) {
-        self.clients[0].submit_plan(plan, &mut self.agenda);
+        self.cluster.clients[0].submit_plan(plan, &mut self.cluster.agenda);
     }
 
     /// Reads through another production client than the one that submits, so its routes may be stale.
     pub fn read(&mut self, query: Query) -> Result<ReadResult, String> {
-        let call = self.clients[1].read(query, &mut self.agenda);
-        self.clients[1].awaited_read = Some((call, None));
-        let get_result = |world: &Self| world.clients[1].awaited_read.as_ref()?.1.clone();
-        self.run_until("a read", |world| matches!(world.clients[1].awaited_read, Some((_, Some(_)))))?;
+        let call = self.cluster.clients[1].read(query, &mut self.cluster.agenda);
+        self.cluster.clients[1].awaited_read = Some((call, None));
+        let get_result = |world: &Self| world.cluster.clients[1].awaited_read.as_ref()?.1.clone();
+        self.run_until("a read", |world| {
+            matches!(world.cluster.clients[1].awaited_read, Some((_, Some(_))))
+        })?;
         get_result(self).ok_or_else(|| "a read has no result".to_owned())
     }
 
     /// Sends `message` once on the raw connection number `connection`.
     pub fn send_raw(&mut self, connection: usize, to: ValidatorId, message: &ClientMessage) {
         if let ClientMessage::Submit(request) = message {
-            self.records.history.record_request(self.agenda.now, request);
+            self.cluster.records.history.record_request(self.cluster.agenda.now, request);
         }
-        self.send_client_frame(CLIENT_COUNT + connection, to, &Rc::new(encode(message)));
+        self.cluster.send_client_frame(CLIENT_COUNT + connection, to, &Rc::new(encode(message)));
     }
 
     /// Delivers `message` to `to` after `delay`, as a message of the faulty validator `from`.
@@ -131,23 +145,26 @@ impl World {
         delay: Micros,
     ) {
         let input = Input::Peer(from, Rc::new(encode(message)));
-        self.agenda.schedule_after(delay, Event::DeliverToNode(self.get_node_index(to), input));
+        self.cluster
+            .agenda
+            .schedule_after(delay, Event::DeliverToNode(self.cluster.get_node_index(to), input));
     }
 
     pub fn create_coin_share(&self, id: ValidatorId, round: Round) -> CoinShare {
-        let base = create_coin_base((self.network.id, id.shard), round);
-        self.coin_secrets[id.shard.index()][id.index.index()].create_share(&base).0
+        let base = create_coin_base((self.cluster.network.id, id.shard), round);
+        self.cluster.coin_secrets[id.shard.index()][id.index.index()].create_share(&base).0
     }
 
     /// Hands `message` to the client that submits, as a reply of `from`.
     pub fn deliver_reply(&mut self, from: ValidatorId, message: &ServerMessage) {
-        self.clients[0].core.handle_frame(from, &encode(message), self.agenda.now);
-        self.clients[0].wake(&mut self.agenda);
+        self.cluster.clients[0].core.handle_frame(from, &encode(message), self.cluster.agenda.now);
+        self.cluster.clients[0].wake(&mut self.cluster.agenda);
     }
 
     /// Returns what validators have sent on the raw connection number `connection`.
     pub fn list_raw_replies(&self, connection: usize) -> impl Iterator<Item = &ServerMessage> {
-        let replies = self.raw_replies.iter().filter(move |(client, _)| *client == CLIENT_COUNT + connection);
+        let replies =
+            self.cluster.raw_replies.iter().filter(move |(client, _)| *client == CLIENT_COUNT + connection);
         replies.map(|(_, message)| message)
     }
 }

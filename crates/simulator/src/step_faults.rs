@@ -9,10 +9,9 @@ use mojave_validator::PeerMessage;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::agenda::NodeIndex;
-use crate::faults::Fault;
+use crate::cluster::Cluster;
+use crate::fault::{Fault, NodeIndex};
 use crate::summary::Counter;
-use crate::world::World;
 
 /// A run has at most this many crashes at one kind of step, so that the step completes in the end.
 const MAX_CRASHES_PER_STEP: u64 = 3;
@@ -44,36 +43,41 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
     }
 }
 
-impl World {
+impl StepFaults {
     /// Looks for steps in a `message` that `node` sends to `shard`.
-    pub(crate) fn observe_steps(&mut self, node: NodeIndex, shard: ShardId, message: &PeerMessage) {
-        let Some(StepFaults { seen_segments }) = &mut self.step_faults else { return };
-        let source = self.nodes[node].id().shard;
+    pub(crate) fn observe_steps(
+        &mut self,
+        cluster: &mut Cluster,
+        node: NodeIndex,
+        shard: ShardId,
+        message: &PeerMessage,
+    ) {
+        let source = cluster.nodes[node].id().shard;
         match message {
             PeerMessage::Bundle { bundle, .. } => {
                 let segments = (bundle.run.first_sequence..).zip(&bundle.run.segments);
                 let steps: BTreeSet<_> = segments
-                    .filter(|(sequence, _)| seen_segments.insert((source, shard, *sequence)))
+                    .filter(|(sequence, _)| self.seen_segments.insert((source, shard, *sequence)))
                     .flat_map(|(_, segment)| parse_segment(segment).1.filter_map(find_step))
                     .collect();
                 for step in steps {
-                    let side = if self.rng.random_bool(0.3) { source } else { shard };
-                    let members = self.list_nodes(side);
-                    let count = [1, 1, members.len() / 2, members.len()][self.rng.random_range(0..4)];
-                    let victims: Vec<_> = members.sample(&mut self.rng, count).copied().collect();
-                    self.reach_step(step, &victims);
+                    let side = if cluster.rng.random_bool(0.3) { source } else { shard };
+                    let members = cluster.list_nodes(side);
+                    let count = [1, 1, members.len() / 2, members.len()][cluster.rng.random_range(0..4)];
+                    let victims: Vec<_> = members.sample(&mut cluster.rng, count).copied().collect();
+                    self.reach_step(cluster, step, &victims);
                 }
             }
             PeerMessage::Sync(mojave_sync::Message::GetChunk { subject, .. }) => match subject {
-                Subject::Move(_) => self.reach_step(Counter::CrashesAtChunk, &[node]),
-                Subject::Snapshot(_) => self.reach_step(Counter::CrashesDuringSync, &[node]),
+                Subject::Move(_) => self.reach_step(cluster, Counter::CrashesAtChunk, &[node]),
+                Subject::Snapshot(_) => self.reach_step(cluster, Counter::CrashesDuringSync, &[node]),
             },
             _ => {}
         }
     }
 
     /// Sometimes restarts `victims`, which have just taken `step` or are about to.
-    pub(crate) fn reach_step(&mut self, step: Counter, victims: &[NodeIndex]) {
+    pub(crate) fn reach_step(&self, cluster: &mut Cluster, step: Counter, victims: &[NodeIndex]) {
         // A channel message takes about four rounds to be executed by its recipient.
         let (probability, round_count) = match step {
             Counter::CrashesAtChunk => (0.02, 1),
@@ -81,18 +85,17 @@ impl World {
             Counter::CrashesAfterSync => (0.3, 1),
             _ => (0.15, 4),
         };
-        if self.step_faults.is_none()
-            || self.records.summary.get_count(step) >= MAX_CRASHES_PER_STEP
-            || !self.rng.random_bool(probability)
+        if cluster.records.summary.get_count(step) >= MAX_CRASHES_PER_STEP
+            || !cluster.rng.random_bool(probability)
         {
             return;
         }
-        self.count(step);
-        let delay = if self.rng.random_bool(0.2) { 0 } else { self.draw_duration(round_count) };
+        cluster.count(step);
+        let delay = if cluster.rng.random_bool(0.2) { 0 } else { cluster.draw_duration(round_count) };
         for victim in victims {
-            let downtime = self.draw_duration(3);
-            self.schedule_fault(delay, Fault::Crash(*victim));
-            self.schedule_fault(delay + downtime, Fault::Start(*victim));
+            let downtime = cluster.draw_duration(3);
+            cluster.schedule_fault(delay, Fault::Crash(*victim));
+            cluster.schedule_fault(delay + downtime, Fault::Start(*victim));
         }
     }
 }

@@ -1,0 +1,98 @@
+//! Applies crashes, pauses, partitions and lost disks to a cluster, and ends them.
+
+use mojave_types::Micros;
+use rand::RngExt;
+
+use crate::agenda::Event;
+use crate::cluster::Cluster;
+use crate::fault::{Fault, NodeIndex};
+use crate::node::Node;
+use crate::scenario::Role;
+use crate::summary::Counter;
+
+impl Cluster {
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), String> {
+        tracing::info!(?fault, ms = self.agenda.get_elapsed_ms());
+        match fault {
+            Fault::Crash(node) => self.crash_node(node)?,
+            Fault::CrashAfterJobs(node, count) => self.nodes[node].crash_after_job_count = Some(count),
+            Fault::Start(node) => self.nodes[node].start(&mut self.agenda),
+            Fault::SetStopped(node, is_stopped) => {
+                self.nodes[node].is_stopped = is_stopped;
+                self.inject_fault(if is_stopped { Fault::Crash(node) } else { Fault::Start(node) })?;
+            }
+            Fault::SetPaused(node, is_paused) => {
+                self.records.summary.add(Counter::Pauses, is_paused.into());
+                self.nodes[node].is_paused = is_paused;
+                self.nodes[node].wake(&mut self.agenda);
+            }
+            Fault::SetIsolated(node, true) => self.links.isolated.extend([node]),
+            Fault::SetIsolated(node, false) => self.links.isolated.retain(|isolated| *isolated != node),
+            Fault::SaveBackup(node) => self.nodes[node].backup = self.nodes[node].disk.clone(),
+            Fault::RestoreBackup(node) => {
+                self.crash_node(node)?;
+                self.count(Counter::Rollbacks);
+                let node = &mut self.nodes[node];
+                self.monitor.excuse_rollback(node.id());
+                node.disk = node.backup.clone();
+                node.disk.crash();
+            }
+            Fault::Wipe(node) => {
+                self.crash_node(node)?;
+                self.count(Counter::Wipes);
+                self.nodes[node].disk.wipe();
+                self.nodes[node].was_wiped = true;
+            }
+            Fault::Partition(pairs) => {
+                self.records.summary.add(Counter::Partitions, (!pairs.is_empty()).into());
+                self.links.blocked = pairs.into_iter().collect();
+            }
+        }
+        Ok(())
+    }
+
+    fn crash_node(&mut self, node: NodeIndex) -> Result<(), String> {
+        if !self.nodes[node].is_running() {
+            return Ok(());
+        }
+        self.count(Counter::Crashes);
+        // A killed process closes its connections, and a machine without power does not.
+        if self.rng.random_bool(0.5) {
+            for client in &mut self.clients {
+                client.core.handle_disconnect(self.nodes[node].id(), self.agenda.now);
+                client.wake(&mut self.agenda);
+            }
+        }
+        self.nodes[node].crash()
+    }
+
+    /// Crashes `node` now, and starts it within a few rounds.
+    pub fn restart_node(&mut self, node: NodeIndex) -> Result<(), String> {
+        let downtime = self.draw_duration(3);
+        self.schedule_fault(downtime, Fault::Start(node));
+        self.inject_fault(Fault::Crash(node))
+    }
+
+    pub fn schedule_fault(&mut self, delay: Micros, fault: Fault) {
+        self.agenda.schedule_after(delay, Event::Fault(fault));
+    }
+
+    /// Ends random traffic, and every fault but those of Byzantine and permanently crashed validators.
+    pub fn heal(&mut self) -> Result<(), String> {
+        self.is_healed = true;
+        self.clients[0].cancel_plan();
+        self.links.heal();
+        for node in 0..self.nodes.len() {
+            (self.nodes[node].is_paused, self.nodes[node].crash_after_job_count) = (false, None);
+            self.inject_fault(Fault::SetStopped(node, self.nodes[node].role == Some(Role::Crash)))?;
+            self.nodes[node].wake(&mut self.agenda);
+        }
+        Ok(())
+    }
+
+    /// Makes the members of the coalition follow the protocol, so that the network can become idle.
+    pub fn end_coalition(&mut self) {
+        let fault_count = self.nodes.iter_mut().map(Node::leave_coalition).sum();
+        self.records.summary.add(Counter::CoalitionMessages, fault_count);
+    }
+}

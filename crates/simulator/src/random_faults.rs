@@ -1,0 +1,94 @@
+//! The random schedule of faults.
+
+use mojave_types::Micros;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::agenda::Event;
+use crate::cluster::Cluster;
+use crate::fault::{Fault, NodeIndex};
+use crate::scenario::{Focus, Role};
+
+pub fn start_random_faults(cluster: &mut Cluster) {
+    for node in 0..cluster.nodes.len() {
+        let delay = cluster.draw_duration(40);
+        match cluster.nodes[node].role {
+            Some(Role::Crash) => cluster.schedule_fault(delay, Fault::SetStopped(node, true)),
+            Some(Role::DiskLoss) => schedule_disk_loss(cluster, node, delay),
+            _ => {}
+        }
+    }
+    let delay = cluster.draw_duration(10);
+    cluster.agenda.schedule_after(delay, Event::DrawFault);
+}
+
+fn schedule_interval(cluster: &mut Cluster, duration: Micros, start: Fault, end: Fault) {
+    cluster.schedule_fault(0, start);
+    cluster.schedule_fault(duration, end);
+}
+
+fn schedule_disk_loss(cluster: &mut Cluster, node: NodeIndex, delay: Micros) {
+    let backup_delay = cluster.rng.random_range(0..=delay);
+    cluster.schedule_fault(backup_delay, Fault::SaveBackup(node));
+    let loss = if cluster.rng.random_bool(0.6) { Fault::Wipe(node) } else { Fault::RestoreBackup(node) };
+    cluster.schedule_fault(delay, loss);
+    let downtime = draw_fault_duration(cluster);
+    cluster.schedule_fault(delay + downtime, Fault::Start(node));
+}
+
+/// Half of all faults end while the messages from before them are still in flight.
+fn draw_fault_duration(cluster: &mut Cluster) -> Micros {
+    if cluster.rng.random_bool(0.5) {
+        cluster.draw_duration(15)
+    } else {
+        cluster.rng.random_range(0..cluster.scenario.base_delay)
+    }
+}
+
+fn draw_partition(cluster: &mut Cluster) -> Vec<(NodeIndex, NodeIndex)> {
+    let share = [0.15, 0.3, 0.5][cluster.rng.random_range(0..3)];
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        (0..cluster.nodes.len()).partition(|_| cluster.rng.random_bool(share));
+    let outgoing = inside.iter().flat_map(|from| outside.iter().map(move |to| (*from, *to)));
+    let incoming = outgoing.clone().map(|(from, to)| (to, from));
+    match cluster.rng.random_range(0..3) {
+        0 => outgoing.collect(),
+        1 => incoming.collect(),
+        _ => outgoing.chain(incoming).collect(),
+    }
+}
+
+/// Starts one random fault, and schedules its end and the next one.
+pub fn draw_fault(cluster: &mut Cluster) {
+    let node = cluster.rng.random_range(0..cluster.nodes.len());
+    let duration = draw_fault_duration(cluster);
+    match cluster.rng.random_range(0..12) {
+        0..3 => schedule_interval(cluster, duration, Fault::Crash(node), Fault::Start(node)),
+        3..5 => {
+            let job_count = cluster.rng.random_range(0..8);
+            cluster.schedule_fault(0, Fault::CrashAfterJobs(node, job_count));
+        }
+        5 => {
+            schedule_interval(cluster, duration, Fault::SetPaused(node, true), Fault::SetPaused(node, false))
+        }
+        6..9 => {
+            let pairs = draw_partition(cluster);
+            schedule_interval(cluster, duration, Fault::Partition(pairs), Fault::Partition(Vec::new()));
+        }
+        9 => {
+            let losers: Vec<_> =
+                cluster.nodes.iter().filter(|node| node.role == Some(Role::DiskLoss)).collect();
+            if let Some(node) = losers.choose(&mut cluster.rng).map(|node| node.index) {
+                schedule_disk_loss(cluster, node, duration);
+            }
+        }
+        _ => {
+            for member in cluster.list_nodes(cluster.nodes[node].id().shard) {
+                let downtime = duration + cluster.draw_duration(1);
+                schedule_interval(cluster, downtime, Fault::Crash(member), Fault::Start(member));
+            }
+        }
+    }
+    let gap = cluster.draw_duration(if cluster.scenario.focus == Focus::Crashes { 8 } else { 30 });
+    cluster.agenda.schedule_after(gap, Event::DrawFault);
+}
