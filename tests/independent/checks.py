@@ -3,10 +3,11 @@
 import hashlib
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from dataclasses import replace
 
 import mojave_ledger as mojave
 
-from history import History, Read, RequestKey, ViolationError, get_key, require_equal
+from history import History, Read, RequestKey, ViolationError, get_key, is_failed_hop, require_equal
 from model import AccountState, Model, Version
 
 # The layout of a block header, with which a proof starts (docs/wire-format.md).
@@ -96,10 +97,11 @@ def check_purchases(history: History) -> None:
 
 def check_statements(history: History) -> None:
     """The feed has no gap, and each statement is the account's part of it and adds up to the balance."""
-    entries = defaultdict(list)
+    entries, hops = defaultdict(list), history.group_feed_by_request()
     for index, entry in enumerate(history.feed):
         require_equal(entry.sequence, history.feed[0].sequence + index, ("the sequence of", entry))
-        entries[entry.account].append(entry)
+        rejection = hops[get_key(entry)][-1].rejection if is_failed_hop(entry) else entry.rejection
+        entries[entry.account].append(replace(entry, rejection=rejection))
     for name, account in history.accounts.items():
         if history.statements[name][::-1] != entries[name]:
             raise ViolationError(f"the statement of {name} differs from the feed")

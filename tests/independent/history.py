@@ -100,5 +100,10 @@ class History:
         return executed
 
 
+def is_failed_hop(entry: mojave.Entry) -> bool:
+    """Returns whether the entry says that its receipt goes back to the sender."""
+    return entry.status == "rejected" and entry.kind in ("credit", "ticket", "order", "refund_claim")
+
+
 def get_key(item: mojave.Entry | mojave.Outcome) -> RequestKey:
     return item.sender, item.request_id

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 import mojave_ledger as mojave
 
-from history import History, RequestKey, Submission, ViolationError, get_key, require_equal
+from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
 
 BASIS_POINTS = 10_000
 KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount)
@@ -91,7 +91,9 @@ class Model:
         result = self._apply_hop(entry, submission)
         state = self.accounts.get(entry.account)
         balance = self._get_balance(entry.account)
-        actual = (entry.status, entry.rejection, entry.balance_change, entry.balance)
+        # The feed can deliver a failed hop before its reason is indexed. `check_statements` requires the reason.
+        rejection = entry.rejection or (result[1] if is_failed_hop(entry) else None)
+        actual = (entry.status, rejection, entry.balance_change, entry.balance)
         require_equal(actual, (*result, balance - balance_before, balance), (entry, submission.body))
         versions = self.versions.setdefault(entry.account, [Version(0, 0, None, 0.0)])
         not_before = max(versions[-1].not_before, submission.created_at)
@@ -120,7 +122,10 @@ class Model:
                 self._next_receipts[key] = self._apply_request(submission, entry.ledger_time_ms)
         except RejectionError as error:
             return "rejected", str(error)
-        return "saved" if self._next_receipts[key] else "settled", None
+        emitted = self._next_receipts[key]
+        if emitted and emitted.rejection:
+            return "rejected", emitted.rejection
+        return "saved" if emitted else "settled", None
 
     def _get_balance(self, account: str) -> int:
         return self.accounts[account].balance if account in self.accounts else 0

@@ -12,7 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import mojave_ledger as mojave
 
 from cluster import HANG_TIMEOUT_S, LARGE_BUCKET_ACCOUNT, SERVERS, SHARD_COUNT, Cluster
-from history import Answer, History, Lookup, Read, Submission
+from history import Answer, History, Lookup, Read, Submission, is_failed_hop
 from workload import INITIAL_BALANCE, Workload
 
 WRITER_COUNT = 6
@@ -200,7 +200,7 @@ class Recorder:
         hops = self.history.group_feed_by_request()
         return (
             all(marker.key in hops for marker in markers)
-            and all(entries[-1].status != "saved" for entries in hops.values())
+            and all(entries[-1].status != "saved" and not is_failed_hop(entries[-1]) for entries in hops.values())
             and sum(entry.balance_change for entry in self.history.feed) == 0
         )
 
