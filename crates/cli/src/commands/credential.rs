@@ -5,12 +5,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{load_credential, save_credential};
-use mojave_crypto::SecretKey;
+use mojave_crypto::{PublicKey, SecretKey};
 use mojave_network::read_wall_clock;
-use mojave_types::{Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, Network, SignedCredential};
+use mojave_types::{
+    Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, Network, PlanAction, SignedCredential,
+};
 use serde_json::json;
 
-use crate::session::NetworkArguments;
+use crate::session::{NetworkArguments, submit_action};
 
 /// Validators keep a revocation until its credential expires.
 const MAX_LIFETIME: Duration = Duration::from_hours(24 * 3653);
@@ -47,6 +49,12 @@ enum Command {
         /// [default: the file that other commands use]
         file: Option<PathBuf>,
     },
+    /// Make every validator refuse a credential and close its connections
+    Revoke {
+        /// The credential's file, or its key as `issue` printed it
+        #[arg(value_name = "FILE|KEY")]
+        target: String,
+    },
 }
 
 fn print_credential(options: &NetworkArguments, path: &Path, credential: &Credential) -> Result<()> {
@@ -58,6 +66,21 @@ fn print_credential(options: &NetworkArguments, path: &Path, credential: &Creden
     let mut json = json!(credential);
     json["file"] = json!(path.to_string_lossy());
     options.print(text, json)
+}
+
+fn compute_expiry_ms(lifetime: Duration) -> u64 {
+    read_wall_clock() / 1000 + lifetime.as_millis() as u64
+}
+
+fn load_operator_key(options: &NetworkArguments, network: &Network, signer: &str) -> Result<SecretKey> {
+    let operator_key = options.get_names().load_key(signer)?.secret_key;
+    ensure!(
+        operator_key.public_key() == network.genesis.operator_key,
+        "--from holds {}, but operator_key in genesis is {}",
+        operator_key.public_key(),
+        network.genesis.operator_key
+    );
+    Ok(operator_key)
 }
 
 fn issue_credential(
@@ -76,16 +99,11 @@ fn issue_credential(
         "--valid-for must be positive and at most 10 years, got {}",
         humantime::format_duration(lifetime)
     );
-    let (network, operator_key) = (options.load_network()?, options.get_names().load_key(signer)?.secret_key);
-    ensure!(
-        operator_key.public_key() == network.genesis.operator_key,
-        "--from holds {}, but operator_key in genesis is {}",
-        operator_key.public_key(),
-        network.genesis.operator_key
-    );
+    let network = options.load_network()?;
+    let operator_key = load_operator_key(options, &network, signer)?;
     let path = output.unwrap_or_else(|| format!("{name}.credential.key").into());
     let secret_key = SecretKey::from_seed(&rand::random());
-    let expires_at_ms = read_wall_clock() / 1000 + lifetime.as_millis() as u64;
+    let expires_at_ms = compute_expiry_ms(lifetime);
     let credential =
         Credential { network_id: network.id, name, client_key: secret_key.public_key(), expires_at_ms };
     save_credential(&path, credential.clone().sign(&operator_key), &secret_key)?;
@@ -109,11 +127,30 @@ fn show_credential(options: &NetworkArguments, file: Option<PathBuf>) -> Result<
     Ok(())
 }
 
+fn revoke_credential(mut options: NetworkArguments, signer: &str, target: &str) -> Result<()> {
+    let network = options.load_network()?;
+    load_operator_key(&options, &network, signer)?;
+    let (key, expires_at_ms) = match target.parse::<PublicKey>() {
+        Ok(key) if key == network.genesis.planner_key => (key, u64::MAX),
+        Ok(key) => (key, compute_expiry_ms(MAX_LIFETIME)),
+        Err(_) => {
+            let credential = load_authentic_credential(target.as_ref(), &network)?;
+            (credential.client_key, credential.expires_at_ms)
+        }
+    };
+    ensure!(key != network.genesis.operator_key, "the operator's key cannot be revoked");
+    options.credential.set_default_path(options.get_names().get_key_path(signer));
+    let session = options.connect()?;
+    submit_action(&session, signer, PlanAction::RevokeCredential { key, expires_at_ms })?;
+    session.options.print(format!("revoked   {key}"), json!({ "revoked": key }))
+}
+
 pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
     match command {
         Command::Issue { name, output, valid_for } => {
             issue_credential(&network, &from, name, output, valid_for)
         }
+        Command::Revoke { target } => revoke_credential(network, &from, &target),
         Command::Show { file } => show_credential(&network, file),
     }
 }

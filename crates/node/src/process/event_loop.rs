@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
-use mojave_network::{Clock, Endpoint, Event, Peer, read_wall_clock};
-use mojave_types::{ClientId, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
+use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock};
+use mojave_types::{ClientId, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
 use mojave_validator::Effect;
 
 use super::input::Input;
@@ -32,6 +32,9 @@ pub(super) struct EventLoop {
     jobs: JobThreads,
     protocol: Box<dyn Protocol>,
     clock: Clock,
+    clock_offset: ClockOffset,
+    /// The epoch whose revoked credentials the endpoint has.
+    applied_epoch: Option<Epoch>,
     monitor: Option<Monitor>,
     buffer: Vec<u8>,
 }
@@ -44,12 +47,22 @@ impl EventLoop {
         jobs: JobThreads,
         monitor: Option<Monitor>,
     ) -> Self {
-        Self { endpoint, jobs, protocol, clock, monitor, buffer: Vec::new() }
+        Self {
+            endpoint,
+            jobs,
+            protocol,
+            clock,
+            clock_offset: ClockOffset::default(),
+            applied_epoch: None,
+            monitor,
+            buffer: Vec::new(),
+        }
     }
 
     pub fn run(mut self, inputs: &Receiver<Input>) -> Result<StopReason> {
         loop {
             let now = self.clock.now();
+            self.follow_wall_clock(now);
             for input in inputs.try_iter() {
                 match input {
                     Input::Completion(completion) => {
@@ -61,6 +74,7 @@ impl EventLoop {
             if let Err(reason) = self.apply_effects(now) {
                 return Ok(reason);
             }
+            self.apply_revocations();
             self.endpoint.flush();
             if let Some(monitor) = &mut self.monitor {
                 monitor.answer_requests(|| Sample {
@@ -70,6 +84,20 @@ impl EventLoop {
                 });
             }
             self.receive_frames()?;
+        }
+    }
+
+    fn follow_wall_clock(&mut self, now: Micros) {
+        if let Some(offset_us) = self.clock_offset.poll_change(&self.clock, now) {
+            tracing::warn!(total_step_ms = offset_us / 1000, "the wall clock was set");
+            self.protocol.get_validator().set_clock_offset(offset_us, now);
+        }
+    }
+
+    fn apply_revocations(&mut self) {
+        let (epoch, config) = self.protocol.get_validator().get_system_config();
+        if self.applied_epoch.replace(epoch) != Some(epoch) {
+            self.endpoint.set_revoked_credentials(&config.revoked_credentials);
         }
     }
 

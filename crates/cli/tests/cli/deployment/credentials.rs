@@ -4,7 +4,7 @@ use mojave_client::{Client, ClientConfig, ClientError, load_credential};
 use mojave_node::load_network;
 use mojave_types::{AccountId, CredentialError, Query, ShardId};
 
-use super::{Deployment, SHARD_COUNT};
+use super::{Deployment, HostProcess, SHARD_COUNT};
 use crate::support::*;
 
 fn connect_client(deployment: &Deployment, credential_path: Option<&str>) -> Client {
@@ -39,7 +39,7 @@ fn real_network_requires_a_valid_credential() {
     );
     assert!(deployment.run_command("credential show --network h2").contains("auditor"));
 
-    let _hosts = deployment.start_hosts();
+    let hosts = deployment.start_hosts();
     for (path, cause) in [
         (None, CredentialError::Missing),
         (Some("alice.key"), CredentialError::Invalid),
@@ -60,4 +60,21 @@ fn real_network_requires_a_valid_credential() {
     deployment.run_command(&format!("{show} h2"));
     let mut command = create_command(deployment.root.path(), &split_words(&format!("{show} h1")));
     assert!(command.env("MOJAVE_CREDENTIAL", "operator.key").output().unwrap().status.success());
+
+    let client = connect_client(&deployment, Some("shop.credential.key"));
+    wait_until("every validator answers", || {
+        client.network().validators().all(|id| client.get_validator_status(id).wait().is_ok())
+    });
+    let revoke = "credential revoke --network h1 --from operator.key";
+    let operator_key = client.network().genesis.operator_key;
+    deployment.assert_command_fails(&format!("{revoke} {operator_key}"), "cannot be revoked");
+    deployment.run_command(&format!("{revoke} shop.credential.key"));
+    wait_until("every shard has the revocation", || {
+        is_refused_by_all_shards(&client, CredentialError::Revoked)
+    });
+
+    hosts.into_iter().for_each(HostProcess::stop_gracefully);
+    let _hosts = deployment.start_hosts();
+    deployment.assert_command_fails(&format!("{show} h1 --credential shop.credential.key"), "has revoked");
+    deployment.run_command(&format!("{show} h2"));
 }
