@@ -8,6 +8,9 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::scenario::{Focus, Role, Scenario, Timers};
 
+/// One seed of this many has the focus `Coalition`.
+const ATTACK_SEED_INTERVAL: u64 = 5;
+
 fn choose_weighted<T: Copy>(choices: &[(T, u32)], rng: &mut ChaCha20Rng) -> T {
     choices.choose_weighted(rng, |choice| choice.1).expect("the weights are positive").0
 }
@@ -15,6 +18,15 @@ fn choose_weighted<T: Copy>(choices: &[(T, u32)], rng: &mut ChaCha20Rng) -> T {
 impl Scenario {
     pub fn generate(seed: u64) -> Self {
         use Focus::*;
+        if seed % ATTACK_SEED_INTERVAL == ATTACK_SEED_INTERVAL - 1 {
+            let attack = Self::generate_attack(seed);
+            let composes_batches = |role: &(_, Role)| {
+                matches!(role.1, Role::Byzantine(Behavior::ComposeBatches | Behavior::Collude))
+            };
+            if !attack.has_faulty_client && !attack.roles.iter().any(composes_batches) {
+                return attack;
+            }
+        }
         let rng = &mut ChaCha20Rng::seed_from_u64(seed);
         // A round of ten validators costs about nine times as much as one of four.
         let committee_size = choose_weighted(&[(4, 14), (7, 3), (10, 3)], rng);

@@ -25,6 +25,7 @@ mod node;
 mod planning;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
+mod process;
 mod random_faults;
 mod routing;
 mod scenario;

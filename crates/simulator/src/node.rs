@@ -1,43 +1,23 @@
-//! One simulated validator process with its disk, clock and job threads.
-
-use std::collections::BTreeMap;
+//! One simulated machine: its disk, its clock and the validator process on it.
 
 use mojave_byzantine::{Adversary, Behavior, Coalition};
-use mojave_consensus::Message;
 use mojave_crypto::Signature;
-use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
+use mojave_storage::memory::{MemoryDisk, MemoryLog};
 use mojave_types::storage::{BlockArchive, Log, LogPosition};
-use mojave_types::{ClientId, Height, Micros, ValidatorId, ValidatorStatus, decode};
-use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
+use mojave_types::{Height, Micros, ValidatorId, ValidatorStatus};
+use mojave_validator::{Config, Effect, JobQueue};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::{Agenda, Event, Input, PollTimer};
-use crate::cpu::{CpuMeter, JobThread, Usage};
+use crate::cpu::Usage;
 use crate::fault::NodeIndex;
 use crate::heap::measure_retained_bytes;
+use crate::process::Process;
 use crate::scenario::{Role, Scenario};
 
 /// The shortest time between two turns of one process.
 const TURN_DURATION: Micros = 1000;
-/// One turn reads no further frame from a connection after this many bytes, like the transport.
-const MAX_READ_BYTES: usize = 1 << 20;
-
-struct Process {
-    validator: Validator,
-    adversary: Option<Adversary>,
-    inputs: Vec<Input>,
-    job_threads: BTreeMap<JobQueue, JobThread>,
-    /// The end of the protocol thread's newest turn.
-    busy_until: Micros,
-    is_sync_scheduled: bool,
-    /// Second handles on the validator's archive and log.
-    archive: MemoryArchive,
-    log: MemoryLog,
-    /// The sequence and the signature of the newest proposal or vote that has left the process.
-    newest_signature: Option<(u64, Signature)>,
-    reported_sync_count: u64,
-}
 
 pub struct Node {
     pub index: NodeIndex,
@@ -59,51 +39,6 @@ pub struct Node {
     rng: ChaCha20Rng,
     process: Option<Process>,
     poll_timer: PollTimer,
-}
-
-fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
-    let Effect::SendPeer { message: PeerMessage::Consensus(message), .. } = effect else { return None };
-    match message {
-        Message::Proposal(proposal) => Some((proposal.sequence, proposal.signature)),
-        Message::Votes(votes) => Some((votes.sequence, votes.signature)),
-        _ => None,
-    }
-}
-
-/// Removes and returns the frames that one turn reads.
-fn take_readable_inputs(inputs: &mut Vec<Input>) -> Vec<Input> {
-    let mut read_bytes = BTreeMap::new();
-    let is_readable = |input: &mut Input| {
-        let connection = match input {
-            Input::Peer(from, _) => (Some(*from), 0),
-            Input::Client(client, _) => (None, *client),
-        };
-        let total: &mut usize = read_bytes.entry(connection).or_default();
-        std::mem::replace(total, *total + input.get_frame().len()) < MAX_READ_BYTES
-    };
-    inputs.extract_if(.., is_readable).collect()
-}
-
-fn count_items(message: &PeerMessage) -> u64 {
-    let PeerMessage::Consensus(Message::Batch(batch) | Message::FetchedBatch { batch, .. }) = message else {
-        return 0;
-    };
-    let declared_count = batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count));
-    if declared_count as usize > batch.bytes().len() { 0 } else { declared_count.into() }
-}
-
-fn add_send_cost(effect: &Effect, meter: &mut CpuMeter, usage: &mut Usage) {
-    if let Effect::SendPeer { message: PeerMessage::Consensus(Message::Batch(batch)), .. } = effect {
-        usage.proposed_bytes += batch.bytes().len() as u64;
-    }
-    let (frame_count, frame_bytes) = match effect {
-        Effect::SendPeer { to, message, .. } => (to.len() as u64, borsh::object_length(message)),
-        Effect::SendClient { message, .. } => (1, borsh::object_length(message)),
-        _ => return,
-    };
-    let byte_count = frame_count * frame_bytes.unwrap_or(0) as u64;
-    usage.sent_bytes += byte_count;
-    meter.add_io(frame_count, byte_count);
 }
 
 fn contains_signature(log: &MemoryLog, start: LogPosition, signature: &Signature) -> bool {
@@ -159,30 +94,10 @@ impl Node {
             return;
         }
         self.incarnation += 1;
-        let directory = self.disk.open();
-        let storage = Storage {
-            condition: directory.condition,
-            log: Box::new(directory.log),
-            store: directory.store,
-            archive: Box::new(directory.archive),
-            volumes: directory.volumes,
-        };
         let config = Config { seed: self.rng.random(), ..self.config.clone() };
         let adversary =
             self.behavior.map(|behavior| Adversary::new(behavior, &config, self.coalition.clone()));
-        let validator = Validator::open(config, storage, agenda.now + self.clock_offset);
-        self.process = Some(Process {
-            validator,
-            adversary,
-            inputs: Vec::new(),
-            job_threads: BTreeMap::new(),
-            busy_until: 0,
-            is_sync_scheduled: false,
-            archive: self.disk.open().archive,
-            log: self.disk.open().log,
-            newest_signature: None,
-            reported_sync_count: 0,
-        });
+        self.process = Some(Process::start(config, &self.disk, adversary, agenda.now + self.clock_offset));
         self.wake(agenda);
     }
 
@@ -289,70 +204,9 @@ impl Node {
             return Vec::new();
         }
         let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
-        let now = agenda.now + self.clock_offset;
-        let validator = &mut process.validator;
-        let (mut meter, initial_log_end) = (CpuMeter::start(), process.log.get_end());
-        for thread in process.job_threads.values_mut() {
-            while let Some(completion) = thread.take_completion(agenda.now) {
-                validator.handle_completion(completion, now);
-            }
-        }
-        for input in take_readable_inputs(&mut process.inputs) {
-            meter.add_io(1, input.get_frame().len() as u64);
-            match input {
-                Input::Peer(from, frame) => {
-                    self.usage.peer_input_bytes += frame.len() as u64;
-                    if let Ok(message) = decode(&frame)
-                        && process
-                            .adversary
-                            .as_mut()
-                            .is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
-                    {
-                        meter.add_items(count_items(&message));
-                        validator.handle_peer_message(from, message, now);
-                    }
-                }
-                Input::Client(client, frame) => {
-                    self.usage.client_input_bytes += frame.len() as u64;
-                    if let Ok(message) = decode(&frame)
-                        && process
-                            .adversary
-                            .as_mut()
-                            .is_none_or(|adversary| adversary.accepts_client_message(&message))
-                    {
-                        validator.handle_client_message(ClientId(client as u64), message, now);
-                    }
-                }
-            }
-        }
-        process.adversary.iter_mut().for_each(|adversary| adversary.query_validator(validator, now));
-        validator.poll(now);
-        let mut effects = validator.take_effects();
-        let mut deadline = validator.next_deadline();
-        let logged_bytes = process.log.get_end().0 - initial_log_end.0;
-        self.usage.written_bytes += logged_bytes;
-        meter.add_io(0, logged_bytes);
-        effects.iter().for_each(|effect| add_send_cost(effect, &mut meter, &mut self.usage));
-        // An adversary's own work takes no time.
-        let turn_time = meter.get_elapsed();
-        process.busy_until = agenda.now + turn_time;
-        self.usage.cpu_time += turn_time;
-        self.usage.max_turn_time = self.usage.max_turn_time.max(turn_time);
-        if let Some(adversary) = &mut process.adversary {
-            effects = adversary.filter(effects, now);
-            deadline = deadline.into_iter().chain(adversary.next_deadline()).min();
-        }
-
-        let signatures = effects.iter().filter_map(find_signature);
-        process.newest_signature = signatures.chain(process.newest_signature).max();
-
+        let (mut effects, deadline) = process.run_turn(&mut self.usage, agenda.now, self.clock_offset);
         let (node, incarnation) = (self.index, self.incarnation);
-        let deadlines = [
-            deadline.map(|deadline| deadline.saturating_sub(self.clock_offset)),
-            process.job_threads.values().filter_map(JobThread::next_deadline).min(),
-            (!process.inputs.is_empty()).then_some(agenda.now),
-        ];
-        if let Some(time) = deadlines.into_iter().flatten().min() {
+        if let Some(time) = deadline {
             self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);
         }
         if self.disk.has_pending_sync() && !std::mem::replace(&mut process.is_sync_scheduled, true) {

@@ -1,0 +1,178 @@
+//! One validator process from its start to its crash, and the cost of its turns.
+
+use std::collections::BTreeMap;
+
+use mojave_byzantine::Adversary;
+use mojave_consensus::Message;
+use mojave_crypto::Signature;
+use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
+use mojave_types::storage::Log;
+use mojave_types::{ClientId, Micros, decode};
+use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
+
+use crate::agenda::Input;
+use crate::cpu::{CpuMeter, JobThread, Usage};
+
+/// One turn reads no further frame from a connection after this many bytes, like the transport.
+const MAX_READ_BYTES: usize = 1 << 20;
+
+pub struct Process {
+    pub validator: Validator,
+    pub adversary: Option<Adversary>,
+    pub inputs: Vec<Input>,
+    pub job_threads: BTreeMap<JobQueue, JobThread>,
+    /// The end of the protocol thread's newest turn.
+    pub busy_until: Micros,
+    pub is_sync_scheduled: bool,
+    /// Second handles on the validator's archive and log.
+    pub archive: MemoryArchive,
+    pub log: MemoryLog,
+    /// The sequence and the signature of the newest proposal or vote that has left the process.
+    pub newest_signature: Option<(u64, Signature)>,
+    pub reported_sync_count: u64,
+}
+
+fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
+    let Effect::SendPeer { message: PeerMessage::Consensus(message), .. } = effect else { return None };
+    match message {
+        Message::Proposal(proposal) => Some((proposal.sequence, proposal.signature)),
+        Message::Votes(votes) => Some((votes.sequence, votes.signature)),
+        _ => None,
+    }
+}
+
+/// Removes and returns the frames that one turn reads.
+fn take_readable_inputs(inputs: &mut Vec<Input>) -> Vec<Input> {
+    let mut read_bytes = BTreeMap::new();
+    let is_readable = |input: &mut Input| {
+        let connection = match input {
+            Input::Peer(from, _) => (Some(*from), 0),
+            Input::Client(client, _) => (None, *client),
+        };
+        let total: &mut usize = read_bytes.entry(connection).or_default();
+        std::mem::replace(total, *total + input.get_frame().len()) < MAX_READ_BYTES
+    };
+    inputs.extract_if(.., is_readable).collect()
+}
+
+fn count_items(message: &PeerMessage) -> u64 {
+    let PeerMessage::Consensus(Message::Batch(batch) | Message::FetchedBatch { batch, .. }) = message else {
+        return 0;
+    };
+    let declared_count = batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count));
+    if declared_count as usize > batch.bytes().len() { 0 } else { declared_count.into() }
+}
+
+fn add_send_cost(effect: &Effect, meter: &mut CpuMeter, usage: &mut Usage) {
+    if let Effect::SendPeer { message: PeerMessage::Consensus(Message::Batch(batch)), .. } = effect {
+        usage.proposed_bytes += batch.bytes().len() as u64;
+    }
+    let (frame_count, frame_bytes) = match effect {
+        Effect::SendPeer { to, message, .. } => (to.len() as u64, borsh::object_length(message)),
+        Effect::SendClient { message, .. } => (1, borsh::object_length(message)),
+        _ => return,
+    };
+    let byte_count = frame_count * frame_bytes.unwrap_or(0) as u64;
+    usage.sent_bytes += byte_count;
+    meter.add_io(frame_count, byte_count);
+}
+
+impl Process {
+    pub fn start(
+        config: Config,
+        disk: &MemoryDisk,
+        adversary: Option<Adversary>,
+        local_time: Micros,
+    ) -> Self {
+        let directory = disk.open();
+        let storage = Storage {
+            condition: directory.condition,
+            log: Box::new(directory.log),
+            store: directory.store,
+            archive: Box::new(directory.archive),
+            volumes: directory.volumes,
+        };
+        Self {
+            validator: Validator::open(config, storage, local_time),
+            adversary,
+            inputs: Vec::new(),
+            job_threads: BTreeMap::new(),
+            busy_until: 0,
+            is_sync_scheduled: false,
+            archive: disk.open().archive,
+            log: disk.open().log,
+            newest_signature: None,
+            reported_sync_count: 0,
+        }
+    }
+
+    fn handle_input(&mut self, input: Input, meter: &mut CpuMeter, usage: &mut Usage, local_time: Micros) {
+        let (adversary, frame_bytes) = (self.adversary.as_mut(), input.get_frame().len() as u64);
+        meter.add_io(1, frame_bytes);
+        match input {
+            Input::Peer(from, frame) => {
+                usage.peer_input_bytes += frame_bytes;
+                if let Ok(message) = decode(&frame)
+                    && adversary.is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
+                {
+                    meter.add_items(count_items(&message));
+                    self.validator.handle_peer_message(from, message, local_time);
+                }
+            }
+            Input::Client(client, frame) => {
+                usage.client_input_bytes += frame_bytes;
+                if let Ok(message) = decode(&frame)
+                    && adversary.is_none_or(|adversary| adversary.accepts_client_message(&message))
+                {
+                    self.validator.handle_client_message(ClientId(client as u64), message, local_time);
+                }
+            }
+        }
+    }
+
+    /// Returns the effects of one turn at the true time `now`, and the true time of the next turn without new input.
+    pub fn run_turn(
+        &mut self,
+        usage: &mut Usage,
+        now: Micros,
+        clock_offset: Micros,
+    ) -> (Vec<Effect>, Option<Micros>) {
+        let local_time = now + clock_offset;
+        let (mut meter, initial_log_end) = (CpuMeter::start(), self.log.get_end());
+        for thread in self.job_threads.values_mut() {
+            while let Some(completion) = thread.take_completion(now) {
+                self.validator.handle_completion(completion, local_time);
+            }
+        }
+        for input in take_readable_inputs(&mut self.inputs) {
+            self.handle_input(input, &mut meter, usage, local_time);
+        }
+        self.adversary
+            .iter_mut()
+            .for_each(|adversary| adversary.query_validator(&mut self.validator, local_time));
+        self.validator.poll(local_time);
+        let (mut effects, mut deadline) = (self.validator.take_effects(), self.validator.next_deadline());
+
+        let logged_bytes = self.log.get_end().0 - initial_log_end.0;
+        usage.written_bytes += logged_bytes;
+        meter.add_io(0, logged_bytes);
+        effects.iter().for_each(|effect| add_send_cost(effect, &mut meter, usage));
+        let turn_time = meter.get_elapsed();
+        self.busy_until = now + turn_time;
+        usage.cpu_time += turn_time;
+        usage.max_turn_time = usage.max_turn_time.max(turn_time);
+
+        // An adversary's own work takes no time.
+        if let Some(adversary) = &mut self.adversary {
+            effects = adversary.filter(effects, local_time);
+            deadline = deadline.into_iter().chain(adversary.next_deadline()).min();
+        }
+        self.newest_signature = effects.iter().filter_map(find_signature).chain(self.newest_signature).max();
+        let deadlines = [
+            deadline.map(|deadline| deadline.saturating_sub(clock_offset)),
+            self.job_threads.values().filter_map(JobThread::next_deadline).min(),
+            (!self.inputs.is_empty()).then_some(now),
+        ];
+        (effects, deadlines.into_iter().flatten().min())
+    }
+}
