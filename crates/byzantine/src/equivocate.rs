@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use mojave_consensus::Message;
 use mojave_types::{
-    Answer, ClientId, Height, Refusal, RejectCode, ServerMessage, ShardId, Status, ValidatorSet,
+    Answer, ClientId, Height, OverloadCause, Refusal, RejectCode, ServerMessage, ShardId, Status,
+    ValidatorSet,
 };
 use mojave_validator::{BlockSignature, PeerMessage};
 use rand::RngExt;
@@ -101,7 +102,10 @@ impl Strategy for Equivocate {
                         Refusal::WrongShard { owner },
                         Refusal::UnknownKey,
                         Refusal::BadSignature,
-                        Refusal::Overloaded { retry_after_ms: u32::MAX },
+                        Refusal::Overloaded {
+                            cause: OverloadCause::ChannelBacklog,
+                            retry_after_ms: u32::MAX,
+                        },
                     ];
                     let refusal = refusals[context.rng.random_range(0..refusals.len())];
                     context.reply(

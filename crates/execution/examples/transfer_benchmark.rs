@@ -9,10 +9,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mojave_crypto::{Digest, MerklePath, PublicKey, Signature};
+use mojave_crypto::{MerklePath, PublicKey, Signature};
 use mojave_execution::{BlockInput, CacheConfig, ExecutedBlock, Executor, VerifiedItem};
 use mojave_types::storage::StateReader;
-use mojave_types::testing::build_genesis;
+use mojave_types::testing::{assume_verified, build_genesis};
 use mojave_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -66,9 +66,8 @@ impl Traffic {
     fn build_item(&mut self, time_ms: u64, account: AccountId, operation: Operation) -> VerifiedItem {
         let id = RequestId::new(time_ms - self.rng.random_range(100..250), self.rng.random());
         let request = Request { key: RequestKey { account, id }, expires_at_ms: None, operation };
-        let digest = request.compute_digest();
         let signed = SignedRequest { request, public_key: KEY, signature: Signature([0; 64]) };
-        VerifiedItem { item: Item::Request(signed), digest }
+        assume_verified(Item::Request(signed))
     }
 
     fn get_event(&self) -> EventId {
@@ -115,7 +114,7 @@ fn list_bundles(block: &ExecutedBlock) -> impl Iterator<Item = (ShardId, Verifie
             Certificate { header, descendants: vec![], signers: ValidatorSet(0), signatures: vec![] };
         let state = block.channel_states[destination.index()];
         let bundle = Bundle { certificate, state, path: MerklePath::default(), run: run.clone() };
-        (*destination, VerifiedItem { item: Item::Bundle(Box::new(bundle)), digest: Digest::default() })
+        (*destination, assume_verified(Item::Bundle(Box::new(bundle))))
     })
 }
 

@@ -4,17 +4,9 @@ use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaves};
 use mojave_state::keys::{decode_row, read_array};
 use mojave_types::storage::StateChanges;
 use mojave_types::{
-    AccountId, BlockHeader, ChannelState, Entry, Item, ProtocolVersion, Refusal, RequestId, RequestKey,
-    SegmentRun, ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode_into,
+    AccountId, BlockHeader, ChannelState, Entry, ProtocolVersion, Refusal, RequestId, RequestKey, SegmentRun,
+    ShardEvent, ShardId, ValidatorIndex, ValidatorSet, VerifiedItem, encode_into,
 };
-
-/// A well-formed item whose signatures, certificate and bundle contents are valid.
-#[derive(Clone, Debug)]
-pub struct VerifiedItem {
-    pub item: Item,
-    /// `Request::compute_digest` for `Item::Request`, and zero otherwise.
-    pub digest: Digest,
-}
 
 /// One commit of consensus.
 #[derive(Clone, Copy)]

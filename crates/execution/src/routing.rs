@@ -41,7 +41,7 @@ pub fn check_backlog(
         None => protocol.has_global_cancellation && operation.is_round_trip() && channels.is_any_congested(),
     };
     if is_blocked {
-        return Err(Refusal::Overloaded { retry_after_ms: mojave_types::CONGESTED_CHANNEL_RETRY_MS });
+        return Err(mojave_types::OverloadCause::ChannelBacklog.into());
     }
     Ok(())
 }

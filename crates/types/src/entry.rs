@@ -88,9 +88,39 @@ impl Status {
     }
 }
 
-/// The retry hint of `Refusal::Overloaded` when only a channel that the request needs is congested. A shorter hint
-/// means that the validator itself is overloaded.
-pub const CONGESTED_CHANNEL_RETRY_MS: u32 = 1000;
+/// Which limit a [`Refusal::Overloaded`] has met.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum OverloadCause {
+    /// The validator sheds load, because its admitted requests are too many or too old.
+    #[error("too many requests are pending")]
+    PendingRequests,
+    #[error("the validator is recovering or catching up")]
+    NotReady,
+    #[error("the connection has too many watches, proofs or invalid signatures")]
+    ConnectionLimit,
+    /// Requests that do not need the channel are not affected.
+    #[error("the channel to a shard that the request needs is over its backlog limit")]
+    ChannelBacklog,
+}
+
+impl From<OverloadCause> for Refusal {
+    fn from(cause: OverloadCause) -> Self {
+        let retry_after_ms = if cause == OverloadCause::ChannelBacklog { 1000 } else { 250 };
+        Self::Overloaded { cause, retry_after_ms }
+    }
+}
 
 /// An answer that writes no record and proves nothing. The client may resend the same bytes.
 #[derive(
@@ -111,8 +141,8 @@ pub enum Refusal {
     WrongShard { owner: ShardId },
     #[error("the bucket is moving; retry in {retry_after_ms} ms")]
     Migrating { retry_after_ms: u32 },
-    #[error("the shard is overloaded; retry in {retry_after_ms} ms")]
-    Overloaded { retry_after_ms: u32 },
+    #[error("the shard is overloaded ({cause}); retry in {retry_after_ms} ms")]
+    Overloaded { cause: OverloadCause, retry_after_ms: u32 },
     #[error("the account does not exist or the signing key does not control it")]
     UnknownKey,
     #[error("the signature is invalid")]

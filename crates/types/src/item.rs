@@ -23,3 +23,22 @@ pub enum Item {
     /// Makes a sealed record, or its absence, known to the later items of the same commit.
     Witness(Box<RecordWitness>),
 }
+
+impl Item {
+    /// Returns the first protocol version under which a batch may hold it. Under an earlier one that batch is skipped,
+    /// as it is by a release that cannot decode the item.
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
+            Self::Request(_)
+            | Self::Prove { .. }
+            | Self::Bundle(_)
+            | Self::Plan(_)
+            | Self::Attestation(
+                Attestation::Exported { .. } | Attestation::Staged { .. } | Attestation::ExportLost { .. },
+            )
+            | Self::Tick
+            | Self::SupportedVersion(_) => ProtocolVersion::V1,
+        }
+    }
+}

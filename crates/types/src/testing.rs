@@ -3,8 +3,8 @@
 use mojave_crypto::{SecretKey, hash_parts};
 
 use crate::{
-    AccountId, BlockHeader, Certificate, Committee, DOCUMENT_VERSION, Genesis, GenesisAccount, Network,
-    Parameters, ProtocolVersion, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet,
+    AccountId, BlockHeader, Certificate, Committee, DOCUMENT_VERSION, Genesis, GenesisAccount, Item, Network,
+    Parameters, ProtocolVersion, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet, VerifiedItem,
 };
 
 /// Returns the key named `name`. [`build_genesis`] uses `planner`, `operator` and `registrar`.
@@ -55,4 +55,9 @@ pub fn certify_header(network: &Network, header: BlockHeader) -> Certificate {
     let signers = ValidatorSet::full(network.committee_size.quorum());
     let sign = |index| derive_validator_key(ValidatorId { shard, index }).sign(&network.block_domain, &hash);
     Certificate { header, descendants: Vec::new(), signers, signatures: signers.iter().map(sign).collect() }
+}
+
+/// Skips verification, so that a test of execution needs no signatures.
+pub fn assume_verified(item: Item) -> VerifiedItem {
+    crate::verified_item::attach_digest(item)
 }

@@ -8,9 +8,7 @@ use mojave_execution::CacheConfig;
 use mojave_sync::StateStore;
 use mojave_types::storage::{BlockArchive, DiskCondition, Log};
 use mojave_types::volume::SharedVolumeStore;
-use mojave_types::{Micros, Network, ShardId, ValidatorId};
-
-use crate::verified_item::ItemVerifier;
+use mojave_types::{ItemVerifier, Micros, Network, ShardId, ValidatorId};
 
 #[derive(Clone)]
 pub struct Config {
@@ -48,9 +46,9 @@ pub struct Tuning {
     pub stall_timeout: Micros,
     /// How long after its arrival a large batch waits for peers' verdicts before it is verified locally. A small one waits
     /// a third of it.
-    pub attestation_timeout: Micros,
+    pub verdict_timeout: Micros,
     /// How long a verdict waits for another message to share a write with.
-    pub attestation_delay: Micros,
+    pub verdict_delay: Micros,
     /// How long requests wait for enough others to fill a job before the protocol thread verifies them.
     pub verification_delay: Micros,
     /// The longest that verification, execution and certification wait for a proposal or vote to become durable.
@@ -74,8 +72,8 @@ impl Default for Tuning {
             commit_time_bounds: (30_000, 1_000_000),
             certificate_timeout: 150_000,
             stall_timeout: 10_000_000,
-            attestation_timeout: 150_000,
-            attestation_delay: 30_000,
+            verdict_timeout: 150_000,
+            verdict_delay: 30_000,
             verification_delay: 5_000,
             max_pipeline_delay: 10_000,
             congestion_delay: 600_000,

@@ -1,6 +1,6 @@
 //! What a sender is charged for each kind of work. Counting work keeps the validator free of clocks.
 
-use mojave_types::Certificate;
+use mojave_types::{Certificate, ServerMessage};
 
 /// Estimated nanoseconds of the protocol thread.
 pub(crate) type Cost = u64;
@@ -34,7 +34,13 @@ pub(crate) fn estimate_verification(certificate: &Certificate) -> Cost {
     SIGNATURE * certificate.signatures.len() as Cost + HEADER * (1 + certificate.descendants.len() as Cost)
 }
 
-/// Returns the cost of sending or receiving `message`.
+/// Returns the cost of sending `message` to a peer.
 pub(crate) fn estimate_message(message: &impl borsh::BorshSerialize) -> Cost {
     MESSAGE + estimate_bytes(borsh::object_length(message).unwrap_or(0))
+}
+
+/// Returns the charge for a reply to a client. It exceeds the CPU time, because replies share the link with consensus:
+/// half of the thread allows 100 MB/s.
+pub(crate) fn estimate_reply(reply: &ServerMessage) -> Cost {
+    MESSAGE + 5 * estimate_bytes(borsh::object_length(reply).unwrap_or(0))
 }

@@ -28,7 +28,6 @@ mod submission;
 mod test_support;
 mod validator;
 mod verification;
-mod verified_item;
 
 pub use config::{Config, Storage, Tuning};
 pub use effect::{Completion, Effect, JobQueue};

@@ -17,6 +17,8 @@ pub(crate) struct Outbox {
     held: Vec<(LogPosition, ValidatorSet, PeerMessage)>,
     /// The log position up to which a sync was requested.
     sync_requested_end: LogPosition,
+    /// After a halt: how many of `effects` were added up to it.
+    valid_effect_count: Option<usize>,
 }
 
 impl Outbox {
@@ -29,6 +31,7 @@ impl Outbox {
             effects: Vec::new(),
             held: Vec::new(),
             sync_requested_end: LogPosition(0),
+            valid_effect_count: None,
         }
     }
 
@@ -98,11 +101,16 @@ impl Outbox {
         self.effects.push(Effect::Run { queue, job: Box::new(|| Completion(job())) });
     }
 
+    /// Drops all later effects, since they may rest on a state that is wrong or partly executed.
     pub fn halt(&mut self, reason: String) {
         self.effects.push(Effect::Halt { reason });
+        self.valid_effect_count.get_or_insert(self.effects.len());
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
+        if let Some(count) = &mut self.valid_effect_count {
+            self.effects.truncate(std::mem::take(count));
+        }
         std::mem::take(&mut self.effects)
     }
 }

@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
-use crate::verified_item::accept_unsigned;
 use mojave_consensus::{Batch, MAX_BATCH_BYTES, PayloadSource};
-use mojave_execution::{Executor, SealedLookup, VerifiedItem};
-use mojave_types::{Item, Micros, encode_into};
+use mojave_execution::{Executor, SealedLookup};
+use mojave_types::{Item, Micros, VerifiedItem, accept_unsigned, encode_into};
 
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
@@ -44,13 +43,13 @@ impl<'a> BatchBuilder<'a> {
 
     /// Appends `item`, after the witness of its record if that is sealed.
     fn push(&mut self, item: VerifiedItem) {
-        if let Some(witness) = self.sealed.find_witness(&item.item) {
+        if let Some(witness) = self.sealed.find_witness(item.item()) {
             self.push(
                 accept_unsigned(Item::Witness(Box::new(witness.clone())))
                     .expect("a witness has no signature"),
             );
         }
-        encode_into(&item.item, &mut self.bytes);
+        encode_into(item.item(), &mut self.bytes);
         self.items.push(item);
     }
 

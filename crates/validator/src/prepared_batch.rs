@@ -1,12 +1,10 @@
-//! A batch that is decoded, and perhaps verified. Nothing here depends on the protocol version.
+//! A batch that is decoded, and perhaps verified.
 
 use std::sync::Arc;
 
 use mojave_consensus::Batch;
-use mojave_types::{Item, decode};
+use mojave_types::{Item, ItemVerifier, ProtocolVersion, UnverifiedItems, VerifiedItems, decode};
 use rand_chacha::ChaCha20Rng;
-
-use crate::verified_item::{ItemVerifier, UnverifiedItems, VerifiedItems};
 
 /// A batch with more items is invalid. This bounds its decoded size, since an item can be a single byte.
 pub(crate) const MAX_ITEMS_PER_BATCH: usize = 4096;
@@ -16,8 +14,8 @@ pub(crate) const MAX_ITEMS_PER_BATCH: usize = 4096;
 pub(crate) enum Preparation {
     Decode,
     Verify,
-    /// Remove the invalid items.
-    Filter,
+    /// Remove the invalid items, under a version that executes the others.
+    Filter(ProtocolVersion),
 }
 
 pub(crate) enum PreparedBatch {
@@ -35,6 +33,11 @@ pub(crate) fn count_items(batch: &Batch) -> usize {
     batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count) as usize)
 }
 
+/// Returns whether every release that supports `version` can decode `items`.
+pub(crate) fn are_decodable<'a>(mut items: impl Iterator<Item = &'a Item>, version: ProtocolVersion) -> bool {
+    version == ProtocolVersion::LATEST || items.all(|item| item.get_min_version() <= version)
+}
+
 impl PreparedBatch {
     pub fn new(
         batch: &Batch,
@@ -50,7 +53,10 @@ impl PreparedBatch {
                 let lists = verifier.verify_all(&[UnverifiedItems::new(items)], rng);
                 lists.and_then(|mut lists| lists.pop()).map_or(Self::Invalid, Self::Valid)
             }
-            Preparation::Filter => {
+            Preparation::Filter(version) if !are_decodable(items.iter(), version) => {
+                Self::Filtered(Arc::default())
+            }
+            Preparation::Filter(_) => {
                 Self::Filtered(Arc::new(verifier.verify_each(items, rng).flatten().collect()))
             }
         }

@@ -42,7 +42,9 @@ fn list_records(message: &ClientMessage) -> impl Iterator<Item = RecordId> {
             (Some((signed.request.key.account, signed.request.key)), [].as_slice())
         }
         ClientMessage::Watch { key, account } => (Some((*account, *key)), [].as_slice()),
-        ClientMessage::Read { queries, .. } => (None, queries.as_slice()),
+        ClientMessage::Read { queries, .. } | ClientMessage::ReadFrom { queries, .. } => {
+            (None, queries.as_slice())
+        }
         _ => (None, [].as_slice()),
     };
     let queried = queries.iter().filter_map(|query| {

@@ -1,7 +1,6 @@
 //! A client's request between its arrival and its commit.
 
-use mojave_execution::VerifiedItem;
-use mojave_types::{AccountId, ClientId, Item, Micros};
+use mojave_types::{AccountId, ClientId, Item, Micros, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
 use crate::config::Config;

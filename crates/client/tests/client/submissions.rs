@@ -96,7 +96,7 @@ fn cores_share_verified_certificates() {
 
 #[test]
 fn faulty_validators_delay_only_the_requests_sent_before_they_are_detected() {
-    let overloaded = Refusal::Overloaded { retry_after_ms: u32::MAX };
+    let overloaded = Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, retry_after_ms: u32::MAX };
     let behaviors = [
         Behavior::Silent,
         Behavior::OnlyProbe,
@@ -215,9 +215,11 @@ fn submission_follows_the_end_of_a_move_within_a_round_trip() {
 
 #[test]
 fn requests_lost_by_a_whole_committee_are_sent_again() {
-    for behavior in
-        [Behavior::Silent, Behavior::Down, Behavior::Refuse(Refusal::Overloaded { retry_after_ms: 100 })]
-    {
+    for behavior in [
+        Behavior::Silent,
+        Behavior::Down,
+        Behavior::Refuse(Refusal::Overloaded { cause: OverloadCause::PendingRequests, retry_after_ms: 100 }),
+    ] {
         let mut world = World::new();
         world.run_transfers(100);
         world.set_behavior(10, behavior);
@@ -309,7 +311,7 @@ fn bucket_that_left_a_dead_shard_is_found() {
 
 #[test]
 fn deadline_distinguishes_a_silent_shard_from_a_refusing_one() {
-    let refusal = Refusal::Overloaded { retry_after_ms: 50 };
+    let refusal = Refusal::Overloaded { cause: OverloadCause::PendingRequests, retry_after_ms: 50 };
     for (behavior, expected) in [
         (Behavior::Down, ClientError::Unreachable { shard: ShardId(0) }),
         (Behavior::Refuse(refusal), ClientError::Timeout { last_refusal: Some(refusal) }),

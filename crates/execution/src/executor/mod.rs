@@ -13,10 +13,10 @@ use mojave_state::{BucketTable, CacheConfig, Seals, State, TOUCH_BATCH_SIZE};
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
 use mojave_types::{
     AccountId, Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ProtocolVersion,
-    Refusal, RequestKey, ShardId, SystemConfig, ValidatorIndex,
+    Refusal, RequestKey, ShardId, SystemConfig, ValidatorIndex, VerifiedItem,
 };
 
-use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem, VerifiedItem};
+use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
 use crate::channels::{Channels, Message};
@@ -185,7 +185,7 @@ impl Executor {
 
     fn touch_accounts(&mut self, items: &[(ValidatorIndex, &VerifiedItem)]) {
         let requests = items.iter().filter_map(|(_, item)| {
-            if let Item::Request(signed) = &item.item { Some(&signed.request) } else { None }
+            if let Item::Request(signed) = item.item() { Some(&signed.request) } else { None }
         });
         let senders = requests.clone().map(|request| request.key.account);
         self.state
@@ -212,9 +212,9 @@ impl Executor {
     }
 
     fn execute_item(&mut self, author: ValidatorIndex, item: &VerifiedItem) -> Result<(), ExecutionError> {
-        match &item.item {
+        match item.item() {
             Item::Request(signed) => {
-                if let Err(refusal) = self.create_hop_executor().execute_request(signed, item.digest) {
+                if let Err(refusal) = self.create_hop_executor().execute_request(signed, item.digest()) {
                     let (key, signature) = (signed.request.key, Some(signed.signature));
                     self.block.refusals.push(RefusedItem { key, account: key.account, signature, refusal });
                 }

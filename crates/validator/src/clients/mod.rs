@@ -4,6 +4,8 @@ mod context;
 mod queries;
 mod query_queue;
 mod subscription;
+#[cfg(test)]
+mod tests;
 mod watches;
 
 use std::collections::BTreeSet;
@@ -11,8 +13,9 @@ use std::sync::Arc;
 
 use mojave_execution::RefusedItem;
 use mojave_types::{
-    BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, Query,
-    RateLimiters, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, SignedRequest, ValidatorStatus,
+    BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
+    Query, RateLimiters, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, SignedRequest,
+    ValidatorStatus,
 };
 use rand_chacha::ChaCha20Rng;
 
@@ -24,7 +27,6 @@ use self::watches::{Watch, Watches};
 use crate::chain::RecentBlock;
 use crate::config::Config;
 use crate::cost::{self, Cost};
-use crate::mempool::OVERLOADED;
 use crate::outbox::Outbox;
 
 /// Per client.
@@ -91,7 +93,7 @@ impl ClientService {
             }
             ClientMessage::Watch { key, account } => {
                 if !context.readiness.is_ready {
-                    return context.outbox.refuse(client, key, account, OVERLOADED /*NotReady*/);
+                    return context.outbox.refuse(client, key, account, OverloadCause::NotReady.into());
                 }
                 let (awaits_final, created_at) = (account == key.account, context.get_chain_time());
                 self.queue_watch(
@@ -154,12 +156,15 @@ impl ClientService {
         if !request.request.operation.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        if !context.readiness.admits_requests() || !self.watches.has_capacity(client) {
-            return Err(OVERLOADED);
+        if !context.readiness.admits_requests() {
+            return Err(OverloadCause::NotReady.into());
+        }
+        if !self.watches.has_capacity(client) {
+            return Err(OverloadCause::ConnectionLimit.into());
         }
         // It would settle at the held time, although it may have expired.
         if request.request.expires_at_ms.is_some_and(|time_ms| context.unconfirmed_times.contains(&time_ms)) {
-            return Err(OVERLOADED);
+            return Err(OverloadCause::NotReady.into());
         }
         context.executor.check_admission(&request)?;
         let (key, awaits_final) = (request.request.key, request.request.operation.is_round_trip());
@@ -190,7 +195,7 @@ impl ClientService {
 
     fn queue_watch(&mut self, key: RequestKey, watch: Watch, context: &mut ClientContext<'_>) {
         if !self.queries.push(watch.client, ClientQuery::Watch(key, watch), context.now) {
-            context.outbox.refuse(watch.client, key, watch.account, OVERLOADED /*ConnectionLimit*/);
+            context.outbox.refuse(watch.client, key, watch.account, OverloadCause::ConnectionLimit.into());
         }
     }
 
@@ -204,10 +209,10 @@ impl ClientService {
         context: &mut ClientContext<'_>,
     ) -> Result<Option<ServerMessage>, Refusal> {
         if !context.can_read_state {
-            return Err(OVERLOADED /*NotReady*/);
+            return Err(OverloadCause::NotReady.into());
         }
         if !self.watches.has_capacity(watch.client) {
-            return Err(OVERLOADED /*ConnectionLimit*/);
+            return Err(OverloadCause::ConnectionLimit.into());
         }
         let record = match context.executor.get_record(key, watch.account) {
             // The watch starts again when the bucket is activated.
@@ -223,10 +228,10 @@ impl ClientService {
                 }
             }
             if !self.proof_limiters.try_spend(watch.client, 1, context.now) {
-                return Err(OVERLOADED /*ConnectionLimit*/);
+                return Err(OverloadCause::ConnectionLimit.into());
             }
             if !context.mempool.protocol_queue.push_proof(key, watch.account) {
-                return Err(OVERLOADED /*PendingRequests*/);
+                return Err(OverloadCause::PendingRequests.into());
             }
         }
         self.watches.insert(key, watch);
@@ -278,10 +283,10 @@ impl ClientService {
             {
                 if let Some(reply) = self.serve_query(client, query, &mut work, &mut status_requests, context)
                 {
-                    work += cost::estimate_message(&reply);
+                    work += cost::estimate_reply(&reply);
                     context.outbox.reply(client, reply);
                 }
-                work += cost::ROW;
+                work += cost::ROW * (1 + context.executor.take_read_row_count());
             }
             self.queries.end_turn(client, work, context.now);
         }

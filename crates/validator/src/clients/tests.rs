@@ -18,7 +18,16 @@ fn watch_keys(watches: &mut Watches, client: u64, numbers: std::ops::Range<u64>)
         if !watches.has_capacity(client) {
             break;
         }
-        watches.insert(key, Watch { client, account: key.account, awaits_final: true, signature: None, created_at: CREATED_AT });
+        watches.insert(
+            key,
+            Watch {
+                client,
+                account: key.account,
+                awaits_final: true,
+                signature: None,
+                created_at: CREATED_AT,
+            },
+        );
         accepted_count += 1;
     }
     accepted_count
@@ -35,16 +44,19 @@ fn connections_that_watch_the_same_keys_share_the_global_limit() {
 #[test]
 fn light_client_is_served_while_heavy_ones_have_filled_the_table() {
     let mut watches = Watches::default();
-    let counts: Vec<_> = (0..5).map(|client| watch_keys(&mut watches, client, client << 20..(client + 1) << 20)).collect();
+    let counts: Vec<_> =
+        (0..5).map(|client| watch_keys(&mut watches, client, client << 20..(client + 1) << 20)).collect();
     assert_eq!(counts[0], 131_072);
     assert_eq!(counts[4], 256);
 }
 
 #[test]
 fn watch_ends_only_after_both_its_time_and_its_blocks() {
-    for (elapsed, block_count, expected_count) in
-        [(3600 * SECOND, SUBSCRIPTION_LIFETIME_BLOCKS - 1, 1), (9 * SECOND, 1000, 1), (10 * SECOND, SUBSCRIPTION_LIFETIME_BLOCKS, 0)]
-    {
+    for (elapsed, block_count, expected_count) in [
+        (3600 * SECOND, SUBSCRIPTION_LIFETIME_BLOCKS - 1, 1),
+        (9 * SECOND, 1000, 1),
+        (10 * SECOND, SUBSCRIPTION_LIFETIME_BLOCKS, 0),
+    ] {
         let mut watches = Watches::default();
         watch_keys(&mut watches, 0, 0..1);
         watches.sweep(ChainTime { time: START + elapsed, height: Height(block_count) });
@@ -91,7 +103,11 @@ fn clients_get_equal_parts_of_half_of_the_thread_whatever_their_queries_cost() {
 fn read_waits_for_its_height_however_long_that_takes_and_a_resend_replaces_it() {
     let mut queue = QueryQueue::new();
     for id in [1, 1, 2] {
-        assert!(queue.push(ClientId(0), ClientQuery::Read { id, height: Height(2), queries: vec![Query::Header] }, START));
+        assert!(queue.push(
+            ClientId(0),
+            ClientQuery::Read { id, height: Height(2), queries: vec![Query::Header] },
+            START
+        ));
     }
     let now = START + 3600 * SECOND;
     queue.advance(ChainTime { time: now, height: Height(1) });
@@ -104,7 +120,11 @@ fn read_waits_for_its_height_however_long_that_takes_and_a_resend_replaces_it() 
 fn polls_for_the_next_block_of_an_idle_shard_do_not_accumulate() {
     let mut queue = QueryQueue::new();
     for id in 0..1000 {
-        assert!(queue.push(ClientId(0), ClientQuery::Blocks { id, height: Height(1) }, START + id * 10 * SECOND));
+        assert!(queue.push(
+            ClientId(0),
+            ClientQuery::Blocks { id, height: Height(1) },
+            START + id * 10 * SECOND
+        ));
     }
     let now = START + 10_000 * SECOND;
     queue.advance(ChainTime { time: now, height: Height(1) });

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use mojave_crypto::Digest;
 
-use mojave_execution::VerifiedItem;
-use mojave_types::{AccountId, ClientId, Item, Micros, RateLimiters, Refusal, SignedRequest};
+use mojave_types::{
+    AccountId, ClientId, Item, Micros, OverloadCause, RateLimiters, Refusal, SignedRequest, VerifiedItem,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -33,9 +34,6 @@ const BAD_SIGNATURE_BURST: u64 = 250;
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// Fewer signatures are cheaper to verify together with later ones.
 const MIN_EARLY_SIGNATURES: usize = 62;
-const RETRY_AFTER_MS: u32 = 250;
-
-pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS };
 
 struct ProposedBatch {
     digest: Digest,
@@ -105,9 +103,6 @@ impl Admission {
     }
 
     fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
-        if !self.has_signature_credit(client, now) {
-            return false;
-        }
         if self.pending_count < MIN_CONGESTED_REQUESTS {
             return true;
         }
@@ -130,8 +125,11 @@ impl Admission {
 
     pub fn submit(&mut self, client: ClientId, request: SignedRequest, now: Micros) -> Result<(), Refusal> {
         let account = request.request.key.account;
+        if !self.has_signature_credit(client, now) {
+            return Err(OverloadCause::ConnectionLimit.into());
+        }
         if !self.has_capacity(client, account, now) {
-            return Err(OVERLOADED);
+            return Err(OverloadCause::PendingRequests.into());
         }
         self.pending_count += 1;
         *self.client_counts.entry(client).or_default() += 1;

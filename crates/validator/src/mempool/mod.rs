@@ -6,28 +6,32 @@ mod protocol_queue;
 use std::sync::Arc;
 
 use mojave_execution::Executor;
-use mojave_types::Micros;
+use mojave_types::{Micros, ProtocolVersion};
 use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
-pub(crate) use self::admission::OVERLOADED;
 use self::protocol_queue::ProtocolQueue;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 
 pub(crate) struct Mempool {
+    config: Arc<Config>,
     pub admission: Admission,
     pub protocol_queue: ProtocolQueue,
     /// The ledger time at which the executed state needs another block.
     tick_deadline_ms: Option<u64>,
-    /// The earliest time for another `Item::Tick`.
+    /// The supported version of this validator, while the executed state has recorded another.
+    unreported_version: Option<ProtocolVersion>,
+    /// The earliest time for another tick or report.
     next_tick_at: Micros,
 }
 
 impl Mempool {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         Self {
-            admission: Admission::new(config, rng),
+            admission: Admission::new(config.clone(), rng),
+            config,
+            unreported_version: None,
             protocol_queue: ProtocolQueue::default(),
             tick_deadline_ms: None,
             next_tick_at: 0,
@@ -35,17 +39,23 @@ impl Mempool {
     }
 
     pub fn follow_execution(&mut self, executor: &Executor) {
-        self.tick_deadline_ms = executor.get_tick_deadline_ms();
+        let reported = executor.get_reported_version(self.config.id.index);
+        self.unreported_version = Some(ProtocolVersion::LATEST).filter(|version| *version != reported);
+        self.tick_deadline_ms =
+            self.unreported_version.map(|_| 0).or_else(|| executor.get_tick_deadline_ms());
     }
 
     fn get_tick_time(&self) -> Option<Micros> {
         Some(self.tick_deadline_ms?.saturating_mul(1000).max(self.next_tick_at))
     }
 
-    /// Queues an `Item::Tick` if the executed state needs a block. Only a validator that is ready calls it.
+    /// Queues a tick or a version report if the executed state needs a block. Only a validator that is ready calls it.
     pub fn push_due_tick(&mut self, commit_time: CommitTime, now: Micros) {
         if self.get_tick_time().is_some_and(|tick_at| tick_at <= now) {
-            self.protocol_queue.push_tick();
+            match self.unreported_version {
+                Some(version) => self.protocol_queue.push_version_report(version),
+                None => self.protocol_queue.push_tick(),
+            }
             self.next_tick_at = now.saturating_add(commit_time.get_backup_delay().max(1));
         }
     }

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 
 use mojave_crypto::PublicKey;
-use mojave_execution::VerifiedItem;
-use mojave_types::{AccountId, Attestation, Item, RequestKey};
-
-use crate::verified_item::accept_unsigned;
+use mojave_types::{
+    AccountId, Attestation, Item, ProtocolVersion, RequestKey, VerifiedItem, accept_unsigned,
+};
 
 const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
 /// It also bounds the proofs in one vertex, so that status queries cannot displace payments.
@@ -31,6 +30,13 @@ impl ProtocolQueue {
         self.items.push_back(create_unsigned(Item::Attestation(attestation)));
     }
 
+    pub fn push_version_report(&mut self, version: ProtocolVersion) {
+        let report = Item::SupportedVersion(version);
+        if !self.items.iter().any(|queued| *queued.item() == report) {
+            self.items.push_back(create_unsigned(report));
+        }
+    }
+
     pub fn push_tick(&mut self) {
         if self.items.is_empty() {
             self.items.push_back(create_unsigned(Item::Tick));
@@ -39,9 +45,9 @@ impl ProtocolQueue {
 
     /// Queues an `Item::Plan`. A full queue keeps the newest plan numbers, which replays do not have.
     pub fn push_plan(&mut self, item: VerifiedItem) {
-        let Item::Plan(signed) = &item.item else { return };
+        let Item::Plan(signed) = item.item() else { return };
         let (key, rank) = (signed.public_key, (signed.plan.number, signed.plan.expires_at_ms));
-        if !self.plans.iter().any(|(.., queued)| queued.item == item.item) {
+        if !self.plans.iter().any(|(.., queued)| queued.item() == item.item()) {
             self.plans.push((key, rank, item));
         }
         let of_key = self.plans.iter().enumerate().filter(|(_, (signer, ..))| *signer == key);

@@ -15,6 +15,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::block_signatures::BlockSignatures;
+use super::certificate_prefetcher::CertificatePrefetcher;
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::cost::{self, Cost};
@@ -71,6 +72,7 @@ pub(crate) struct Certification {
     last_request_at: Micros,
     request_count: u32,
     certified: Vec<(Certificate, PendingBlock)>,
+    pub prefetcher: CertificatePrefetcher,
     pub misbehaving: ValidatorSet,
 }
 
@@ -88,13 +90,15 @@ impl Certification {
             last_request_at: 0,
             request_count: 0,
             certified: Vec::new(),
+            prefetcher: CertificatePrefetcher::default(),
             misbehaving: ValidatorSet::default(),
         }
     }
 
     /// Drops all blocks and signatures, and continues from a snapshot at `certified_height`.
     pub fn restart(&mut self, certified_height: Height) {
-        *self = Self::new(self.config.clone(), certified_height, ChaCha20Rng::from_rng(&mut self.rng));
+        let (prefetcher, rng) = (std::mem::take(&mut self.prefetcher), ChaCha20Rng::from_rng(&mut self.rng));
+        *self = Self { prefetcher, ..Self::new(self.config.clone(), certified_height, rng) };
     }
 
     pub fn count_pending(&self) -> usize {
@@ -162,7 +166,10 @@ impl Certification {
         now: Micros,
     ) -> Cost {
         let height = certificate.header.height;
-        if self.get_pending(height).is_none() || !is_within_reach(&certificate, self.certified_height) {
+        let is_pending = self.get_pending(height).is_some();
+        let previous_height =
+            is_pending.then_some(self.certified_height).or(self.prefetcher.find_previous_height(height));
+        if previous_height.is_none_or(|previous| !is_within_reach(&certificate, previous)) {
             return 0;
         }
         let verification_cost = cost::estimate_verification(&certificate);
@@ -170,6 +177,10 @@ impl Certification {
             || certificate.verify(&self.config.network, &mut self.rng).is_err()
         {
             self.misbehaving.insert(from);
+            return verification_cost;
+        }
+        if !is_pending {
+            self.prefetcher.push_certificate(certificate, now);
             return verification_cost;
         }
         // It also certifies the descendants that are executed.
@@ -263,6 +274,15 @@ impl Certification {
         if let Some((_, newest)) = self.pending.back() {
             outbox.require_durable(newest.durable_after, log);
         }
+        while let Some(certificate) = self.prefetcher.pop_certificate(self.get_certifiable_height()) {
+            self.apply_certificate(certificate, outbox, now);
+        }
+        self.prefetcher.poll(
+            self.get_certifiable_height(),
+            self.config.tuning.certificate_timeout,
+            outbox,
+            now,
+        );
         self.sign_durable_blocks(log.get_durable_end(), outbox);
         if std::mem::take(&mut self.has_changed) {
             for height in (self.certified_height + 1).iter_through(self.get_certifiable_height()) {
@@ -271,13 +291,17 @@ impl Certification {
                 }
             }
         }
-        if self.next_deadline().is_some_and(|deadline| deadline <= now) {
+        if self.get_request_time().is_some_and(|deadline| deadline <= now) {
             self.request_certificate(outbox, now);
         }
         std::mem::take(&mut self.certified)
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
+        self.get_request_time().into_iter().chain(self.prefetcher.next_deadline()).min()
+    }
+
+    fn get_request_time(&self) -> Option<Micros> {
         let since = self.waiting_since?;
         // A validator that catches up has missed its peers' signatures, and execution is waiting.
         let is_urgent = self.is_full() && self.request_count == 0;

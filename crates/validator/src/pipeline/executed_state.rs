@@ -57,8 +57,8 @@ impl ExecutedState {
         }
     }
 
-    /// Loads the buckets that move in, so that executing them reads nothing from the store.
-    pub fn preload_moved_buckets(&mut self, sync: &SyncService, outbox: &mut Outbox) {
+    /// Loads the buckets that move in, and the rows that a read would have taken too long to find.
+    pub fn start_preloads(&mut self, sync: &SyncService, outbox: &mut Outbox) {
         while self.job_count < MAX_PREFETCH_JOBS / 2
             && !sync.is_syncing()
             && let Some(plan) = self.executor.plan_preload()

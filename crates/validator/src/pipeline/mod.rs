@@ -1,6 +1,7 @@
 //! The stages of a commit: verification, execution, certification, and the chain of certified blocks.
 
 mod block_signatures;
+mod certificate_prefetcher;
 mod certification;
 mod executed_state;
 #[cfg(test)]
@@ -12,7 +13,7 @@ use mojave_consensus::Commit;
 use mojave_execution::{BlockInput, Execution, Executor};
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::BlockArchive;
-use mojave_types::{Micros, MoveTask};
+use mojave_types::{Micros, MoveTask, VerifiedItems};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -23,7 +24,6 @@ use crate::chain::Chain;
 use crate::config::Config;
 use crate::outbox::Outbox;
 use crate::verification::Verification;
-use crate::verified_item::VerifiedItems;
 
 /// One turn starts no further commit after this many items, so that a validator that catches up keeps voting.
 const MAX_ITEMS_PER_TURN: usize = 4096;
@@ -103,7 +103,8 @@ impl Pipeline {
     }
 
     pub fn can_execute(&self, sync: &SyncService) -> bool {
-        !self.certification.is_full()
+        self.executor().get_error().is_none()
+            && !self.certification.is_full()
             && !sync.is_execution_blocked()
             && sync.count_pending_flushes() < MAX_PENDING_FLUSHES
     }
@@ -128,7 +129,7 @@ impl Pipeline {
             self.execute_at = Some(now);
             return None;
         }
-        let protocol = self.config.network.genesis.protocol_version.get_config();
+        let protocol = self.executor().get_system_config().protocol_version.get_config();
         let batches =
             self.verification.get_valid_items(&self.commit.as_ref()?.batches, protocol, outbox, now);
         let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;

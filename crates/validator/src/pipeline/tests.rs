@@ -32,8 +32,14 @@ impl Test {
             let parent = headers[height - 1].compute_hash();
             headers.push(BlockHeader { height: Height(height as u64), parent, ..BlockHeader::default() });
         }
-        let mut certification = Certification::new(config.clone(), Height(0), create_rng());
-        for header in &headers[1..=executed_count] {
+        let certification = Certification::new(config.clone(), Height(0), create_rng());
+        let mut test = Self { outbox: Outbox::new(&config), config, headers, certification };
+        test.execute_blocks(1..=executed_count);
+        test
+    }
+
+    fn execute_blocks(&mut self, heights: std::ops::RangeInclusive<usize>) {
+        for header in &self.headers[heights] {
             let block = ExecutedBlock {
                 header: header.clone(),
                 entries: EntryList::default(),
@@ -44,10 +50,9 @@ impl Test {
                 sent: Vec::new(),
                 refusals: Vec::new(),
             };
-            certification
+            self.certification
                 .push_block(PendingBlock { block, snapshot: None, durable_after: LogPosition(0) }, START);
         }
-        Self { outbox: Outbox::new(&config), config, certification, headers }
     }
 
     fn create_certificate(&self, height: usize, signed_height: usize) -> Certificate {
@@ -151,4 +156,24 @@ fn certificate_of_another_header_halts_the_validator() {
     test.send_certificate(certify_header(&test.config.network, header));
     assert!(matches!(test.outbox.take_effects()[..], [Effect::Halt { .. }]));
     assert_eq!(test.take_certificates(), []);
+}
+
+#[test]
+fn certificates_that_were_fetched_during_a_download_certify_the_replay() {
+    let mut test = Test::new(0);
+    test.certification.prefetcher.start(Height(100), START);
+    for expected_height in [132, 164, 196] {
+        test.take_certificates();
+        let requests = take_peer_messages(&mut test.outbox);
+        assert!(
+            matches!(requests[..], [PeerMessage::GetCertificate { executed, .. }] if executed == Height(expected_height as u64))
+        );
+        test.send_certificate(test.create_certificate(expected_height, expected_height));
+    }
+    test.certification.restart(Height(100));
+    for (heights, expected_count) in [(101..=164, 64), (165..=228, 32)] {
+        test.execute_blocks(heights);
+        assert_eq!(test.take_certificates().len(), expected_count);
+    }
+    assert_eq!(test.certification.prefetcher.next_deadline(), None);
 }

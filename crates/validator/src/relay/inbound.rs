@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use mojave_execution::{ChannelProgress, Executor, VerifiedItem};
-use mojave_types::{Bundle, Item, Micros, RateLimiters, SegmentRun, ShardId, ValidatorId};
+use mojave_execution::{ChannelProgress, Executor};
+use mojave_types::{Bundle, Item, Micros, RateLimiters, SegmentRun, ShardId, ValidatorId, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
 use crate::commit_time::CommitTime;
@@ -267,7 +267,7 @@ impl InboundRelay {
                     self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY_S, now);
                     continue;
                 };
-                if matches!(&item.item, Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)) {
+                if matches!(item.item(), Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)) {
                     items.push(item);
                 }
             }

@@ -9,9 +9,9 @@ mod tests;
 use std::sync::Arc;
 
 use mojave_consensus::MAX_BATCH_BYTES;
-use mojave_execution::{Executor, VerifiedItem};
+use mojave_execution::Executor;
 use mojave_types::{
-    Bundle, Item, MAX_CERTIFICATE_DESCENDANTS, Micros, Round, SegmentRun, ShardId, ValidatorId,
+    Bundle, Item, MAX_CERTIFICATE_DESCENDANTS, Micros, Round, SegmentRun, ShardId, ValidatorId, VerifiedItem,
 };
 use rand_chacha::ChaCha20Rng;
 
@@ -102,7 +102,7 @@ impl Relay {
 
     pub fn observe_executed<'a>(&mut self, items: impl Iterator<Item = &'a VerifiedItem>) {
         items
-            .filter_map(|item| get_bundle(&item.item))
+            .filter_map(|item| get_bundle(item.item()))
             .for_each(|bundle| self.outbound.observe_bundle(bundle));
     }
 

@@ -72,7 +72,7 @@ impl Test {
             self.now,
         );
         let items = self.relay.take_due_bundles(&self.executor, self.now);
-        let bundles = items.iter().filter_map(|item| get_bundle(&item.item));
+        let bundles = items.iter().filter_map(|item| get_bundle(item.item()));
         bundles.flat_map(|bundle| bundle.run.first_sequence..bundle.run.end_sequence()).collect()
     }
 

@@ -62,13 +62,15 @@ impl Validator {
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             self.follow_execution(now);
-            self.pipeline.state.preload_moved_buckets(&self.sync, &mut self.outbox);
         }
     }
 
     /// Brings consensus, the relay, the mempool and the bulk work in line with the executed state.
     fn follow_execution(&mut self, now: Micros) {
         let executor = self.pipeline.executor();
+        if let Some(error) = executor.get_error() {
+            return self.outbox.halt(error.to_string());
+        }
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor);
         let sealed = executor.borrow_sealed();

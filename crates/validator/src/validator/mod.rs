@@ -229,7 +229,7 @@ impl Validator {
         ValidatorStatus {
             release: env!("CARGO_PKG_VERSION").to_owned(),
             supported_protocol: ProtocolVersion::LATEST,
-            active_protocol: self.config.network.genesis.protocol_version,
+            active_protocol: executor.get_system_config().protocol_version,
             is_ready: self.readiness.admits_requests(),
             round: consensus.round,
             executed_height: executor.get_height(),

@@ -40,6 +40,7 @@ impl Validator {
         }
         let has_resumed_clients = self.poll_volumes(now);
         self.serve_clients(now);
+        self.pipeline.state.start_preloads(&self.sync, &mut self.outbox);
         self.outbox.release_durable(&mut *self.log);
         self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
         let is_waiting = self.mempool.admission.count_pending() > 0 && self.readiness.is_ready;
@@ -81,6 +82,9 @@ impl Validator {
         self.relay.set_active_round(status.is_active.then_some(status.round));
         if status.is_ready && !status.lacks_commits && status.pending_commit_count == 0 {
             self.sync.finish_catch_up(now);
+            if !self.sync.is_syncing() {
+                self.pipeline.certification.prefetcher.stop();
+            }
         }
         if self.stall_timer.poll(&status, &self.pipeline, self.config.tuning.stall_timeout, now) {
             self.sync.start_state_sync(self.pipeline.executor().get_height(), now);
@@ -173,7 +177,8 @@ impl Validator {
             mojave_sync::Output::Attest(attestation) => {
                 self.mempool.protocol_queue.push_attestation(attestation)
             }
-            mojave_sync::Output::SnapshotChosen { position, .. } => {
+            mojave_sync::Output::SnapshotChosen { position, height } => {
+                self.pipeline.certification.prefetcher.start(height, now);
                 self.consensus.install_position(&position, &mut *self.log, now)
             }
             mojave_sync::Output::StateReplaced => self.handle_state_replaced(now),

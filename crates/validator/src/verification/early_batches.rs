@@ -7,8 +7,7 @@ use std::collections::VecDeque;
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES};
 use mojave_crypto::Digest;
-use mojave_execution::VerifiedItem;
-use mojave_types::{Micros, RateLimiter};
+use mojave_types::{Micros, RateLimiter, VerifiedItem};
 
 use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, count_items};
 

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use mojave_consensus::Batch;
 use mojave_crypto::Digest;
-use mojave_execution::VerifiedItem;
-use mojave_types::{Item, Micros, ProtocolConfig, ValidatorIndex, ValidatorSet};
+use mojave_types::{
+    Item, Micros, ProtocolConfig, UnverifiedItems, ValidatorIndex, ValidatorSet, VerifiedItem, VerifiedItems,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -24,8 +25,7 @@ use self::verdicts::Verdicts;
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
-use crate::prepared_batch::{Preparation, PreparedBatch, count_items};
-use crate::verified_item::{UnverifiedItems, VerifiedItems};
+use crate::prepared_batch::{Preparation, PreparedBatch, are_decodable, count_items};
 
 /// Relayed bundles of this size take about as long to decode and hash as one request takes to verify.
 const BYTES_PER_ITEM_OF_WORK: usize = 1024;
@@ -254,7 +254,7 @@ impl Verification {
         now: Micros,
     ) {
         if let PreparedBatch::Valid(_) = prepared {
-            self.verdicts.push_own(digest, now.saturating_add(self.config.tuning.attestation_delay));
+            self.verdicts.push_own(digest, now.saturating_add(self.config.tuning.verdict_delay));
         } else if let PreparedBatch::Invalid = prepared {
             self.misbehaving.insert(author);
             self.early_batches[author.index()].charge_invalid_batch(now);
@@ -265,7 +265,7 @@ impl Verification {
     /// Verifying at once would make a busy committee busier: each late verdict would add 2f verifiers. While this
     /// validator's own jobs are queued, those of the designated verifiers probably are too.
     fn get_verdict_timeout(&self, batch: &Batch) -> Micros {
-        let timeout = self.config.tuning.attestation_timeout;
+        let timeout = self.config.tuning.verdict_timeout;
         if !self.is_large(estimate_work(batch)) {
             timeout / SMALL_BATCH_TIMEOUT_DIVISOR
         } else if self.early_batches.iter().any(|batches| batches.job_bytes > 0) {
@@ -313,12 +313,18 @@ impl Verification {
         self.verify_inline(&inline_batches, &inline_lists, now);
         for (author, batch) in batches.iter().filter(|_| !protocol.voids_invalid_batches) {
             if let Some(PreparedBatch::Invalid) = self.get_prepared(&batch.digest()) {
-                self.start_job(*author, batch, Preparation::Filter, outbox);
+                self.start_job(*author, batch, Preparation::Filter(protocol.version), outbox);
             }
         }
         let items =
             batches.iter().map(|(author, batch)| self.find_valid_items(*author, &batch.digest(), protocol));
-        items.collect::<Option<_>>().ok_or(retry_at)
+        let mut lists: Vec<_> = items.collect::<Option<_>>().ok_or(retry_at)?;
+        for items in &mut lists {
+            if !are_decodable(items.iter().map(VerifiedItem::item), protocol.version) {
+                *items = Arc::default();
+            }
+        }
+        Ok(lists)
     }
 
     fn find_valid_items(

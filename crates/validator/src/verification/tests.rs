@@ -1,7 +1,7 @@
 //! Which items of a batch are executed, and how many signatures it takes to find out.
 
 use mojave_crypto::Work;
-use mojave_types::{ProtocolVersion, encode};
+use mojave_types::{Attestation, Height, ProtocolVersion, encode};
 
 use super::*;
 use crate::effect::Effect;
@@ -200,4 +200,19 @@ fn flood_of_one_author_keeps_few_jobs_ahead_of_another_author() {
     test.verification.push_received(VERIFIED_AUTHOR, batch, START);
     test.run_turn();
     assert_eq!(test.run_jobs(), 3);
+}
+
+#[test]
+fn item_of_a_later_protocol_voids_its_batch_until_that_protocol_is_active() {
+    for (forged_count, version, expected_count) in
+        [(0, ProtocolVersion::V1, 0), (1, ProtocolVersion::V1, 0), (0, ProtocolVersion::V2, 2)]
+    {
+        let mut test = Test::new();
+        let sealed = Attestation::Sealed { height: Height(1), root: Digest::default() };
+        let mut items = vec![Item::Request(sign_transfer(&test.config, 0)), Item::Attestation(sealed)];
+        items.resize(2 + forged_count, forge_transfer(&test.config, 1));
+        let batch = Batch::new(encode(&items));
+        test.receive_batch(VERIFIED_AUTHOR, &batch);
+        assert_eq!(test.commit_batch(VERIFIED_AUTHOR, &batch, version), Ok(expected_count));
+    }
 }

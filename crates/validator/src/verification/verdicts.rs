@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 use mojave_crypto::Digest;
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet, VerifierQuorum};
 
 use crate::cost::{self, Cost};
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::verified_item::VerifierQuorum;
 
 /// How many of one peer's verdicts are remembered.
 const MAX_VERDICTS_PER_PEER: usize = 256;

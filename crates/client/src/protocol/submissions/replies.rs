@@ -1,6 +1,6 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, CONGESTED_CHANNEL_RETRY_MS, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, OverloadCause, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
@@ -48,7 +48,7 @@ impl Submission {
         }
         let earlier_count = increment(&mut leg.refusal_count);
         // After f+1 refusals an honest validator is overloaded. A congested channel concerns this request only.
-        let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { retry_after_ms } if retry_after_ms < CONGESTED_CHANNEL_RETRY_MS)
+        let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { cause, .. } if cause != OverloadCause::ChannelBacklog)
             && (usize::from(earlier_count) >= context.network.committee_size.max_faulty()
                 || !context.shards[from.shard.index()].send_queue.is_empty());
         if is_shard_overloaded && self.is_submit(role) {

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_checker::{BlockLog, CheckOptions, History, check_history};
-use mojave_crypto::{Digest, hash_bulk};
-use mojave_execution::{CacheConfig, ExecutedBlock, Executor, VerifiedItem};
-use mojave_types::testing::{build_genesis, certify_header};
+use mojave_crypto::hash_bulk;
+use mojave_execution::{CacheConfig, ExecutedBlock, Executor};
+use mojave_types::testing::{assume_verified, build_genesis, certify_header};
 use mojave_types::*;
 
 pub use self::replica::{Commit, Replica, Rows};
@@ -105,13 +105,7 @@ impl TestNetwork {
 
     pub fn commit_from(&mut self, shard: u16, items: Vec<(ValidatorIndex, Item)>) -> &[ExecutedBlock] {
         self.now_ms += COMMIT_INTERVAL_MS;
-        let verify = |(author, item): (ValidatorIndex, Item)| {
-            let digest = match &item {
-                Item::Request(signed) => signed.request.compute_digest(),
-                _ => Digest::default(),
-            };
-            (author, VerifiedItem { item, digest })
-        };
+        let verify = |(author, item): (ValidatorIndex, Item)| (author, assume_verified(item));
         let timestamp_ms = self.now_ms - self.clock_lags_ms[usize::from(shard)];
         let commit = Commit { timestamp_ms, items: items.into_iter().map(verify).collect() };
         let state = &mut self.shards[usize::from(shard)];

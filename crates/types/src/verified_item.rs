@@ -5,13 +5,34 @@
 use std::sync::Arc;
 
 use mojave_crypto::{BatchVerifier, Digest};
-use mojave_execution::VerifiedItem;
-use mojave_types::{CommitteeSize, Item, Network, ShardId, ValidatorSet};
 use rand::CryptoRng;
+
+use crate::{CommitteeSize, Item, Network, ShardId, ValidatorSet};
+
+/// A well-formed item whose signatures, certificate and bundle contents are valid.
+#[derive(Clone, Debug)]
+pub struct VerifiedItem {
+    item: Item,
+    digest: Digest,
+}
+
+impl VerifiedItem {
+    #[inline]
+    pub fn item(&self) -> &Item {
+        &self.item
+    }
+
+    /// Returns `Request::compute_digest` for `Item::Request`, and zero otherwise.
+    #[inline]
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+}
 
 pub type VerifiedItems = Arc<Vec<VerifiedItem>>;
 
-fn attach_digest(item: Item) -> VerifiedItem {
+#[inline]
+pub(crate) fn attach_digest(item: Item) -> VerifiedItem {
     let digest =
         if let Item::Request(signed) = &item { signed.request.compute_digest() } else { Digest::default() };
     VerifiedItem { item, digest }
