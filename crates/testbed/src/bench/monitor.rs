@@ -40,6 +40,8 @@ pub struct SecondSample {
     pub max_rss_bytes: u64,
     pub max_dag_bytes: u64,
     pub max_log_bytes: u64,
+    pub max_disk_bytes: u64,
+    pub max_snapshot_bytes: u64,
     /// The sum over all validators.
     pub cpu_s: f64,
     pub writes: Writes,
@@ -94,13 +96,15 @@ impl Monitor {
     }
 
     /// Records the next second from the newest statuses and the given figures of the operating system.
-    pub fn add_second(&mut self, max_rss_bytes: u64, cpu_s: f64, writes: Writes) {
+    pub fn add_second(&mut self, max_rss_bytes: u64, max_disk_bytes: u64, cpu_s: f64, writes: Writes) {
         let get_max =
             |read: fn(&ValidatorStatus) -> u64| self.views.values().map(|view| read(&view.status)).max();
         self.measurements.seconds.push(SecondSample {
             max_rss_bytes,
             max_dag_bytes: get_max(|status| status.dag_bytes).unwrap_or(0),
             max_log_bytes: get_max(|status| status.log_bytes).unwrap_or(0),
+            max_disk_bytes,
+            max_snapshot_bytes: get_max(|status| status.snapshot_bytes).unwrap_or(0),
             cpu_s,
             writes,
         });

@@ -51,9 +51,6 @@ impl Run<'_> {
         let (model, clock) = (Arc::new(model), Clock::new());
         if let Some(local) = &mut local {
             faults::back_up_disks(&workload.faults, local)?;
-            if workload.planner.enabled && network.shard_count() > 1 {
-                local.start_planner()?;
-            }
         }
         let mut load = Load::connect(network, &model, clock, &self.load)?;
         if self.load.part_index > 0 {

@@ -81,6 +81,8 @@ pub struct Supervisor<'a> {
     dirtied_bytes: u64,
     /// The counters at the newest sample.
     sampled_writes: Writes,
+    /// The largest data directory at the newest sample.
+    max_directory_bytes: u64,
     quiet_time: Micros,
     follower: Follower,
     monitor: Monitor,
@@ -106,6 +108,7 @@ impl<'a> Supervisor<'a> {
             initial_cpu: Vec::new(),
             sampled_cpu_s: 0.0,
             dirtied_bytes: 0,
+            max_directory_bytes: 0,
             sampled_writes: Writes::default(),
             quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
             usage: ResourceUsage::default(),
@@ -180,9 +183,15 @@ impl<'a> Supervisor<'a> {
         self.measure_validators();
         self.take_writes();
         let ends_at = self.started_at + to_micros(self.model.workload.get_duration_s());
+        let planner = self.model.workload.planner;
+        let mut planner_start = (planner.enabled && self.model.workload.network.shards > 1)
+            .then(|| self.started_at + to_micros(planner.start_at_s));
         loop {
             self.tick(false)?;
             let now = self.clock.now();
+            if planner_start.take_if(|start| (*start..ends_at).contains(&now)).is_some() {
+                self.local.iter_mut().try_for_each(|local| local.start_planner())?;
+            }
             if now >= ends_at && self.usage.shard_cpu.is_empty() {
                 self.usage.shard_cpu = self.measure_validators().0;
                 self.local.iter_mut().for_each(|local| local.stop_planner());
@@ -234,15 +243,17 @@ impl<'a> Supervisor<'a> {
         let cpu_s: f64 = shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum();
         let validator_cpu_s = cpu_s - std::mem::replace(&mut self.sampled_cpu_s, cpu_s);
         let writes = self.take_writes();
-        self.monitor.add_second(max_rss_bytes, validator_cpu_s, writes);
+        if let Some(local) = self.local.as_ref().filter(|_| second.is_multiple_of(DISK_SAMPLE_INTERVAL_S)) {
+            let total_bytes = host::measure_disk_usage(local.directory.get_root());
+            self.usage.max_disk_bytes = self.usage.max_disk_bytes.max(total_bytes);
+            let measure = |id| host::measure_disk_usage(&local.directory.paths.get_data_directory(id));
+            self.max_directory_bytes = local.get_network().validators().map(measure).max().unwrap_or(0);
+        }
+        self.monitor.add_second(max_rss_bytes, self.max_directory_bytes, validator_cpu_s, writes);
         self.monitor.request_all_statuses();
         let root = self.output_directory;
         let free_bytes = host::get_free_bytes(root)?;
         ensure!(free_bytes >= MIN_FREE_BYTES, "{} has only {} free", root.display(), HumanBytes(free_bytes));
-        if let Some(local) = self.local.as_ref().filter(|_| second.is_multiple_of(DISK_SAMPLE_INTERVAL_S)) {
-            let disk_bytes = host::measure_disk_usage(local.directory.get_root());
-            self.usage.max_disk_bytes = self.usage.max_disk_bytes.max(disk_bytes);
-        }
         let start = self.started_at + second as Micros * SECOND;
         let chain = self.follower.lock_chain();
         let active = self.injector.records.iter().filter(|record| record.is_active());

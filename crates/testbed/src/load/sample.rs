@@ -17,6 +17,8 @@ pub enum RequestKind {
     TicketOperation,
     Read,
     Invalid,
+    /// A resend or a first submission with an id from any earlier time of the run.
+    Old,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,8 +46,9 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Returns whether it counts in `latency_ms.all`.
     pub fn is_write(&self) -> bool {
-        !matches!(self.kind, RequestKind::Read | RequestKind::Invalid)
+        !matches!(self.kind, RequestKind::Read | RequestKind::Invalid | RequestKind::Old)
     }
 
     /// Returns the time of the final outcome, from the start of the load.

@@ -66,6 +66,7 @@ pub struct Latencies {
     pub transfer: Distribution,
     pub purchase: Distribution,
     pub read: Distribution,
+    pub old: Distribution,
     /// Writes that touch no bucket that moves at any time in the run.
     pub unmoved: Distribution,
     /// Writes that touch no shard during a fault or the recovery from it.
@@ -144,6 +145,8 @@ pub struct Second {
     pub max_validator_rss_bytes: u64,
     pub max_dag_bytes: u64,
     pub max_log_bytes: u64,
+    pub max_validator_disk_bytes: u64,
+    pub max_snapshot_bytes: u64,
     pub validator_cpu_s: f64,
     pub validator_dirtied_bytes: u64,
     pub disk_written_bytes: u64,

@@ -121,6 +121,7 @@ fn measure_latencies(recording: &Recording, disruptions: &Disruptions, window_co
         transfer: measure_kind(RequestKind::Transfer),
         purchase: measure_kind(RequestKind::Purchase),
         read: measure_kind(RequestKind::Read),
+        old: measure_kind(RequestKind::Old),
         unmoved: measure(&|sample| {
             select_write(sample).filter(|_| !disruptions.touches_moved_bucket(sample))
         }),
@@ -154,6 +155,8 @@ fn build_timeline(recording: &Recording, duration_s: f64) -> Vec<Second> {
             max_validator_rss_bytes: measured.max_rss_bytes,
             max_dag_bytes: measured.max_dag_bytes,
             max_log_bytes: measured.max_log_bytes,
+            max_validator_disk_bytes: measured.max_disk_bytes,
+            max_snapshot_bytes: measured.max_snapshot_bytes,
             validator_cpu_s: round_to_thousandths(measured.cpu_s),
             validator_dirtied_bytes: measured.writes.dirtied_bytes,
             disk_written_bytes: measured.writes.device_bytes,

@@ -45,6 +45,7 @@ impl Report {
             ("transfer", &latencies.transfer),
             ("purchase", &latencies.purchase),
             ("read", &latencies.read),
+            ("old", &latencies.old),
         ];
         rows.extend((!self.moves.is_empty()).then_some(("unmoved", &latencies.unmoved)));
         rows.extend((!self.faults.is_empty()).then_some(("unfaulted", &latencies.unfaulted)));

@@ -13,9 +13,6 @@ use mojave_node::Behavior;
 use mojave_types::{Amount, Parameters};
 use serde::{Deserialize, Serialize};
 
-/// How long a test network keeps request records. It exceeds the client timeout plus the latest duplicate.
-const RECORD_RETENTION_MS: u64 = 120_000;
-
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
@@ -99,6 +96,8 @@ pub struct Phase {
     pub double_spend_fraction: f64,
     #[serde(default)]
     pub invalid_fraction: f64,
+    #[serde(default)]
+    pub old_request_fraction: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -175,6 +174,7 @@ pub struct OperatorMove {
 #[serde(default, deny_unknown_fields)]
 pub struct PlannerSettings {
     pub enabled: bool,
+    pub start_at_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -185,7 +185,7 @@ pub struct Resources {
 
 impl Default for PlannerSettings {
     fn default() -> Self {
-        Self { enabled: true }
+        Self { enabled: true, start_at_s: 0.0 }
     }
 }
 
@@ -322,8 +322,6 @@ impl Workload {
     }
 
     pub fn build_parameters(&self) -> Result<Parameters> {
-        let mut table = self.parameters.clone();
-        table.entry("record_retention_ms").or_insert((RECORD_RETENTION_MS as i64).into());
-        table.try_into().context("invalid [parameters]")
+        self.parameters.clone().try_into().context("invalid [parameters]")
     }
 }

@@ -67,6 +67,7 @@ impl Workload {
             self.resources.cpus_per_shard != Some(0),
             "resources.cpus_per_shard must be at least 1, got 0"
         );
+        require_range("planner.start_at_s", self.planner.start_at_s, MAX_TIME_S)?;
         self.build_parameters().map(drop)
     }
 
@@ -113,6 +114,7 @@ impl Workload {
         require_range("ticket_zipf_exponent", phase.ticket_zipf_exponent, MAX_ZIPF_EXPONENT)?;
         require_range("duplicate_fraction", phase.duplicate_fraction, 1.0)?;
         require_range("double_spend_fraction", phase.double_spend_fraction, 1.0)?;
+        require_range("old_request_fraction", phase.old_request_fraction, 1.0)?;
         require_range("invalid_fraction", phase.invalid_fraction, 1.0)?;
         let (mut has_background, mut has_promoters) = (false, false);
         for (key, shares) in [

@@ -1,5 +1,6 @@
 //! One thread of the open-loop load generator: its state, and the loop that keeps the schedule of arrivals.
 
+mod old_requests;
 mod outcomes;
 mod requests;
 
@@ -11,6 +12,7 @@ use mojave_checker::{History, RequestTag};
 use mojave_client::{CallTable, Driver};
 use mojave_types::{AccountId, Micros, RejectCode, Request, SignedRequest};
 
+use self::old_requests::RequestReservoir;
 use self::requests::Purpose;
 use super::sample::LoadResult;
 use super::sampling::{Arrival, ArrivalProcess};
@@ -50,6 +52,8 @@ pub(super) struct Generator<'a> {
     delayed_duplicates: BTreeMap<(Micros, u64), (SignedRequest, RequestTag)>,
     /// Duplicates drawn for arrivals that were not writes. The next writes take them.
     deferred_duplicate_count: u64,
+    /// Present if a phase has old requests.
+    sent_requests: Option<RequestReservoir>,
     rejection_counts: BTreeMap<RejectCode, u64>,
     live: LiveCounts,
     result: LoadResult,
@@ -77,6 +81,9 @@ impl<'a> Generator<'a> {
             purposes: Vec::new(),
             delayed_duplicates: BTreeMap::new(),
             deferred_duplicate_count: 0,
+            sent_requests: (shared.model.workload.phases.iter())
+                .any(|phase| phase.old_request_fraction > 0.0)
+                .then(RequestReservoir::default),
             rejection_counts: BTreeMap::new(),
             live: LiveCounts::default(),
             result: LoadResult { thread_count: 1, ..LoadResult::default() },

@@ -21,6 +21,8 @@ const MAX_DUPLICATE_DELAY: Micros = 20_000_000;
 /// What becomes of a request once it is signed.
 pub(super) enum Purpose {
     Submit(TicketEffect),
+    /// The first submission of an old id.
+    SubmitOld,
     Invalid(Defect),
 }
 
@@ -51,6 +53,9 @@ impl Generator<'_> {
                 self.queue_write(scheduled_at, write, id, None);
             }
         }
+        if self.sent_requests.is_some() && self.traffic.rng.random_bool(phase.old_request_fraction) {
+            self.add_old_request(scheduled_at)?;
+        }
         if self.traffic.rng.random_bool(phase.invalid_fraction) {
             self.queue_invalid(scheduled_at);
             return Ok(());
@@ -72,6 +77,20 @@ impl Generator<'_> {
                 Ok(())
             }
         }
+    }
+
+    /// Resends an earlier request, or submits a transfer whose id has a time since the start of the run.
+    fn add_old_request(&mut self, scheduled_at: Micros) -> Result<()> {
+        let rng = &mut self.traffic.rng;
+        let reservoir = self.sent_requests.as_ref().filter(|_| rng.random_bool(0.5));
+        if let Some((request, tag)) = reservoir.and_then(|reservoir| reservoir.draw_request(rng)) {
+            return self.submit_write(scheduled_at, RequestKind::Old, request, tag, TicketEffect::None);
+        }
+        let age = rng.random_range(0..=scheduled_at - self.started_at);
+        let id = RequestId::new((self.core_now - age) / 1000, rng.random());
+        let write = self.traffic.draw_transfer();
+        self.queue_write(scheduled_at, write, id, Some(Purpose::SubmitOld));
+        Ok(())
     }
 
     fn create_request_id(&mut self) -> RequestId {
@@ -102,10 +121,10 @@ impl Generator<'_> {
         self.result.samples.len() - 1
     }
 
-    fn queue_write(&mut self, scheduled_at: Micros, write: Write, id: RequestId, defect: Option<Defect>) {
+    fn queue_write(&mut self, scheduled_at: Micros, write: Write, id: RequestId, purpose: Option<Purpose>) {
         let key = RequestKey { account: self.shared.model.get_account(write.sender), id };
         self.unsigned.push((write.sender, Request { key, expires_at_ms: None, operation: write.operation }));
-        self.purposes.push((scheduled_at, defect.map_or(Purpose::Submit(write.effect), Purpose::Invalid)));
+        self.purposes.push((scheduled_at, purpose.unwrap_or(Purpose::Submit(write.effect))));
     }
 
     pub(super) fn sign_and_send(&mut self) -> Result<()> {
@@ -116,6 +135,10 @@ impl Generator<'_> {
         {
             match purpose {
                 Purpose::Submit(effect) => self.send_write(scheduled_at, request, effect)?,
+                Purpose::SubmitOld => {
+                    let tag = self.history.record_request(self.get_call_start(), &request);
+                    self.submit_write(scheduled_at, RequestKind::Old, request, tag, TicketEffect::None)?
+                }
                 Purpose::Invalid(defect) => self.send_invalid(scheduled_at, request, defect),
             }
         }
@@ -133,15 +156,30 @@ impl Generator<'_> {
             Operation::Purchase { .. } => RequestKind::Purchase,
             _ => RequestKind::TicketOperation,
         };
-        let counterparty = request.request.operation.get_counterparty();
-        let sample_index = self.add_sample(scheduled_at, kind, request.request.key.account, counterparty);
         let tag = self.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());
-        let call = self.driver.core.submit(request, self.core_now)?;
-        self.calls.insert(call, Call::Write { sample_index, scheduled_at, tag, effect });
+        if let Some(reservoir) = &mut self.sent_requests {
+            reservoir.offer_request(&request, tag, &mut self.traffic.rng);
+        }
+        self.submit_write(scheduled_at, kind, request, tag, effect)?;
         if let Some(request) = duplicate {
             self.send_duplicate(request, tag);
         }
+        Ok(())
+    }
+
+    fn submit_write(
+        &mut self,
+        scheduled_at: Micros,
+        kind: RequestKind,
+        request: SignedRequest,
+        tag: RequestTag,
+        effect: TicketEffect,
+    ) -> Result<()> {
+        let counterparty = request.request.operation.get_counterparty();
+        let sample_index = self.add_sample(scheduled_at, kind, request.request.key.account, counterparty);
+        let call = self.driver.core.submit(request, self.core_now)?;
+        self.calls.insert(call, Call::Write { sample_index, scheduled_at, tag, effect });
         Ok(())
     }
 
@@ -181,7 +219,7 @@ impl Generator<'_> {
             write.operation = Operation::Purchase { seller, event, seats, max_total: 1 };
         }
         let id = self.create_request_id();
-        self.queue_write(scheduled_at, write, id, Some(defect));
+        self.queue_write(scheduled_at, write, id, Some(Purpose::Invalid(defect)));
     }
 
     fn send_invalid(&mut self, scheduled_at: Micros, mut request: SignedRequest, defect: Defect) {
