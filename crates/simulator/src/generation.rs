@@ -199,6 +199,10 @@ impl Scenario {
             self.parameters.snapshot_interval_entries = rng.random_range(2..16);
             let max_backlog_bytes = if self.focus == Focus::ShardOutage { 1200 } else { 5000 };
             self.parameters.max_channel_backlog_bytes = rng.random_range(400..max_backlog_bytes);
+            if rng.random_bool(0.5) {
+                // Records are then sealed every few rounds, so resends and late hops meet frozen and sealed ids.
+                self.parameters.snapshot_interval_ms = rng.random_range(1..4) * round_ms;
+            }
         }
     }
 }

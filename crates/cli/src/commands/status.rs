@@ -29,6 +29,12 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
             Some(status) if height.saturating_sub(status.certified_height.0) > MAX_LAG_BLOCKS => {
                 problems.push(format!("validator {id} lags at height {}", status.certified_height.0));
             }
+            Some(status) if status.missing_volume_count > 0 => {
+                problems.push(format!(
+                    "validator {id} still lacks {} volumes of sealed records",
+                    status.missing_volume_count
+                ));
+            }
             Some(_) => {}
         }
         let accuser_count =

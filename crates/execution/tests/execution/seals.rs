@@ -102,10 +102,16 @@ impl SealingNetwork {
         transfers
     }
 
+    /// Returns the table of each expiring row in the newest snapshot.
     fn list_expiring_tables(&self, shard: usize) -> Vec<u8> {
         let replica = &self.test.shards[shard].primary;
         let rows = replica.read_partitions(&replica.live_partitions).0;
-        rows.iter().filter(|(key, _)| get_row_time_ms(key).is_some()).map(|(key, _)| key[4]).collect()
+        rows.iter()
+            .filter(|(key, _)| {
+                get_row_time_ms(key).is_some() && replica.watermarks.find_passed_watermark_ms(key).is_none()
+            })
+            .map(|(key, _)| key[4])
+            .collect()
     }
 }
 

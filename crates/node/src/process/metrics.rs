@@ -44,6 +44,8 @@ impl Collector for Sample {
             ("misbehaving_validators", "Members that sent invalid messages.", status.misbehaving.len() as u64),
             ("dag_bytes", "The size of the DAG in memory.", status.dag_bytes),
             ("log_bytes", "The size of the write-ahead log.", status.log_bytes),
+("snapshot_bytes", "An estimate of the size of the live state.", status.snapshot_bytes),
+("missing_volumes", "Volumes of sealed records that are not repaired yet.", status.missing_volume_count),
             ("pending_requests", "Admitted requests that are not committed.", status.pending_request_count),
             ("unacknowledged_segments", "The backlog of all channels.", status.unacknowledged_segment_count),
             ("max_commit_gap_milliseconds", "The longest stall since the start.", status.max_commit_gap_ms),

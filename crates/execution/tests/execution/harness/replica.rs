@@ -30,6 +30,7 @@ pub struct Replica {
     pub pending_flushes: VecDeque<StateChanges>,
     /// Those of the newest flush.
     pub live_partitions: Vec<Partition>,
+    pub watermarks: Watermarks,
     staged_moves: BTreeSet<MoveId>,
     /// Buckets that were read, each with the commit count at which it is inserted.
     preloads: Vec<(usize, Prefetched)>,
@@ -45,6 +46,7 @@ impl Replica {
             store,
             pending_flushes: VecDeque::new(),
             live_partitions: Vec::new(),
+            watermarks: Watermarks::default(),
             staged_moves: BTreeSet::new(),
             preloads: Vec::new(),
             network: network.clone(),
@@ -99,7 +101,8 @@ impl Replica {
         self.store.ingest(vec![changes.rows]);
         self.store.delete_partitions(&changes.dropped_partitions);
         let (watermark_ms, record_watermarks_ms) = (changes.watermark_ms, changes.record_watermarks_ms);
-        self.store.allow_expiry(&changes.live_partitions, &Watermarks { watermark_ms, record_watermarks_ms });
+        self.watermarks = Watermarks { watermark_ms, record_watermarks_ms };
+        self.store.allow_expiry(&changes.live_partitions, &self.watermarks);
         self.executor.confirm_flush(changes.height);
         self.live_partitions = changes.live_partitions;
         true
