@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{AccountId, Amount, Answer, Entry, Micros, Query, ReceiptBody, RequestKey, Step};
+use mojave_types::{AccountId, Amount, Answer, Entry, Micros, Query, RequestKey, Step};
 use porcupine_rs::{Model, Operation, check_operations};
 
 use crate::Context;
@@ -98,8 +98,8 @@ fn collect_events(
 fn convert_entry(entry: &Entry, times: RequestTimes) -> TimedSwap {
     let returned_at = match entry.step {
         Step::Request { .. } => times.saved_at,
-        Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }) => Micros::MAX,
-        _ => times.final_at,
+        Step::Receipt(ref body) if body.is_outside_route() => Micros::MAX,
+        Step::Receipt(_) | Step::Replay => times.final_at,
     };
     let before = entry.balance.wrapping_sub(entry.balance_change as Amount);
     (times.sent_at.min(returned_at), returned_at, before, entry.balance)

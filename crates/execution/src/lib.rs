@@ -26,7 +26,6 @@ mod version_reports;
 pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, Message as ChannelMessage, parse_segment};
 pub use executor::Executor;
-pub use mojave_control as control;
 pub use mojave_state::{CacheConfig, planted_bugs};
 pub use mojave_types::VerifiedItem;
 pub use prefetch::{PrefetchPlan, Prefetched};

@@ -47,10 +47,8 @@ pub(crate) fn insert_returns<'a>(
     entries: impl Iterator<Item = (u64, &'a Entry)>,
 ) -> Result<(), IndexError> {
     let returns = entries.filter_map(|(sequence, entry)| match &entry.step {
-        Step::Receipt(ReceiptBody::Return { code, .. } | ReceiptBody::ReturnTicket { code, .. }) => {
-            Some((encode_request_key(entry), sequence, encode(code)))
-        }
-        _ => None,
+        Step::Receipt(body) => Some((encode_request_key(entry), sequence, encode(&body.get_return_code()?))),
+        Step::Request { .. } | Step::Replay => None,
     });
     let returns: Vec<_> = returns.collect();
     let rows = returns.iter().map(|(request, sequence, code)| {

@@ -63,7 +63,15 @@ impl Traffic {
             }
             Operation::ListTicket { ticket, .. } => self.listed.push((ticket, sender)),
             Operation::RotateKey { .. } => self.key_generations[sender] = 1,
-            _ => {}
+            Operation::OpenAccount { .. }
+            | Operation::Transfer { .. }
+            | Operation::IssueTickets { .. }
+            | Operation::CancelListing { .. }
+            | Operation::RedeemTicket { .. }
+            | Operation::CancelEvent { .. }
+            | Operation::RefundTicket { .. }
+            | Operation::FreezeAccount
+            | Operation::UnfreezeAccount => {}
         }
     }
 

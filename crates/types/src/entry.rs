@@ -216,6 +216,41 @@ impl ReceiptBody {
         }
     }
 
+    /// Returns whether the request can become final without this receipt.
+    #[inline]
+    pub fn is_outside_route(&self) -> bool {
+        match self {
+            Self::Royalty { .. } | Self::Fee { .. } => true,
+            Self::Open { .. }
+            | Self::Credit { .. }
+            | Self::Ticket { .. }
+            | Self::Order { .. }
+            | Self::Delivery { .. }
+            | Self::RefundClaim { .. }
+            | Self::Refund { .. }
+            | Self::Return { .. }
+            | Self::ReturnTicket { .. }
+            | Self::Cancellation { .. } => false,
+        }
+    }
+
+    /// Returns why the receipt returns value to the request's sender, if it does.
+    pub fn get_return_code(&self) -> Option<RejectCode> {
+        match self {
+            Self::Return { code, .. } | Self::ReturnTicket { code, .. } => Some(*code),
+            Self::Open { .. }
+            | Self::Credit { .. }
+            | Self::Ticket { .. }
+            | Self::Order { .. }
+            | Self::Delivery { .. }
+            | Self::RefundClaim { .. }
+            | Self::Refund { .. }
+            | Self::Royalty { .. }
+            | Self::Fee { .. }
+            | Self::Cancellation { .. } => None,
+        }
+    }
+
     /// Returns the event and the seats of the tickets in the receipt.
     #[inline]
     fn get_seats(&self) -> Option<(EventId, &[Seat])> {

@@ -29,6 +29,27 @@ fn describe_shards(test: &mut TestNetwork, phase: &str, lines: &mut Vec<String>)
 }
 
 #[test]
+fn protocol_2_row_format_is_pinned() {
+    let mut test = TestNetwork::from_genesis(Genesis {
+        protocol_version: ProtocolVersion::V1,
+        ..build_test_genesis(2, 2)
+    });
+    let ([issuer], mut lines) = (test.get_wallets(), Vec::new());
+    test.start_activation();
+    let key = testing::derive_key("client").public_key();
+    assert_eq!(test.decide_plan(PlanAction::RevokeCredential { key, expires_at_ms: u64::MAX }), None);
+    for first_seat in 0..17 {
+        let range = SeatRange { first_seat, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+        assert_eq!(test.run(issuer, Operation::IssueTickets { event_number: 0, range }), Settled);
+    }
+    let signed = test.sign(issuer, Operation::CancelEvent { event_number: 0 });
+    test.submit(&signed).unwrap();
+    describe_shards(&mut test, "cancelling", &mut lines);
+    assert_fixture("protocol-2-rows", lines);
+    test.verify_history();
+}
+
+#[test]
 fn state_row_format_is_pinned() {
     let mut test = TestNetwork::from_genesis(Genesis {
         protocol_version: ProtocolVersion::V1,

@@ -25,7 +25,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, protocol_version: ProtocolVersion) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let shard_count = rng.random_range(2..=4);
         let parameters = Parameters {
@@ -41,6 +41,7 @@ impl Run {
         };
         let mut test = TestNetwork::from_genesis(Genesis {
             parameters,
+            protocol_version,
             ..build_test_genesis(shard_count, WALLET_COUNT)
         });
         if seed % 2 == 1 {
@@ -235,9 +236,14 @@ impl Run {
 }
 
 /// Returns the number of epochs of the run.
-fn run_seed(seed: u64) -> Epoch {
-    let mut run = Run::new(seed);
-    (0..STEP_COUNT).for_each(|_| run.run_step());
+fn run_seed(seed: u64, protocol_version: ProtocolVersion) -> Epoch {
+    let mut run = Run::new(seed, protocol_version);
+    for step_index in 0..STEP_COUNT {
+        if protocol_version == ProtocolVersion::V1 && step_index == STEP_COUNT / 2 {
+            run.test.start_activation();
+        }
+        run.run_step();
+    }
     run.test.wait_for_snapshots();
     let view = run.test.get_control_view();
     assert_eq!(view.moves, []);
@@ -250,12 +256,26 @@ fn run_seed(seed: u64) -> Epoch {
 }
 
 /// `MOJAVE_TEST_SEED_COUNT` in the environment runs more seeds.
+fn get_seed_count() -> u64 {
+    std::env::var("MOJAVE_TEST_SEED_COUNT").map_or(6, |count| count.parse().unwrap())
+}
+
+#[test]
+fn replicas_and_checker_agree_across_an_activation() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        assert!(run_seed(seed, ProtocolVersion::V1) >= Epoch(4), "seed {seed} moved too few buckets");
+    }
+}
+
 #[test]
 fn replicas_agree_with_each_other_and_with_the_checker() {
-    let seed_count = std::env::var("MOJAVE_TEST_SEED_COUNT").map_or(6, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count() {
         println!("seed {seed}");
-        assert!(run_seed(seed) >= Epoch(3), "seed {seed} moved too few buckets to test anything");
+        assert!(
+            run_seed(seed, ProtocolVersion::LATEST) >= Epoch(3),
+            "seed {seed} moved too few buckets to test anything"
+        );
     }
 }
 
@@ -267,7 +287,7 @@ fn planted_bugs_are_caught() {
     for bug in [PlantedBug::CutOffByOneBlock, PlantedBug::RecordsLeftBehind] {
         select_bug(Some(bug));
         assert!(
-            (0..6).any(|seed| std::panic::catch_unwind(|| run_seed(seed)).is_err()),
+            (0..6).any(|seed| std::panic::catch_unwind(|| run_seed(seed, ProtocolVersion::LATEST)).is_err()),
             "{bug:?} was not caught"
         );
     }

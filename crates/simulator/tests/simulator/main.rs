@@ -1,5 +1,6 @@
 //! Seeded runs, planted bugs and directed scenarios on whole networks.
 
+mod block_size;
 mod certification;
 mod congestion;
 mod decoders;

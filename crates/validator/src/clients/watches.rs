@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use hashbrown::HashMap;
 use mojave_crypto::Signature;
 use mojave_execution::RefusedItem;
-use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, ReceiptBody, RequestKey, ServerMessage, Step,
-};
+use mojave_types::{AccountId, BucketId, ClientId, Entry, Height, Micros, RequestKey, ServerMessage, Step};
 
 use super::subscription::ChainTime;
 use crate::chain::RecentBlock;
@@ -36,7 +34,7 @@ pub(super) struct Watch {
 
 /// Returns whether `entry` says anything about the outcome of its request.
 pub(super) fn is_on_route(entry: &Entry) -> bool {
-    !matches!(entry.step, Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }))
+    !matches!(&entry.step, Step::Receipt(body) if body.is_outside_route())
 }
 
 struct RegisteredWatch {
