@@ -1,0 +1,55 @@
+# Adversaries that compose their own messages
+
+## Problem
+
+Release 0.1.0 passed 100,000 seeds, and a review then found nine ways in which f validators harm a shard with
+well-formed messages. The behaviors only dropped, delayed and altered what a correct validator sent, so no seed had a
+large batch, an old round or a flood. The checks were safety and convergence within 120 s, so no seed would have
+failed with one either.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One script per known attack | Kept as directed tests. They find nothing new. |
+| Random fields in signed messages | That is `MutateMessages`, which had found none of the nine. An attack needs a vertex that is accepted, many times in a row. |
+| One process with the keys of all members | Not built: it cannot run as separate real processes. |
+| Independent dimensions, drawn per phase from a seed that the members share | Chosen. Members act together without a channel, in the simulator and on real hosts. |
+| Comparing each run with a control run without the attack | Not built: it doubles the cost, and the ratio of two random runs has long tails. Fixed bounds in a focus without other faults were enough. |
+
+## Result on the old code
+
+The protocol code of 0.1.0 (`edbbaa7`) with the behaviors and invariants of `5d5b3f0`, on `Scenario::generate_attack` for
+seeds 0 to 599: 174 failed. A seed reports only its first violation. Each is attributed by its invariant and its tactics.
+
+| Fault | Invariant | Behavior | First seed | Seeds of 600 with that invariant |
+|---|---|---|---|---|
+| 1. Unbounded commits and blocks from repeated batches and old rounds | Written bytes; turn time | `compose_batches` | 120; 242 | 8; 3 |
+| 2. Batches of invalid signatures are verified without a limit | Job backlog | `compose_batches`, `collude` | 62 | 6 |
+| 3. A repeated digest pins the log | Log age | `compose_batches`, `collude` | 6 | 18 |
+| 4. Split certificates and invented links slow rounds | Not found | | | 0 |
+| 5. Pulls starve the repair of a channel | Latency | `flood_requests` | 234 | 4 |
+| 6. Long descendant chains fill a client | Heap of a client | `pad_certificates` | 33 | 1 |
+| 7. Padded bundles are proposed again | Proposed bytes | `pad_bundles` | 13 | 28 |
+| 8. Stale ledger time after an idle period | Ledger time | `compose_vertices`, `split_certificates` | 72 | 4 |
+| 9. An ineligible author is first | Fairness | Mostly `compose_vertices` | 5 | 69 |
+
+The other 33 exceeded the bound on a validator's heap or on its sent bytes, through valid batches, the largest ticket
+issues, or a client's block requests. The 1.17 GB block of fault 1 is out of a seed's reach; its amplification is not.
+`split_certificates` raised latency to 3.4 s in one seed, and in none above the bound of 5 s.
+
+No seed contains a script, but the test was not blind: the dimensions and invariants were written with the list of
+faults at hand. The first version found 1, 2, 3, 7 and 9. These changes added the rest:
+
+| Fault | Why it was missed | Change |
+|---|---|---|
+| 5 | A faulty recipient still proposed the pushed segments, so none was lost | Ignoring requests includes bundles |
+| 6 | The one padded reply per block went to a connection that discards replies | Four per client and block, and half the bound |
+| 8 | The wrapped validator kept the committee busy with its dropped proposals, and a silent author was ineligible | It receives no requests, and the member follows rounds with empty vertices |
+
+## Wrong guesses
+
+- Fairness was first reported at once, after as few as 15 blocks, and hid every later violation. It is now reported at
+  the end of the phase.
+- Log age first counted all rounds. A member that keeps an idle committee running makes rounds without blocks, and so
+  without snapshots. It now counts only rounds under load.
