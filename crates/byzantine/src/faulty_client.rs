@@ -166,8 +166,18 @@ impl FaultyClient {
                     Query::Control,
                 ];
                 let query = &queries[self.rng.random_range(0..queries.len())];
-                let queries = vec![query.clone(); MAX_READ_WEIGHT / query.get_weight()];
-                ClientMessage::Read { id, height: any_height, queries }
+                let mut queries = vec![query.clone(); MAX_READ_WEIGHT / query.get_weight()];
+                if self.rng.random() {
+                    return ClientMessage::Read { id, height: any_height, queries };
+                }
+                let height_count = draw_size(queries.len(), &mut self.rng);
+                queries.truncate(queries.len() / height_count);
+                ClientMessage::ReadFrom {
+                    id,
+                    min_height: any_height,
+                    height_count: height_count as u32,
+                    queries,
+                }
             }
             Kind::GetBlocks => ClientMessage::GetBlocks { id, first_height: any_height },
             Kind::GetStatus => ClientMessage::GetStatus { id },

@@ -41,7 +41,7 @@ pub struct World {
     pub(crate) leader_scheduler: Option<LeaderScheduler>,
     pub(crate) step_faults: Option<StepFaults>,
     pub(crate) ledger_time: LedgerTimeMonitor,
-    pub(crate) has_sync_traffic: bool,
+    pub(crate) has_snapshot_leases: bool,
 }
 
 impl World {
@@ -55,7 +55,7 @@ impl World {
             leader_scheduler: None,
             step_faults: None,
             ledger_time: LedgerTimeMonitor::default(),
-            has_sync_traffic: false,
+            has_snapshot_leases: false,
             cluster,
         }
     }
@@ -164,7 +164,7 @@ impl World {
             PeerMessage::Consensus(Message::Batch(batch)) => {
                 self.ledger_time.observe_batch(batch, self.cluster.agenda.now)
             }
-            PeerMessage::Sync(_) => self.has_sync_traffic = true,
+            PeerMessage::Sync(mojave_sync::Message::GetOffer { .. }) => self.has_snapshot_leases = true,
             _ => {}
         }
         if let Some(filter) = &mut self.filter {

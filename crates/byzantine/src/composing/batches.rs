@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES};
+use mojave_crypto::Digest;
 use mojave_types::{
-    AccountId, Attestation, Item, MoveId, Operation, Request, RequestId, RequestKey, SignedRequest,
-    encode_into,
+    AccountId, Attestation, Item, MoveId, Operation, ProtocolVersion, Request, RequestId, RequestKey,
+    SignedRequest, encode_into,
 };
 use rand::{Rng, RngExt};
 
@@ -79,7 +80,16 @@ impl BatchComposer {
             Content::Bundles => {
                 Item::Bundle(inbound_bundles[index.checked_rem(inbound_bundles.len())?].clone())
             }
-            Content::Attestations => Item::Attestation(Attestation::Staged { id: MoveId(index as u32) }),
+            Content::Attestations => {
+                let (rng, id) = (&mut context.rng, MoveId(index as u32 - 1));
+                let height = observations.signed_height.saturating_sub(rng.random_range(0..16));
+                match rng.random_range(0..4) {
+                    0 => Item::Attestation(Attestation::Staged { id }),
+                    1 => Item::Attestation(Attestation::ExportLost { id }),
+                    2 => Item::Attestation(Attestation::Sealed { height, root: Digest::default() }),
+                    _ => Item::SupportedVersion(ProtocolVersion(rng.random_range(0..4))),
+                }
+            }
             Content::Ticks | Content::Undecodable => Item::Tick,
         })
     }

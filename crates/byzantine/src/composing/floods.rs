@@ -46,6 +46,15 @@ fn compose_message(kind: Flood, observations: &Observations, context: &mut Conte
             Message::Progress { progress, needs_reply: rng.random() }
         }
         Flood::FenceQuery => Message::FenceQuery { nonce: rng.random() },
+        Flood::Pings => {
+            let sent_at = context.now.saturating_sub(choose_one(&[0, 1_000_000, 100_000_000, u64::MAX], rng));
+            match rng.random_range(0..4) {
+                0 => Message::Ping { sent_at },
+                1 => Message::Pong { sent_at },
+                2 => return PeerMessage::Sync(mojave_sync::Message::Probe { sent_at }),
+                _ => return PeerMessage::Sync(mojave_sync::Message::ProbeReply { sent_at }),
+            }
+        }
         Flood::Votes => {
             let draw_reference = |_| {
                 let author = ValidatorIndex(rng.random_range(0..context.network.committee_size.0 as u8));

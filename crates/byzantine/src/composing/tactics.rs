@@ -2,7 +2,7 @@
 //! that nobody has designed.
 
 use mojave_consensus::{GC_DEPTH, MAX_BATCHES_PER_VERTEX};
-use mojave_types::{CommitteeSize, ValidatorId};
+use mojave_types::{CommitteeSize, ProtocolVersion, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -53,6 +53,7 @@ pub enum Content {
     ProofsOfUnknownKeys,
     /// Valid bundles that were already executed.
     Bundles,
+    /// False statements about moves, seals and supported versions.
     Attestations,
     Ticks,
     Undecodable,
@@ -87,6 +88,8 @@ pub struct Authoring {
     pub schedule: Schedule,
     pub links: Links,
     pub timestamp_offset_ms: i64,
+    /// `None` signals the version that correct validators do.
+    pub signaled_version: Option<ProtocolVersion>,
     pub has_pending_payload: bool,
     pub abstains: bool,
     pub delay_step_count: u64,
@@ -104,6 +107,8 @@ pub enum Flood {
     FetchBatches,
     Progress,
     FenceQuery,
+    /// Measurements of the round trip, and replies with false times.
+    Pings,
     Votes,
     Evidence,
     Attestations,
@@ -114,7 +119,7 @@ pub enum Flood {
     SyncRequest,
 }
 
-const FLOODS: [Flood; 13] = {
+const FLOODS: [Flood; 14] = {
     use Flood::*;
     [
         FetchVertices,
@@ -122,6 +127,7 @@ const FLOODS: [Flood; 13] = {
         FetchBatches,
         Progress,
         FenceQuery,
+        Pings,
         Votes,
         Evidence,
         Attestations,
@@ -206,6 +212,7 @@ impl Authoring {
             schedule: choose_one(&schedules, rng),
             links: Links::AllCertified,
             timestamp_offset_ms: 0,
+            signaled_version: None,
             has_pending_payload: false,
             abstains: false,
             delay_step_count: 0,
@@ -220,6 +227,8 @@ impl Authoring {
             authoring.links =
                 choose_one(&[Links::AllCertified, Links::BareQuorum, Links::WithOlderRounds], rng);
             authoring.timestamp_offset_ms = choose_one(&[0, 0, i64::MIN, -60_000, 60_000, i64::MAX], rng);
+            authoring.signaled_version =
+                rng.random_bool(0.5).then(|| ProtocolVersion(choose_one(&[1, 2, 3, u16::MAX], rng)));
             authoring.has_pending_payload = rng.random_bool(0.2);
             authoring.abstains = rng.random_bool(0.2);
             authoring.delay_step_count = choose_one(&[0, rng.random_range(0..24)], rng);

@@ -175,6 +175,7 @@ impl VertexComposer {
         vertex.abstentions = if authoring.abstains { size.members() } else { ValidatorSet::default() };
         vertex.batches = self.send_batches(authoring.payload, tactics, observations, context);
         vertex.timestamp_ms = (context.now / 1000).saturating_add_signed(authoring.timestamp_offset_ms);
+        vertex.protocol_version = authoring.signaled_version.unwrap_or(vertex.protocol_version);
         vertex.has_pending_payload = authoring.has_pending_payload;
         let coin_base = create_coin_base((context.network.id, id.shard), round);
         vertex.coin_share = context.coin_secret.create_share(&coin_base).0;
