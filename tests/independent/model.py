@@ -64,6 +64,34 @@ def mark_held(ticket: mojave.Ticket) -> mojave.Ticket:
     return replace(ticket, state="held", price=None)
 
 
+class Cancellations:
+    """Which shards know of which cancellations. The feed does not show when one reaches another shard."""
+
+    def __init__(self, history: History) -> None:
+        self._hops = history.group_feed_by_request()
+        self._informed_shards: set[tuple[mojave.EventId, int]] = set()
+        # When a client first saw each cancellation settled.
+        self._settled_at: dict[mojave.EventId, float] = {}
+        for answer in history.answers:
+            if answer.outcome and answer.outcome.status == "settled":
+                body = history.submissions[answer.outcome.digest].body
+                if isinstance(body.operation, mojave.CancelEvent):
+                    self._settled_at.setdefault(
+                        mojave.EventId(body.sender, body.operation.event_number), answer.finished_at
+                    )
+
+    def inform_shard(self, event: mojave.EventId, shard: int) -> None:
+        self._informed_shards.add((event, shard))
+
+    def is_known(self, event: mojave.EventId, entry: mojave.Entry, created_at: float) -> bool:
+        """A shard may know before the cancellation settles, must know afterwards, and never forgets."""
+        if event not in self._settled_at:
+            return False
+        if self._hops[get_key(entry)][-1].rejection == "event_cancelled" or self._settled_at[event] < created_at:
+            self.inform_shard(event, entry.shard)
+        return (event, entry.shard) in self._informed_shards
+
+
 class Model:
     """Replays a history's feed, and raises `ViolationError` at the first entry that differs from its own."""
 
@@ -73,6 +101,7 @@ class Model:
         self.versions = {name: [Version(0, 0, state, 0.0)] for name, state in self.accounts.items()}
         self.sold_seats: dict[RequestKey, list[int]] = {}
         self._history = history
+        self._cancellations = Cancellations(history)
         self._submissions = history.find_executed_submissions()
         # None marks a finished request.
         self._next_receipts: dict[RequestKey, Receipt | None] = {}
@@ -117,9 +146,9 @@ class Model:
         self._next_receipts[key] = None
         try:
             if receipt:
-                self._next_receipts[key] = self._apply_receipt(receipt, submission, entry.ledger_time_ms)
+                self._next_receipts[key] = self._apply_receipt(receipt, submission, entry)
             else:
-                self._next_receipts[key] = self._apply_request(submission, entry.ledger_time_ms)
+                self._next_receipts[key] = self._apply_request(submission, entry)
         except RejectionError as error:
             return "rejected", str(error)
         emitted = self._next_receipts[key]
@@ -144,12 +173,12 @@ class Model:
         tickets.update((ticket.id, ticket) for ticket in stored)
         self.accounts[account] = replace(state, balance=state.balance + balance_change, tickets=tickets)
 
-    def _apply_request(self, submission: Submission, time_ms: int) -> Receipt | None:
+    def _apply_request(self, submission: Submission, entry: mojave.Entry) -> Receipt | None:
         sender, operation, expiry_ms = submission.body.sender, submission.body.operation, submission.body.expires_at_ms
         state = self.accounts.get(sender)
         if state is None or submission.public_key not in (state.key, state.recovery_key):
             raise ViolationError(f"key {submission.public_key} does not control the sender of {submission.body}")
-        reject_if(expiry_ms is not None and time_ms > expiry_ms, "expired")
+        reject_if(expiry_ms is not None and entry.ledger_time_ms > expiry_ms, "expired")
         if not isinstance(operation, KEY_OPERATIONS):
             reject_if(state.is_frozen, "account_frozen")
             reject_if(submission.public_key != state.key, "not_authorized")
@@ -180,8 +209,10 @@ class Model:
                 event.opening_times_ms.append(seat_range.opens_at_ms)
             case mojave.CancelEvent(number):
                 self._get_running_event(mojave.EventId(sender, number)).is_cancelled = True
+                self._cancellations.inform_shard(mojave.EventId(sender, number), entry.shard)
+                return Receipt("cancellation", sender)
             case _:
-                return self._apply_ticket_operation(sender, operation)
+                return self._apply_ticket_operation(sender, operation, entry)
         return None
 
     def _get_running_event(self, event: mojave.EventId) -> EventState:
@@ -189,7 +220,11 @@ class Model:
         reject_if(self.events[event].is_cancelled, "event_cancelled")
         return self.events[event]
 
-    def _apply_ticket_operation(self, sender: str, operation: TicketOperation) -> Receipt | None:
+    def _reject_if_cancelled(self, event: mojave.EventId, entry: mojave.Entry) -> None:
+        created_at = self._submissions[get_key(entry)].created_at
+        reject_if(self._cancellations.is_known(event, entry, created_at), "event_cancelled")
+
+    def _apply_ticket_operation(self, sender: str, operation: TicketOperation, entry: mojave.Entry) -> Receipt | None:
         ticket = self.accounts[sender].tickets.get(operation.ticket)
         if ticket is None or ticket.state == "void":
             raise RejectionError("ticket_not_held")
@@ -201,10 +236,12 @@ class Model:
         reject_if(ticket.state == "listed", "ticket_listed")
         match operation:
             case mojave.ListTicket(price=price):
+                self._reject_if_cancelled(ticket.id.event, entry)
                 reject_if(sender == ticket.id.event.issuer, "not_authorized")
                 reject_if(price > ticket.terms.resale_cap, "above_resale_cap")
                 self._update_account(sender, stored=(replace(ticket, state="listed", price=price),))
             case mojave.RedeemTicket():
+                self._reject_if_cancelled(ticket.id.event, entry)
                 self._update_account(sender, stored=(replace(ticket, state="redeemed"),))
             case mojave.TransferTicket(to=recipient):
                 self._update_account(sender, removed=(ticket,))
@@ -214,7 +251,7 @@ class Model:
                 return Receipt("refund_claim", ticket.id.event.issuer, tickets=(ticket,))
         return None
 
-    def _apply_receipt(self, receipt: Receipt, submission: Submission, time_ms: int) -> Receipt | None:
+    def _apply_receipt(self, receipt: Receipt, submission: Submission, entry: mojave.Entry) -> Receipt | None:
         sender, operation = submission.body.sender, submission.body.operation
         if isinstance(operation, mojave.OpenAccount):
             reject_if(receipt.account in self.accounts, "account_exists")
@@ -223,7 +260,7 @@ class Model:
         try:
             reject_if(receipt.account not in self.accounts, "unknown_recipient")
             if receipt.kind == "order" and isinstance(operation, mojave.Purchase):
-                return self._apply_order(submission.key, operation, time_ms)
+                return self._apply_order(submission.key, operation, entry)
             if receipt.kind == "refund_claim":
                 return self._apply_refund_claim(sender, receipt.tickets[0])
         except RejectionError as error:
@@ -265,10 +302,14 @@ class Model:
         reject_if(any(ticket not in held or held[ticket].state != "listed" for ticket in ids), "seat_unavailable")
         return tuple(held[ticket] for ticket in ids)
 
-    def _apply_order(self, key: RequestKey, order: mojave.Purchase, time_ms: int) -> Receipt:
+    def _apply_order(self, key: RequestKey, order: mojave.Purchase, entry: mojave.Entry) -> Receipt:
         reject_if(self.accounts[order.seller].is_frozen, "seat_unavailable")
         is_primary = order.seller == order.event.issuer
-        tickets = self._select_unsold_tickets(order, time_ms) if is_primary else self._select_listed_tickets(order)
+        if is_primary:
+            tickets = self._select_unsold_tickets(order, entry.ledger_time_ms)
+        else:
+            self._reject_if_cancelled(order.event, entry)
+            tickets = self._select_listed_tickets(order)
         total = sum(ticket.terms.face_price if ticket.price is None else ticket.price for ticket in tickets)
         reject_if(total > order.max_total, "price_too_high")
         royalty = sum((ticket.price or 0) * ticket.terms.royalty_bps // BASIS_POINTS for ticket in tickets)
