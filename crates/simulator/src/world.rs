@@ -194,7 +194,7 @@ impl World {
                 Ok(())
             }
             Effect::Halt { .. } if !self.cluster.nodes[node].is_honest() => self.cluster.nodes[node].crash(),
-            Effect::Halt { reason } => {
+            Effect::Halt { reason, .. } => {
                 Err(format!("validator {} halted: {reason}", self.cluster.nodes[node].id()))
             }
             Effect::Run { .. } => unreachable!("a node runs its own jobs"),

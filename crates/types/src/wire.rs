@@ -132,6 +132,8 @@ pub struct ValidatorStatus {
     pub epoch: Epoch,
     /// The time of its newest executed block.
     pub ledger_time_ms: u64,
+    /// How far its wall clock has jumped ahead of the time that it proposes, until something confirms the jump.
+    pub unconfirmed_clock_jump_ms: u64,
     pub eligible: ValidatorSet,
     /// Committee members from which it has received an invalid or conflicting message.
     pub misbehaving: ValidatorSet,

@@ -8,7 +8,7 @@ use mojave_execution::CacheConfig;
 use mojave_sync::StateStore;
 use mojave_types::storage::{BlockArchive, DiskCondition, Log};
 use mojave_types::volume::SharedVolumeStore;
-use mojave_types::{ItemVerifier, Micros, Network, ShardId, ValidatorId};
+use mojave_types::{ItemVerifier, Micros, Network, ProtocolVersion, ShardId, ValidatorId};
 
 #[derive(Clone)]
 pub struct Config {
@@ -35,6 +35,8 @@ impl Config {
 /// Local settings. None of them affects safety, and validators need not agree on them.
 #[derive(Clone)]
 pub struct Tuning {
+    /// A test lowers it to imitate an older release.
+    pub supported_protocol: ProtocolVersion,
     pub consensus: mojave_consensus::Timing,
     pub sync: mojave_sync::Tuning,
     pub cache: CacheConfig,
@@ -66,6 +68,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
+            supported_protocol: ProtocolVersion::LATEST,
             consensus: mojave_consensus::Timing::default(),
             sync: mojave_sync::Tuning::default(),
             cache: CacheConfig::default(),

@@ -18,6 +18,14 @@ pub enum JobQueue {
     Bulk,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HaltCause {
+    /// The validator's state differs from its committee's.
+    Divergence,
+    /// The network needs a newer release, which can resume from the same data.
+    OutdatedRelease,
+}
+
 pub enum Effect {
     /// Everything that the message depends on is already durable.
     SendPeer {
@@ -34,8 +42,9 @@ pub enum Effect {
         queue: JobQueue,
         job: Job<Completion>,
     },
-    /// The validator must stop, because its state differs from its committee's.
+    /// The validator must stop. No effect follows this one.
     Halt {
+        cause: HaltCause,
         reason: String,
     },
 }

@@ -30,6 +30,6 @@ mod validator;
 mod verification;
 
 pub use config::{Config, Storage, Tuning};
-pub use effect::{Completion, Effect, JobQueue};
+pub use effect::{Completion, Effect, HaltCause, JobQueue};
 pub use message::{BlockSignature, BundlePurpose, ChannelPull, PeerMessage};
 pub use validator::Validator;

@@ -6,7 +6,7 @@ use mojave_types::{
 };
 
 use crate::config::Config;
-use crate::effect::{Completion, Effect, JobQueue, JobResult};
+use crate::effect::{Completion, Effect, HaltCause, JobQueue, JobResult};
 use crate::message::PeerMessage;
 
 pub(crate) struct Outbox {
@@ -102,8 +102,8 @@ impl Outbox {
     }
 
     /// Drops all later effects, since they may rest on a state that is wrong or partly executed.
-    pub fn halt(&mut self, reason: String) {
-        self.effects.push(Effect::Halt { reason });
+    pub fn halt(&mut self, cause: HaltCause, reason: String) {
+        self.effects.push(Effect::Halt { cause, reason });
         self.valid_effect_count.get_or_insert(self.effects.len());
     }
 

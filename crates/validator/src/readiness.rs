@@ -13,6 +13,9 @@ const MAX_CERTIFICATION_LAG: usize = 32;
 pub(crate) struct Readiness {
     /// Whether the executed height covers every block that this validator may have signed.
     pub can_report_height: bool,
+    /// Whether execution has been level with the committee at some time.
+    has_caught_up: bool,
+    /// Whether it serves clients and relays. After the loss of its disk it does so before it has recovered its votes.
     pub is_ready: bool,
     /// Whether certified blocks trail committed ones by more than `MAX_CERTIFICATION_LAG`.
     pub is_behind: bool,
@@ -22,11 +25,12 @@ impl Readiness {
     pub fn update(&mut self, status: &Status, pipeline: &Pipeline, sync: &SyncService) {
         let has_executed_all =
             status.has_replayed && status.pending_commit_count == 0 && !pipeline.has_commit();
+        self.has_caught_up |= status.has_caught_up && has_executed_all;
         self.can_report_height |= status.is_ready && has_executed_all;
         self.is_behind =
             status.pending_commit_count + pipeline.certification.count_pending() > MAX_CERTIFICATION_LAG;
-        self.is_ready = self.can_report_height
-            && status.is_ready
+        self.is_ready = self.has_caught_up
+            && status.has_caught_up
             && !sync.is_execution_blocked()
             && !sync.lacks_attested_copy();
     }

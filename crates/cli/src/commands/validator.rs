@@ -186,7 +186,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 pub fn exit_if_halted(reason: StopReason) {
-    if let StopReason::Halted(reason) = reason {
+    if let StopReason::Halted(reason) | StopReason::Outdated(reason) = reason {
         tracing::error!(reason, "halted");
         std::process::exit(HALT_EXIT_CODE);
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock};
 use mojave_types::{ClientId, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
-use mojave_validator::Effect;
+use mojave_validator::{Effect, HaltCause};
 
 use super::input::Input;
 use super::jobs::JobThreads;
@@ -24,6 +24,8 @@ pub enum StopReason {
     Requested,
     /// The validator's state differs from its committee's, so it must not be restarted.
     Halted(String),
+    /// The network needs a newer release, so a restart of this one is useless.
+    Outdated(String),
 }
 
 /// Fields drop in order: peers and clients see the connections close before the jobs and the disk finish.
@@ -143,7 +145,12 @@ impl EventLoop {
                     self.send_message([Peer::Client(to)], Lane::Data, &message)
                 }
                 Effect::Run { queue, job } => self.jobs.submit_job(queue, job),
-                Effect::Halt { reason } => return Err(StopReason::Halted(reason)),
+                Effect::Halt { cause: HaltCause::Divergence, reason } => {
+                    return Err(StopReason::Halted(reason));
+                }
+                Effect::Halt { cause: HaltCause::OutdatedRelease, reason } => {
+                    return Err(StopReason::Outdated(reason));
+                }
             }
         }
         Ok(())

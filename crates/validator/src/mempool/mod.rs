@@ -40,7 +40,8 @@ impl Mempool {
 
     pub fn follow_execution(&mut self, executor: &Executor) {
         let reported = executor.get_reported_version(self.config.id.index);
-        self.unreported_version = Some(ProtocolVersion::LATEST).filter(|version| *version != reported);
+        self.unreported_version =
+            Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);
         self.tick_deadline_ms =
             self.unreported_version.map(|_| 0).or_else(|| executor.get_tick_deadline_ms());
     }

@@ -19,6 +19,7 @@ use super::certificate_prefetcher::CertificatePrefetcher;
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::cost::{self, Cost};
+use crate::effect::HaltCause;
 use crate::message::{BlockSignature, PeerMessage};
 use crate::outbox::Outbox;
 
@@ -198,9 +199,10 @@ impl Certification {
         let Some((_, own)) = self.get_pending(height) else { return };
         if own.block.header != certificate.header {
             let (own, certified) = (&own.block.header, &certificate.header);
-            return outbox.halt(format!(
-                "the executed header {own:?} differs from the certified header {certified:?}"
-            ));
+            return outbox.halt(
+                HaltCause::Divergence,
+                format!("the executed header {own:?} differs from the certified header {certified:?}"),
+            );
         }
         let blocks: Vec<_> =
             self.pending.drain(..(height - self.certified_height) as usize).map(|(_, block)| block).collect();
@@ -240,7 +242,10 @@ impl Certification {
         let (header, signatures) = (&pending.block.header, self.signatures.get_mut(&height)?);
         let quorum = self.config.network.committee_size.quorum();
         if signatures.list_dissenters(hash).len() >= quorum {
-            outbox.halt(format!("{quorum} validators signed another header than {header:?}"));
+            outbox.halt(
+                HaltCause::Divergence,
+                format!("{quorum} validators signed another header than {header:?}"),
+            );
         }
         signatures.assemble_certificate((hash, header), &mut self.misbehaving, &self.config, &mut self.rng)
     }

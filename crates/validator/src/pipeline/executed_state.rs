@@ -22,7 +22,10 @@ pub(crate) struct ExecutedState {
 }
 
 fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> Executor {
-    Executor::open(config.network.clone(), config.id.shard, store.clone(), config.tuning.cache.clone())
+    let mut executor =
+        Executor::open(config.network.clone(), config.id.shard, store.clone(), config.tuning.cache.clone());
+    executor.set_supported_version(config.tuning.supported_protocol);
+    executor
 }
 
 impl ExecutedState {

@@ -6,6 +6,7 @@ use mojave_types::{Certificate, Micros};
 
 use super::Validator;
 use crate::chain::{CertifiedTip, RecentBlock};
+use crate::effect::HaltCause;
 use crate::pipeline::{PendingBlock, PendingSnapshot};
 
 impl Validator {
@@ -69,7 +70,7 @@ impl Validator {
     fn follow_execution(&mut self, now: Micros) {
         let executor = self.pipeline.executor();
         if let Some(error) = executor.get_error() {
-            return self.outbox.halt(error.to_string());
+            return self.outbox.halt(HaltCause::OutdatedRelease, error.to_string());
         }
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor);

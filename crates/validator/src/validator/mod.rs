@@ -9,8 +9,7 @@ use mojave_consensus::Consensus;
 use mojave_sync::SyncService;
 use mojave_types::storage::Log;
 use mojave_types::{
-    ClientId, ClientMessage, Epoch, Micros, ProtocolVersion, SystemConfig, ValidatorId, ValidatorSet,
-    ValidatorStatus,
+    ClientId, ClientMessage, Epoch, Micros, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
 };
 use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
@@ -228,14 +227,17 @@ impl Validator {
         let channels = self.config.list_other_shards().map(|peer| executor.get_channel_progress(peer));
         ValidatorStatus {
             release: env!("CARGO_PKG_VERSION").to_owned(),
-            supported_protocol: ProtocolVersion::LATEST,
+            supported_protocol: self.config.tuning.supported_protocol,
             active_protocol: executor.get_system_config().protocol_version,
-            is_ready: self.readiness.admits_requests(),
+            is_ready: consensus.is_ready
+                && self.readiness.can_report_height
+                && self.readiness.admits_requests(),
             round: consensus.round,
             executed_height: executor.get_height(),
             certified_height: self.pipeline.chain.get_height(),
             epoch: executor.get_header().epoch,
             ledger_time_ms: executor.get_header().ledger_time_ms,
+            unconfirmed_clock_jump_ms: consensus.unconfirmed_clock_jump_ms,
             eligible: consensus.eligible,
             misbehaving: ValidatorSet(consensus.misbehaving.0 | self.pipeline.certification.misbehaving.0),
             dag_bytes: consensus.dag_bytes,

@@ -1,9 +1,10 @@
 //! The order of work in one turn of the event loop.
 
-use mojave_types::{Micros, ProtocolVersion};
+use mojave_execution::ExecutionError;
+use mojave_types::Micros;
 
 use super::Validator;
-use crate::effect::{JobQueue, JobResult};
+use crate::effect::{HaltCause, JobQueue, JobResult};
 use crate::message::PeerMessage;
 use crate::payload::{Payload, STREAMED_BATCH_REQUESTS};
 
@@ -74,8 +75,13 @@ impl Validator {
 
     fn update_readiness(&mut self, now: Micros) {
         let status = self.consensus.get_status();
-        if let Some(version) = status.unsupported_version {
-            self.outbox.halt(format!("the committee has switched to protocol version {version}, but this release supports at most {}; install a newer release", ProtocolVersion::LATEST));
+        let (version, supported) = (
+            status.unsupported_version.unwrap_or(status.protocol_version),
+            self.config.tuning.supported_protocol,
+        );
+        if version > supported {
+            let error = ExecutionError::UnsupportedVersion { active: version, supported };
+            self.outbox.halt(HaltCause::OutdatedRelease, error.to_string());
         }
         self.readiness.update(&status, &self.pipeline, &self.sync);
         self.consensus.set_execution_lag(self.readiness.is_behind);
