@@ -1,25 +1,21 @@
-//! Batches in the log, behind a bounded cache, and those that no vertex names yet.
+//! Batches in the log, behind a bounded cache.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{CommitteeSize, ValidatorIndex};
 
 use crate::batch::Batch;
 use crate::record::{append_batch, read_batch};
-use crate::vertex::MAX_BATCHES_PER_VERTEX;
 
 const MAX_CACHE_BYTES: usize = 32 << 20;
-/// Per author. The oldest is dropped, and fetched if a vertex names it after all.
-const MAX_UNREFERENCED_BATCHES: usize = 2 * MAX_BATCHES_PER_VERTEX;
 
+#[derive(Default)]
 pub(crate) struct BatchStore {
-    positions: BTreeMap<Digest, LogPosition>,
+    /// With the size of the batch in bytes.
+    positions: BTreeMap<Digest, (LogPosition, usize)>,
     cache: BTreeMap<LogPosition, Batch>,
     cache_bytes: usize,
-    /// Per author. They are logged only when a vertex names them, so a peer cannot fill the disk.
-    unreferenced: Vec<VecDeque<Batch>>,
     /// The newest decision does not keep records before this position alive.
     horizon: LogPosition,
     /// A vertex that names a batch from before this position gets a new copy. It follows the floor whatever vertices
@@ -28,83 +24,53 @@ pub(crate) struct BatchStore {
 }
 
 impl BatchStore {
-    pub fn new(size: CommitteeSize) -> Self {
-        Self {
-            positions: BTreeMap::new(),
-            cache: BTreeMap::new(),
-            cache_bytes: 0,
-            unreferenced: vec![VecDeque::new(); size.0],
-            horizon: LogPosition(0),
-            reuse_start: LogPosition(0),
-        }
-    }
-
     pub fn get_memory_bytes(&self) -> usize {
-        self.cache_bytes + self.unreferenced.iter().flatten().map(|batch| batch.bytes().len()).sum::<usize>()
+        self.cache_bytes
     }
 
     pub fn is_logged(&self, digest: &Digest) -> bool {
         self.positions.contains_key(digest)
     }
 
-    pub fn restore_position(&mut self, digest: Digest, position: LogPosition) {
-        self.positions.insert(digest, position);
+    pub fn get_size_bytes(&self, digest: &Digest) -> Option<usize> {
+        Some(self.positions.get(digest)?.1)
     }
 
-    /// Returns whether the batch is new.
-    pub fn insert_unreferenced(&mut self, author: ValidatorIndex, batch: &Batch) -> bool {
-        let queue = &mut self.unreferenced[author.index()];
-        if self.positions.contains_key(&batch.digest()) || queue.contains(batch) {
-            return false;
-        }
-        if queue.len() == MAX_UNREFERENCED_BATCHES {
-            queue.pop_front();
-        }
-        queue.push_back(batch.clone());
-        true
+    pub fn restore_position(&mut self, digest: Digest, position: LogPosition, size_bytes: usize) {
+        self.positions.insert(digest, (position, size_bytes));
+    }
+
+    fn find_reusable_position(&self, digest: &Digest) -> Option<LogPosition> {
+        Some(self.positions.get(digest)?.0).filter(|position| *position >= self.reuse_start)
     }
 
     /// Logs `batch` unless the log has it at or after `reuse_start`, and returns its position.
     pub fn log_batch(&mut self, batch: &Batch, log: &mut dyn Log) -> LogPosition {
-        if let Some(&position) =
-            self.positions.get(&batch.digest()).filter(|position| **position >= self.reuse_start)
-        {
+        if let Some(position) = self.find_reusable_position(&batch.digest()) {
             return position;
         }
         let position = append_batch(log, batch);
-        self.positions.insert(batch.digest(), position);
+        self.positions.insert(batch.digest(), (position, batch.bytes().len()));
         self.cache.insert(position, batch.clone());
         self.cache_bytes += batch.bytes().len();
         self.shrink_cache();
         position
     }
 
-    /// Makes sure that a batch which a vertex of `author` names stays in the log as long as that vertex.
-    /// Returns its position, or `None` if its bytes are not held.
-    pub fn retain_batch(
-        &mut self,
-        author: ValidatorIndex,
-        digest: &Digest,
-        log: &mut dyn Log,
-    ) -> Option<LogPosition> {
-        let queue = &mut self.unreferenced[author.index()];
-        let queued =
-            queue.iter().position(|batch| batch.digest() == *digest).and_then(|index| queue.remove(index));
-        if let Some(&position) = self.positions.get(digest).filter(|position| **position >= self.reuse_start)
-        {
-            return Some(position);
-        }
-        let batch = queued.or_else(|| self.read_batch(digest, log))?;
-        Some(self.log_batch(&batch, log))
+    /// Like `log_batch` for a batch that is logged already. Returns `None` if it is not.
+    pub fn renew_batch(&mut self, digest: &Digest, log: &mut dyn Log) -> Option<LogPosition> {
+        self.find_reusable_position(digest)
+            .or_else(|| Some(self.log_batch(&self.read_batch(digest, log)?, log)))
     }
 
     pub fn read_batch(&self, digest: &Digest, log: &dyn Log) -> Option<Batch> {
-        let position = *self.positions.get(digest)?;
+        let position = self.positions.get(digest)?.0;
         self.cache.get(&position).cloned().or_else(|| read_batch(log, position, *digest))
     }
 
     pub fn evict_batch(&mut self, digest: &Digest) {
-        if let Some(batch) = self.positions.get(digest).and_then(|position| self.cache.remove(position)) {
+        if let Some(batch) = self.positions.get(digest).and_then(|(position, _)| self.cache.remove(position))
+        {
             self.cache_bytes -= batch.bytes().len();
         }
     }
@@ -130,6 +96,6 @@ impl BatchStore {
     }
 
     pub fn release_before(&mut self, before: LogPosition) {
-        self.positions.retain(|_, position| *position >= before);
+        self.positions.retain(|_, (position, _)| *position >= before);
     }
 }

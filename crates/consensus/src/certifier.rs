@@ -16,8 +16,8 @@ use crate::vertex::{VertexRef, Votes};
 pub(crate) struct Certifier {
     /// Uncertified vertices with 2f+1 votes, of which some are unverified.
     certifiable: BTreeSet<VertexRef>,
-    /// Vertices that have reached 2, f+1 or f+2 votes, with that count. Fetching and time measurement depend on those.
-    newly_voted: Vec<(VertexRef, usize)>,
+    /// Vertices that have reached 2 or f+1 votes, at which their contents may become worth fetching.
+    newly_voted: Vec<VertexRef>,
 }
 
 impl Certifier {
@@ -43,13 +43,13 @@ impl Certifier {
                     context.request_poll();
                 }
             }
-            if [2, context.size.weak_quorum(), context.size.weak_quorum() + 1].contains(&vote_count) {
-                self.newly_voted.push((reference, vote_count));
+            if vote_count == context.size.weak_quorum() || vote_count == 2 {
+                self.newly_voted.push(reference);
             }
         }
     }
 
-    pub fn pop_newly_voted(&mut self) -> Option<(VertexRef, usize)> {
+    pub fn pop_newly_voted(&mut self) -> Option<VertexRef> {
         self.newly_voted.pop()
     }
 

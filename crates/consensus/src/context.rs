@@ -38,7 +38,7 @@ impl Context {
             own_index: config.id.index,
             peers,
             now,
-            timeouts: Timeouts::new(config.timing.clone()),
+            timeouts: Timeouts::new(config.timing.clone(), size),
             reputation: Reputation::new(size),
             rng: ChaCha20Rng::from_seed(
                 hash_parts(&[b"mojave/consensus", &config.seed, &now.to_le_bytes()]).0,

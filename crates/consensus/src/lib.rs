@@ -7,6 +7,7 @@
 
 mod api;
 mod batch;
+mod batch_intake;
 mod batch_store;
 mod certifier;
 mod claims;
@@ -25,6 +26,7 @@ mod fetcher;
 mod inbox;
 mod log_index;
 mod message;
+mod payload_budget;
 pub mod planted;
 mod position;
 mod proposer;
@@ -36,6 +38,7 @@ mod store;
 mod verifier;
 mod vertex;
 mod voter;
+mod work_budget;
 
 pub use api::{Commit, Config, Output, PayloadSource, Status, Timing};
 pub use batch::{Batch, MAX_BATCH_BYTES};

@@ -12,6 +12,9 @@ use crate::fence::SigningState;
 use crate::position::Position;
 use crate::vertex::{Proposal, VertexId, VertexRef, Votes};
 
+/// The tag and the digest of `Record::Batch`.
+pub(crate) const BATCH_HEADER_BYTES: usize = 1 + size_of::<Digest>();
+
 /// Every signature in the log has been verified.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {

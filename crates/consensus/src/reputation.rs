@@ -59,9 +59,11 @@ impl Reputation {
         self.filter_peers(|peer| peer.offense_round.is_some())
     }
 
+    pub fn is_suspect(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer.index()].offense_round.is_some_and(|round| round + SUSPICION_ROUNDS > self.round)
+    }
+
     pub fn list_suspects(&self) -> ValidatorSet {
-        self.filter_peers(|peer| {
-            peer.offense_round.is_some_and(|offense_round| offense_round + SUSPICION_ROUNDS > self.round)
-        })
+        self.list_offenders().iter().filter(|peer| self.is_suspect(*peer)).collect()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use mojave_types::{Micros, compute_backoff};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, compute_backoff};
 
 use crate::api::Timing;
 
@@ -13,50 +13,59 @@ const ATTEMPTS_PER_DOUBLING: u32 = 4;
 const ROUND_TRIP_SAMPLE_COUNT: usize = 9;
 const INITIAL_ROUND_TRIP: Micros = 50_000;
 
-/// The median of the newest samples.
-struct Estimate {
-    samples: VecDeque<Micros>,
-    median: Micros,
-}
-
-impl Estimate {
-    fn new() -> Self {
-        Self { samples: VecDeque::new(), median: INITIAL_ROUND_TRIP }
-    }
-
-    fn record_sample(&mut self, sample: Micros) {
-        self.samples.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
-        self.samples.push_front(sample);
-        let mut sorted = Vec::from(self.samples.clone());
-        sorted.sort_unstable();
-        self.median = sorted[(sorted.len() - 1) / 2];
-    }
-}
-
 /// Derives the timeouts from `Timing` and the measured round trips.
 pub(crate) struct Timeouts {
     pub timing: Timing,
-    /// From an own proposal to its certificate.
-    certificate_time: Estimate,
-    /// From an own proposal to the votes of f+1 peers. Unlike a certificate, those rarely wait for a retransmission,
-    /// so timeouts that follow them do not lengthen their own samples.
-    vote_time: Estimate,
+    /// The times from the newest own proposals to their certificates, and the median of those.
+    certificate_times: VecDeque<Micros>,
+    round_trip: Micros,
+    /// Per peer, the times from the newest own proposals to its votes. `Micros::MAX` stands for no vote.
+    vote_times: Vec<[Micros; ROUND_TRIP_SAMPLE_COUNT]>,
+    /// The time to a certificate if each voter is as fast as it has recently been. Under loss most certificates wait
+    /// for a retransmission, so a timeout that followed `round_trip` would lengthen itself.
+    lossless_round_trip: Micros,
     /// The round trip of pings. It is measured only while rounds are slow, and extends every limit of `timing`.
     long_round_trip: Micros,
 }
 
 impl Timeouts {
-    pub fn new(timing: Timing) -> Self {
-        Self { timing, certificate_time: Estimate::new(), vote_time: Estimate::new(), long_round_trip: 0 }
+    pub fn new(timing: Timing, size: CommitteeSize) -> Self {
+        Self {
+            timing,
+            certificate_times: VecDeque::new(),
+            round_trip: INITIAL_ROUND_TRIP,
+            vote_times: vec![[Micros::MAX; ROUND_TRIP_SAMPLE_COUNT]; size.0],
+            lossless_round_trip: Micros::MAX,
+            long_round_trip: 0,
+        }
     }
 
     pub fn record_certificate_time(&mut self, sample: Micros) {
-        self.certificate_time.record_sample(sample);
+        self.lower_long_round_trip(sample);
+        self.certificate_times.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+        self.certificate_times.push_front(sample);
+        let mut sorted = Vec::from(self.certificate_times.clone());
+        sorted.sort_unstable();
+        self.round_trip = sorted[(sorted.len() - 1) / 2];
     }
 
-    pub fn record_vote_time(&mut self, sample: Micros) {
-        self.lower_long_round_trip(sample);
-        self.vote_time.record_sample(sample);
+    /// Records a vote for the newest own proposal.
+    pub fn record_vote_time(&mut self, voter: ValidatorIndex, sample: Micros) {
+        let time = &mut self.vote_times[voter.index()][0];
+        *time = sample.min(*time);
+    }
+
+    /// Evaluates the vote times, and starts those of a new proposal.
+    pub fn record_proposal(&mut self) {
+        let mut minimums = Vec::with_capacity(self.vote_times.len());
+        for times in &mut self.vote_times {
+            minimums.extend(times.iter().copied().min());
+            times.rotate_right(1);
+            times[0] = Micros::MAX;
+        }
+        minimums.sort_unstable();
+        // The own vote completes the quorum.
+        self.lossless_round_trip = minimums[CommitteeSize(minimums.len()).quorum().saturating_sub(2)];
     }
 
     /// Moves the estimate to `sample`, but at most doubles it: pings that were queued during an outage give a few
@@ -76,7 +85,7 @@ impl Timeouts {
 
     /// The limit keeps an outage among the first samples from becoming the estimate.
     pub fn round_trip(&self) -> Micros {
-        self.certificate_time.median.max(self.long_round_trip).min(self.get_retry_limit())
+        self.round_trip.max(self.long_round_trip).min(self.get_retry_limit())
     }
 
     pub fn get_grace(&self) -> Micros {
@@ -105,8 +114,10 @@ impl Timeouts {
     }
 
     pub fn get_retry_timeout(&self, attempt_count: u32) -> Micros {
-        let first =
-            self.timing.retry_timeout.max(self.vote_time.median.max(self.long_round_trip).saturating_mul(3));
+        let first = self
+            .timing
+            .retry_timeout
+            .max(self.round_trip.min(self.lossless_round_trip).max(self.long_round_trip).saturating_mul(3));
         compute_backoff(first, attempt_count, self.get_retry_limit())
     }
 

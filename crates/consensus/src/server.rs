@@ -13,8 +13,8 @@ use crate::store::Store;
 use crate::vertex::VertexId;
 
 /// Each peer may make this validator read and send this much, after a burst of `MAX_BURST_BYTES`.
-const REPLY_BYTES_PER_S: u64 = 64_000_000;
-const MAX_BURST_BYTES: u64 = 16 << 20;
+const REPLY_BYTES_PER_S: u64 = 16_000_000;
+const MAX_BURST_BYTES: u64 = 8 << 20;
 /// What a proposal or a ballot is charged, which includes the cost of its log read.
 const STATEMENT_COST_BYTES: usize = 2048;
 

@@ -2,20 +2,24 @@
 
 use std::sync::Arc;
 
+use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{CommitteeSize, Round, ValidatorIndex};
+use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
 
 use crate::batch_store::BatchStore;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
 use crate::log_index::LogIndex;
+use crate::payload_budget::PayloadBudget;
 use crate::planted::PlantedBug;
-use crate::record::{Decision, Record};
+use crate::record::{BATCH_HEADER_BYTES, Decision, Record};
 use crate::vertex::{Node, Votes};
 
 pub(crate) struct Store {
     pub dag: Dag,
     pub batches: BatchStore,
+    /// What each author may still add to `batches`.
+    pub payload_budget: PayloadBudget,
     pub log_index: LogIndex,
     pub fence: Fence,
     /// The end of the newest record with an own signature. Nothing may reveal that signature earlier.
@@ -26,7 +30,8 @@ impl Store {
     pub fn new(size: CommitteeSize, own_index: ValidatorIndex, log_end: LogPosition) -> Self {
         Self {
             dag: Dag::new(size, Round(1)),
-            batches: BatchStore::new(size),
+            batches: BatchStore::default(),
+            payload_budget: PayloadBudget::new(size, own_index),
             log_index: LogIndex::default(),
             fence: Fence::new(size, own_index),
             signed_end: log_end,
@@ -42,6 +47,16 @@ impl Store {
             }
             self.signed_end = log.get_end();
         }
+    }
+
+    /// Keeps a logged batch in the log as long as `round`. Returns false if it is not logged.
+    pub fn retain_batch(&mut self, round: Round, digest: &Digest, log: &mut dyn Log) -> bool {
+        let position = self.batches.renew_batch(digest, log);
+        position.inspect(|position| self.log_index.insert_batch(round, *position)).is_some()
+    }
+
+    pub fn refill_payload_budget(&mut self, now: Micros) {
+        self.payload_budget.refill_accounts(self.dag.quorum_round(), now);
     }
 
     pub fn log_signing_state(&self, log: &mut dyn Log) {
@@ -84,7 +99,9 @@ impl Store {
                 }
                 Record::Votes(votes) | Record::OwnVotes(votes) => vec![votes],
                 Record::Certificate(_, certificate) => certificate,
-                Record::Batch(digest) => return self.batches.restore_position(digest, position),
+                Record::Batch(digest) => {
+                    return self.batches.restore_position(digest, position, bytes.len() - BATCH_HEADER_BYTES);
+                }
                 Record::Certified(_) => return,
                 Record::Signing(state) => return self.fence.state = state,
                 Record::Decision(decision) => {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use mojave_types::storage::Log;
 use mojave_types::{Micros, Round};
 
+use crate::batch_intake::BatchIntake;
 use crate::coins::Coins;
 use crate::context::Context;
 use crate::dag::Dag;
@@ -60,6 +61,7 @@ impl Voter {
         &mut self,
         fresh_round: Round,
         store: &Store,
+        intake: &BatchIntake,
         coins: &mut Coins,
         context: &mut Context,
     ) -> Selection {
@@ -67,7 +69,7 @@ impl Voter {
         self.verify_shares(&store.dag, coins, context);
         let mut selection = Selection::default();
         for Candidate { node, arrival, .. } in
-            self.candidates.values().filter(|candidate| is_votable(&candidate.node, store))
+            self.candidates.values().filter(|candidate| is_votable(&candidate.node, store, intake))
         {
             let (round, has_payload) = (node.id().round, !node.vertex().batches.is_empty());
             if has_payload && round < fresh_round {
@@ -162,9 +164,10 @@ pub(crate) fn repeat_ballots(store: &Store, context: &mut Context) {
 
 /// A link below the floor cannot be checked, and rules out the vote: others infer from a certified vertex
 /// that all of its links are certified.
-fn is_votable(node: &Node, store: &Store) -> bool {
+fn is_votable(node: &Node, store: &Store, intake: &BatchIntake) -> bool {
     let vertex = node.vertex();
     store.fence.can_sign(vertex.id.round)
+        && !intake.is_pending(vertex.id)
         && vertex.batches.iter().all(|digest| store.batches.is_logged(digest))
         && vertex.iter_links().all(|link| store.dag.get_certified_digest(link.id) == Some(link.digest))
 }

@@ -34,7 +34,8 @@ fn create_node(
         parents,
         weak_links,
         abstentions,
-        batches: Vec::new(),
+        // Seven batches of its own, and one that every vertex names.
+        batches: (0..8).map(|index| compute_coin(index, Round(id.round.0 * index))).collect(),
         timestamp_ms,
         has_pending_payload: false,
         // The authors signal protocol 2 one after another.
@@ -165,10 +166,15 @@ proptest! {
     fn views_agree_on_blocks_and_positions(max_faulty in 1..=3_usize, gc_depth in 2..10_u64, seed: u64) {
         let blocks = find_agreed_blocks(CommitteeSize(3 * max_faulty + 1), gc_depth, seed);
         prop_assert!(blocks.is_some());
-        let (mut committed, mut floor) = (BTreeSet::new(), 1);
+        let (mut committed, mut floor, mut version) = (BTreeSet::new(), 1, ProtocolVersion::V1);
         for (block, position) in blocks.unwrap() {
             prop_assert!(block.vertices.iter().all(|id| id.round >= Round(floor) && committed.insert(*id)));
-            floor = position.floor.0;
+            for author in block.vertices.iter().map(|id| id.author) {
+let vertex_count = block.vertices.iter().filter(|id| id.author == author).count();
+let expected_count = if version == ProtocolVersion::V1 { 8 * vertex_count } else { (7 * vertex_count + 1).min(32) };
+prop_assert_eq!(block.batches.iter().filter(|(id, _)| id.author == author).count(), expected_count);
+}
+(floor, version) = (position.floor.0, position.version());
         }
     }
 }

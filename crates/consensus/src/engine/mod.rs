@@ -11,6 +11,7 @@ use mojave_types::{Micros, ProtocolVersion, Round};
 
 use crate::api::{Commit, Output, PayloadSource, Status};
 use crate::batch::Batch;
+use crate::batch_intake::BatchIntake;
 use crate::certifier::Certifier;
 use crate::claims::Claims;
 use crate::clock::Clock;
@@ -27,6 +28,7 @@ use crate::store::Store;
 use crate::verifier::Verifier;
 use crate::vertex::{Node, VertexId, VertexRef, Votes};
 use crate::voter::{Selection, Voter, repeat_ballots};
+use crate::work_budget::WorkBudget;
 
 pub struct Consensus {
     context: Context,
@@ -35,12 +37,14 @@ pub struct Consensus {
     coins: Coins,
     claims: Claims,
     inbox: Inbox,
+    intake: BatchIntake,
     certifier: Certifier,
     voter: Voter,
     decider: Decider,
     proposer: Proposer,
     fetcher: Fetcher,
     server: Server,
+    work_budget: WorkBudget,
     clock: Clock,
     delay_probe: DelayProbe,
     /// The active version of execution.
@@ -99,7 +103,8 @@ impl Consensus {
         if fetcher.rounds.poll_timers(view, &mut fetcher.requester, context) {
             repeat_ballots(store, context);
         }
-        fetcher.send_requests(store, inbox, &mut decider.commits, claims, context, log);
+        fetcher.batches.request_committed_batches(&mut decider.commits, &store.batches, log, context);
+        fetcher.send_requests(store, inbox, &self.intake, claims, context);
         if decider.commits.get_commit_round() != commit_round {
             log.request_sync();
         }
@@ -203,7 +208,8 @@ impl Consensus {
             is_active: self.proposer.is_active(),
             eligible: self.decider.eligible(),
             misbehaving: self.context.reputation.list_offenders(),
-            dag_bytes: (dag.estimate_bytes() + batches.get_memory_bytes()) as u64,
+            dag_bytes: (dag.estimate_bytes() + batches.get_memory_bytes() + self.intake.get_memory_bytes())
+                as u64,
             pending_commit_count: commits.count_pending(),
             lacks_commits: self.claims.has_commit_above(commits.get_commit_round()),
             has_caught_up,
@@ -219,9 +225,9 @@ impl Consensus {
         create_view(&self.store, &self.decider, &self.claims, &self.proposer)
     }
 
-    /// Follows up on a vertex that has entered the DAG and the log.
-    fn adopt_vertex(&mut self, node: &Arc<Node>, log: &mut dyn Log) {
-        self.fetcher.batches.retain_batches(node, &mut self.store, log);
+    /// Follows up on a vertex that has entered the DAG and the log. `is_charged` is false for a new one of a peer.
+    fn adopt_vertex(&mut self, node: &Arc<Node>, is_charged: bool, log: &mut dyn Log) {
+        self.intake.insert_vertex(node, is_charged, &mut self.store, log);
         self.insert_votes(&node.author_vote, true);
         if node.id().author != self.context.own_index {
             self.voter.insert_candidate(node.clone(), self.context.now);
@@ -232,8 +238,7 @@ impl Consensus {
 
     fn insert_votes(&mut self, ballot: &Arc<Votes>, is_verified: bool) {
         self.certifier.insert_votes(ballot, is_verified, &mut self.store, &mut self.context);
-        while let Some((reference, vote_count)) = self.certifier.pop_newly_voted() {
-            self.proposer.observe_vote_count(reference.id, vote_count, &mut self.context);
+        while let Some(reference) = self.certifier.pop_newly_voted() {
             self.request_vouched_contents(reference);
         }
     }
@@ -263,13 +268,29 @@ impl Consensus {
         self.context.reputation.set_round(self.store.dag.quorum_round());
     }
 
+    fn admit_batches(&mut self, log: &mut dyn Log) {
+        self.store.refill_payload_budget(self.context.now);
+        self.intake.admit_batches(&mut self.store, &mut self.context, log);
+        // In an idle committee the round would never get a quorum, which would exempt every vertex from the budget.
+        let round = self.store.dag.quorum_round() + 1;
+        if self.intake.has_blocked_vertex(round) {
+            self.proposer.require_round(round);
+        }
+    }
+
     /// Votes for the candidates that are ready. Returns whether there was one.
     fn cast_ballot(&mut self, log: &mut dyn Log) -> bool {
+        self.admit_batches(log);
         let fresh_round = Some(self.proposer.freshness.get_peer_fresh_round(&self.context))
             .filter(|round| *round > self.decider.position().round)
             .unwrap_or_default();
-        let Selection { nodes, needs_fresh_round } =
-            self.voter.select_candidates(fresh_round, &self.store, &mut self.coins, &mut self.context);
+        let Selection { nodes, needs_fresh_round } = self.voter.select_candidates(
+            fresh_round,
+            &self.store,
+            &self.intake,
+            &mut self.coins,
+            &mut self.context,
+        );
         if needs_fresh_round {
             self.proposer.require_round(fresh_round);
         }
@@ -304,6 +325,7 @@ impl Consensus {
         self.proposer.apply_position(position, self.context.own_index);
         self.coins.evict_before(position.round);
         self.store.dag.raise_floor(position.floor);
+        self.intake.evict_before(position.floor);
         self.fetcher.vertices.evict_before(position.floor);
         self.fetcher.batches.evict_before(position.floor);
     }
@@ -322,7 +344,7 @@ impl Consensus {
         };
         let node = proposer.propose_vertex(input, source, store, context, log);
         if store.dag.insert_vertex(&node) {
-            self.adopt_vertex(&node, log);
+            self.adopt_vertex(&node, true, log);
         }
         true
     }

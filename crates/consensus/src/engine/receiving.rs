@@ -7,7 +7,7 @@ use mojave_types::{Micros, ValidatorIndex};
 
 use super::Consensus;
 use crate::context::IMMEDIATELY;
-use crate::evidence::apply_evidence;
+use crate::evidence::SelectedEvidence;
 use crate::fetcher::Subject;
 use crate::message::{Evidence, Message, Progress};
 use crate::record::Record;
@@ -24,15 +24,23 @@ impl Consensus {
         if !self.context.peers.contains(from) || self.unsupported_version.is_some() {
             return;
         }
+        if !self.work_budget.admit_message(from, &message, self.context.reputation.is_suspect(from), now) {
+            return;
+        }
         if !message.is_well_formed(self.context.size) {
             return self.context.reputation.report_offense(from, "a malformed message");
         }
         let source = ReplySource { store: &self.store, log, progress: self.get_view().build_progress() };
         let Self { context, server, fetcher, .. } = self;
         match message {
-            Message::Batch(batch) => {
-                fetcher.batches.receive_batch(Some(from), batch, &mut self.store, context, log)
-            }
+            Message::Batch(batch) => fetcher.batches.receive_batch(
+                Some(from),
+                batch,
+                &mut self.intake,
+                &mut self.store,
+                context,
+                log,
+            ),
             Message::Proposal(proposal) => self.receive_proposal(from, proposal),
             Message::Votes(ballot) => self.receive_ballot(from, ballot),
             Message::FetchVertices(ids) => server.serve_vertices(from, &ids, source, context),
@@ -45,7 +53,7 @@ impl Consensus {
             Message::FetchedBatch { batch, .. } => {
                 fetcher.requester.record_reply(from);
                 fetcher.requester.reply_times.record_reply(from, Subject::Batch(batch.digest()), now);
-                fetcher.batches.receive_batch(None, batch, &mut self.store, context, log);
+                fetcher.batches.receive_batch(None, batch, &mut self.intake, &mut self.store, context, log);
             }
             Message::Progress { progress, needs_reply } => {
                 if needs_reply {
@@ -123,7 +131,7 @@ impl Consensus {
         let is_new = self.store.dag.insert_vertex(node);
         if is_new {
             self.store.append_record(Record::Proposal(node.proposal.clone()), log);
-            self.adopt_vertex(node, log);
+            self.adopt_vertex(node, false, log);
         }
         is_new
     }
@@ -133,6 +141,7 @@ impl Consensus {
             return self.context.reputation.report_offense(from, "votes of another voter");
         }
         self.store.fence.observe_votes(&ballot);
+        self.proposer.observe_ballot(&ballot, &mut self.context);
         self.insert_votes(&ballot, false);
     }
 
@@ -141,12 +150,16 @@ impl Consensus {
             return;
         }
         self.context.request_poll();
-        let Some(nodes) = apply_evidence(evidence, &self.verifier, &mut self.store, &mut self.context, log)
+        let selected = SelectedEvidence::new(evidence, &self.store.dag, self.context.size);
+        let signature_count = selected.count_signatures();
+        let Some(nodes) = selected.apply_proofs(&self.verifier, &mut self.store, &mut self.context, log)
         else {
+            self.work_budget.charge_signatures(from, signature_count, self.context.now);
             return self.context.reputation.report_offense(from, "evidence with an invalid signature");
         };
         for node in nodes {
             if !self.accept_proposal(&node, log) {
+                self.work_budget.charge_signatures(from, 1, self.context.now);
                 self.store.log_highest_ballot(&node.author_vote, log);
             }
         }

@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::Consensus;
 use crate::api::Config;
+use crate::batch_intake::BatchIntake;
 use crate::certifier::Certifier;
 use crate::claims::Claims;
 use crate::clock::Clock;
@@ -27,6 +28,7 @@ use crate::store::Store;
 use crate::verifier::Verifier;
 use crate::vertex::{Node, Signer};
 use crate::voter::Voter;
+use crate::work_budget::WorkBudget;
 
 impl Consensus {
     /// Replays `log`, which belongs to consensus alone. Commits continue after `position`, a `Commit::position`
@@ -88,6 +90,8 @@ impl Consensus {
             coins: Coins::new((network.id, id.shard), committee, coin_secret),
             claims: Claims::new(size),
             inbox: Inbox::default(),
+            intake: BatchIntake::new(size),
+            work_budget: WorkBudget::new(size),
             certifier: Certifier::default(),
             voter: Voter::new(signer.clone()),
             decider: Decider::new(size, Position::create_genesis(size, network.genesis.protocol_version)),
@@ -140,7 +144,7 @@ impl Consensus {
 
     fn load_vertex(&mut self, node: &Arc<Node>, log: &mut dyn Log) {
         if self.store.dag.insert_vertex(node) {
-            self.adopt_vertex(node, log);
+            self.adopt_vertex(node, true, log);
         }
     }
 

@@ -11,6 +11,7 @@ use super::reply_times::Subject;
 use super::requester::{Request, Requester};
 use crate::api::Output;
 use crate::batch::Batch;
+use crate::batch_intake::BatchIntake;
 use crate::batch_store::BatchStore;
 use crate::claims::Claims;
 use crate::commit_queue::CommitQueue;
@@ -33,10 +34,14 @@ struct BatchNeed {
     is_committed: bool,
 }
 
+impl BatchNeed {
+    fn is_proven(&self, store: &Store) -> bool {
+        self.is_committed || store.dag.get_certified_digest(self.vertex).is_some()
+    }
+}
+
 pub(crate) struct BatchFetcher {
     requests: BTreeMap<Digest, (Request, BatchNeed)>,
-    /// Missing batches that a vertex in the DAG names, with the newest such vertex.
-    awaited: BTreeMap<Digest, VertexId>,
     /// Whether the loaded decisions may have missing batches without a request.
     needs_commit_scan: bool,
     /// The missing batches of the decisions up to this round are requested, also of those that are not loaded.
@@ -45,16 +50,10 @@ pub(crate) struct BatchFetcher {
 
 impl BatchFetcher {
     pub fn new() -> Self {
-        Self {
-            requests: BTreeMap::new(),
-            awaited: BTreeMap::new(),
-            needs_commit_scan: true,
-            prefetched_round: Round(0),
-        }
+        Self { requests: BTreeMap::new(), needs_commit_scan: true, prefetched_round: Round(0) }
     }
 
     pub fn evict_before(&mut self, floor: Round) {
-        self.awaited.retain(|_, id| id.round >= floor);
         self.requests.retain(|_, (_, need)| need.is_committed || need.vertex.round >= floor);
     }
 
@@ -76,43 +75,29 @@ impl BatchFetcher {
         }
     }
 
-    /// Logs the held batches of `node`, and awaits the others.
-    pub fn retain_batches(&mut self, node: &Node, store: &mut Store, log: &mut dyn Log) {
-        let id = node.id();
-        for digest in &node.vertex().batches {
-            if let Some(position) = store.batches.retain_batch(id.author, digest, log) {
-                store.log_index.insert_batch(id.round, position);
-            } else {
-                let awaiter = self.awaited.entry(*digest).or_insert(id);
-                *awaiter = id.max(*awaiter);
-            }
-        }
-    }
-
     /// Takes a batch that `author` has sent unasked, or one that was fetched.
     pub fn receive_batch(
         &mut self,
         author: Option<ValidatorIndex>,
         batch: Batch,
+        intake: &mut BatchIntake,
         store: &mut Store,
         context: &mut Context,
         log: &mut dyn Log,
     ) {
-        let requested = self.requests.remove(&batch.digest()).map(|(_, need)| need.vertex);
-        if let Some(id) = self.awaited.remove(&batch.digest()).max(requested) {
+        let need = self.requests.remove(&batch.digest()).map(|(_, need)| need);
+        if let Some(BatchNeed { vertex, .. }) = need.filter(|need| need.is_proven(store)) {
             let position = store.batches.log_batch(&batch, log);
-            store.log_index.insert_batch(id.round, position);
+            store.log_index.insert_batch(vertex.round, position);
             self.needs_commit_scan = true;
             context.request_poll();
-            context.outputs.push(Output::BatchReceived { author: id.author, batch });
-        } else if let Some(author) =
-            author.filter(|author| store.batches.insert_unreferenced(*author, &batch))
-        {
-            context.outputs.push(Output::BatchReceived { author, batch });
+            context.outputs.push(Output::BatchReceived { author: vertex.author, batch });
+        } else if let Some(author) = author.or(need.map(|need| need.vertex.author)) {
+            intake.queue_batch(author, batch, store, context);
         }
     }
 
-    pub(super) fn request_committed_batches(
+    pub fn request_committed_batches(
         &mut self,
         commits: &mut CommitQueue,
         batch_store: &BatchStore,
@@ -168,6 +153,7 @@ impl BatchFetcher {
     pub(super) fn send_requests(
         &mut self,
         store: &Store,
+        intake: &BatchIntake,
         claims: &Claims,
         requester: &mut Requester,
         context: &mut Context,
@@ -181,8 +167,9 @@ impl BatchFetcher {
                 );
             }
             if request.is_due(now) {
-                let is_proven = need.is_committed || store.dag.get_certified_digest(need.vertex).is_some();
-                if store.batches.is_logged(digest) || !is_proven && request.has_asked_all(context.peers) {
+                let is_proven = need.is_proven(store);
+                let is_needless = request.has_asked_all(context.peers) || intake.is_queued(digest);
+                if store.batches.is_logged(digest) || !is_proven && is_needless {
                     return false;
                 }
                 let is_bulk = !is_recent(need.vertex.round, claims);

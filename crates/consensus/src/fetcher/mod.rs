@@ -7,8 +7,6 @@ mod requester;
 mod rounds;
 mod vertices;
 
-use mojave_types::storage::Log;
-
 use self::batches::BatchFetcher;
 use self::holders::is_recent;
 pub(crate) use self::reply_times::Subject;
@@ -16,8 +14,8 @@ use self::requester::Requester;
 pub(crate) use self::rounds::LocalView;
 use self::rounds::RoundFetcher;
 use self::vertices::VertexFetcher;
+use crate::batch_intake::BatchIntake;
 use crate::claims::Claims;
-use crate::commit_queue::CommitQueue;
 use crate::context::Context;
 use crate::inbox::Inbox;
 use crate::store::Store;
@@ -56,14 +54,12 @@ impl Fetcher {
         &mut self,
         store: &Store,
         inbox: &Inbox,
-        commits: &mut CommitQueue,
+        intake: &BatchIntake,
         claims: &Claims,
         context: &mut Context,
-        log: &dyn Log,
     ) {
         self.requester.reply_times.set_retry_limit(context.timeouts.get_retry_limit());
-        self.batches.request_committed_batches(commits, &store.batches, log, context);
         self.vertices.send_requests(&store.dag, inbox, claims, &mut self.requester, context);
-        self.batches.send_requests(store, claims, &mut self.requester, context);
+        self.batches.send_requests(store, intake, claims, &mut self.requester, context);
     }
 }

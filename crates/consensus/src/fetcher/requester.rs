@@ -17,6 +17,8 @@ pub(super) struct Request {
     asked: ValidatorSet,
     last_asked: Option<ValidatorIndex>,
     last_asked_at: Micros,
+    /// Whether `last_asked` had been asked in this rotation before.
+    is_repetition: bool,
 }
 
 impl Request {
@@ -97,7 +99,13 @@ impl Requester {
         if request.has_asked_all(context.peers) {
             request.asked = ValidatorSet::default();
         }
-        let peer = self.choose_peer(ValidatorSet(context.peers.0 & !request.asked.0), preferred, context);
+        // Under loss a second request to a known holder is the better one, so those alternate with the rotation.
+        let holders = ValidatorSet(preferred.0 & context.peers.0);
+        request.is_repetition =
+            !request.is_repetition && !holders.is_empty() && holders.is_subset(request.asked);
+        let candidates =
+            if request.is_repetition { holders } else { ValidatorSet(context.peers.0 & !request.asked.0) };
+        let peer = self.choose_peer(candidates, preferred, context);
         request.asked.insert(peer);
         (request.last_asked, request.last_asked_at) = (Some(peer), context.now);
         Some(peer)

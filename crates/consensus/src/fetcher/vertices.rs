@@ -11,7 +11,7 @@ use crate::context::{Context, IMMEDIATELY};
 use crate::dag::Dag;
 use crate::inbox::Inbox;
 use crate::message::{MAX_VERTICES_PER_FETCH, Message};
-use crate::vertex::{Node, VertexId};
+use crate::vertex::{Node, VertexId, VertexRef};
 
 /// A Byzantine author can invent links in every round of the window, so those of distant rounds are not fetched.
 const MAX_LINK_GAP_ROUNDS: u64 = 6;
@@ -28,9 +28,13 @@ impl VertexFetcher {
         self.requests.entry((id, linker)).or_insert_with(|| Request::start_after_delay(context));
     }
 
-    /// Requests the certificates that a vote for `node` needs, unless whole rounds are missing in between.
+    /// Requests the certificates that a vote for `node` needs, unless a link is false or whole rounds are missing in between.
     pub fn request_links(&mut self, node: &Node, dag: &Dag, context: &mut Context) {
-        if node.id().round > dag.quorum_round() + MAX_LINK_GAP_ROUNDS {
+        let is_refuted =
+            |link: VertexRef| dag.get_certified_digest(link.id).is_some_and(|digest| digest != link.digest);
+        if node.id().round > dag.quorum_round() + MAX_LINK_GAP_ROUNDS
+            || node.vertex().iter_links().any(is_refuted)
+        {
             return;
         }
         for link in node.vertex().iter_links() {

@@ -8,7 +8,6 @@ use mojave_types::{Round, ValidatorIndex, ValidatorSet};
 
 use crate::api::PayloadSource;
 use crate::batch::{Batch, MAX_BATCH_BYTES};
-use crate::batch_store::BatchStore;
 use crate::committer::Block;
 use crate::context::Context;
 use crate::dag::Dag;
@@ -28,8 +27,8 @@ const MAX_REQUEUED_BATCHES: usize = 1024;
 pub(crate) struct Backlog {
     /// Batches that were sent ahead of the next vertex.
     staged: Vec<Batch>,
-    /// Batches whose vertex fell below the floor uncommitted or was abandoned, or that exceeded the limit of their
-    /// commit, and whether to send them again.
+    /// Batches whose vertex fell below the floor uncommitted or was abandoned, or that exceeded the budget or
+    /// the limit of their commit, and whether to send them again.
     requeued: VecDeque<(Digest, bool)>,
     /// The batches of the vertices that are outside a closed block.
     uncommitted: BTreeMap<Round, Vec<Digest>>,
@@ -56,25 +55,46 @@ impl Backlog {
         self.staged.push(batch);
     }
 
-    /// Returns the batches of the next vertex, and those of them that must be sent with it.
+    /// Logs and returns the batches of the vertex `id`, each with whether it must be sent with the vertex. Those above
+    /// the budget wait for a later vertex.
     pub fn collect_batches(
         &mut self,
+        id: VertexId,
         source: &mut dyn PayloadSource,
-        batch_store: &BatchStore,
-        log: &dyn Log,
-    ) -> (Vec<Batch>, Vec<Batch>) {
-        let mut batches = std::mem::take(&mut self.staged);
-        let mut unsent = Vec::new();
-        while batches.len() + unsent.len() < MAX_STAGED_BATCHES
+        store: &mut Store,
+        log: &mut dyn Log,
+    ) -> Vec<(Batch, bool)> {
+        let has_long_queue = self.requeued.len() > MAX_BATCHES_PER_VERTEX;
+        let mut batches: Vec<_> = self.staged.drain(..).map(|batch| (batch, false)).collect();
+        while batches.len() < MAX_STAGED_BATCHES
             && let Some((digest, is_unsent)) = self.requeued.pop_front()
         {
-            if is_unsent { &mut unsent } else { &mut batches }.extend(batch_store.read_batch(&digest, log));
+            batches.extend(store.batches.read_batch(&digest, log).map(|batch| (batch, is_unsent)));
         }
-        unsent.extend(source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len() - unsent.len()));
-        batches.extend(unsent.iter().cloned());
+        let size_bytes = batches.iter().map(|(batch, _)| batch.bytes().len()).sum();
+        if !has_long_queue || store.payload_budget.has_credit(id.author, size_bytes) {
+            batches.extend(
+                source
+                    .take_batches(MAX_BATCHES_PER_VERTEX - batches.len())
+                    .into_iter()
+                    .map(|batch| (batch, true)),
+            );
+        }
         assert!(batches.len() <= MAX_BATCHES_PER_VERTEX, "take_batches returned more than max_count batches");
-        batches.iter().for_each(assert_batch_size);
-        (batches, unsent)
+        let mut allowed_count = 0;
+        for (index, (batch, _)) in batches.iter().enumerate() {
+            assert_batch_size(batch);
+            // A batch that waits must stay in the log too.
+            store.log_index.insert_batch(id.round, store.batches.log_batch(batch, log));
+            if index == allowed_count && store.payload_budget.has_credit(id.author, batch.bytes().len()) {
+                store.payload_budget.charge_batch(id, batch.bytes().len());
+                allowed_count += 1;
+            }
+        }
+        for (batch, is_unsent) in batches.drain(allowed_count..).rev() {
+            self.requeued.push_front((batch.digest(), is_unsent));
+        }
+        batches
     }
 
     pub fn track_vertex(&mut self, vertex: &Vertex) {

@@ -15,7 +15,6 @@ use self::backlog::Backlog;
 use self::freshness::Freshness;
 use self::pacer::Pacer;
 use crate::api::PayloadSource;
-use crate::batch::Batch;
 use crate::claims::Claims;
 use crate::context::Context;
 use crate::decider::Decider;
@@ -23,7 +22,7 @@ use crate::message::Message;
 use crate::position::Position;
 use crate::record::Record;
 use crate::store::Store;
-use crate::vertex::{MAX_WEAK_LINK_AGE, MAX_WEAK_LINKS, Node, Signer, Vertex, VertexId};
+use crate::vertex::{MAX_WEAK_LINK_AGE, MAX_WEAK_LINKS, Node, Signer, Vertex, VertexId, Votes};
 
 /// What other components contribute to a vertex.
 pub(crate) struct VertexInput {
@@ -108,13 +107,13 @@ impl Proposer {
         }
     }
 
-    /// Measures the time until f+1 peers have voted for the newest own vertex.
-    pub fn observe_vote_count(&self, id: VertexId, vote_count: usize, context: &mut Context) {
-        if id == (VertexId { round: self.proposed_round, author: context.own_index })
-            && vote_count == context.size.weak_quorum() + 1
-            && let Some(time) = self.pacer.proposal_time()
+    /// Measures the time to a peer's vote for the newest own vertex.
+    pub fn observe_ballot(&self, ballot: &Votes, context: &mut Context) {
+        let id = VertexId { round: self.proposed_round, author: context.own_index };
+        if let Some(time) = self.pacer.proposal_time()
+            && ballot.references.iter().any(|reference| reference.id == id)
         {
-            context.timeouts.record_vote_time(context.now.saturating_sub(time));
+            context.timeouts.record_vote_time(ballot.voter, context.now.saturating_sub(time));
         }
     }
 
@@ -179,22 +178,20 @@ impl Proposer {
         log: &mut dyn Log,
     ) -> Arc<Node> {
         let VertexInput { id, eligible, timestamp_ms, protocol_version, coin_share } = input;
-        let (round, dag) = (id.round, &store.dag);
-        self.backlog.requeue_abandoned_batches(self.eligible_round, dag, context);
+        let round = id.round;
+        self.backlog.requeue_abandoned_batches(self.eligible_round, &store.dag, context);
         if eligible.contains(id.author) {
             self.eligible_round = round;
         }
         // Nobody waits for an ineligible author's late vertex, so its payload is better off in the next one.
-        let is_awaited = round > dag.quorum_round() || eligible.contains(id.author);
+        let is_awaited = round > store.dag.quorum_round() || eligible.contains(id.author);
         let is_fresh = self.freshness.observe_proposal(round, self.pacer.proposal_time(), context);
-        let (batches, unsent) = if is_fresh && is_awaited {
-            self.backlog.collect_batches(source, &store.batches, log)
+        let batches = if is_fresh && is_awaited {
+            self.backlog.collect_batches(id, source, store, log)
         } else {
-            Default::default()
+            Vec::new()
         };
-        for batch in &batches {
-            store.batches.log_batch(batch, log);
-        }
+        let dag = &store.dag;
         let parents =
             dag.iter_entries(round - 1).filter_map(|(author, entry)| Some((author, entry.certified_digest?)));
         let unlinked = dag.iter_unlinked(round.saturating_sub(MAX_WEAK_LINK_AGE)..round - 1);
@@ -203,7 +200,7 @@ impl Proposer {
             parents: parents.collect(),
             weak_links: unlinked.take(MAX_WEAK_LINKS).collect(),
             abstentions: list_abstentions(round - 1, ValidatorSet(eligible.0 & context.peers.0), store),
-            batches: batches.iter().map(Batch::digest).collect(),
+            batches: batches.iter().map(|(batch, _)| batch.digest()).collect(),
             timestamp_ms,
             has_pending_payload: self.backlog.has_unproposed_batches() || source.has_payload(),
             protocol_version,
@@ -214,10 +211,11 @@ impl Proposer {
         tracing::debug!(%round, parents = %format_args!("{:b}", node.parent_set.0), batch_count = batches.len(), "proposed");
         self.track_own_vertex(node.vertex());
         self.pacer.observe_proposal(&node, context.now);
+        context.timeouts.record_proposal();
         // The batches wait for the proposal's log sync, so that each peer gets one write and one wake-up.
-        for message in
-            unsent.into_iter().map(Message::Batch).chain([Message::Proposal(node.proposal.clone())])
-        {
+        let unsent =
+            batches.into_iter().filter_map(|(batch, is_unsent)| is_unsent.then_some(Message::Batch(batch)));
+        for message in unsent.chain([Message::Proposal(node.proposal.clone())]) {
             context.send_to_all(context.peers, message, store.signed_end);
         }
         node

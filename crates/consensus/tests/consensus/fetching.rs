@@ -6,6 +6,7 @@ use mojave_consensus::{Message, Progress, Vertex};
 use mojave_crypto::Digest;
 use mojave_types::ValidatorIndex;
 
+use crate::byzantine::create_withholding_interceptor;
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
 use crate::faulty_authors::{HONEST, create_vertex, get_id, send_proposal, start_honest};
 
@@ -79,6 +80,34 @@ fn certificates_that_one_honest_validator_holds_do_not_slow_rounds_tenfold() {
         println!("invented links {invents_links}, false progress {claims_progress}: {count} rounds");
     }
     assert!(counts.iter().all(|count| 10 * count > control));
+}
+
+/// Returns the longest time without a commit in milliseconds. Every round needs all 7 honest validators.
+fn measure_longest_stall_ms(seed: u64) -> u64 {
+    let mut cluster = Cluster::create(10, seed);
+    cluster.interceptor = create_withholding_interceptor(&cluster, 3);
+    let all = Vec::from_iter(0..10);
+    cluster.run_load(&all, 20 * MILLISECOND, SECOND);
+    cluster.links.drop_probability = 0.15;
+    let (mut stall_ms, mut longest_stall_ms) = (0, 0);
+    for _ in 0..600 {
+        let commit_count = cluster.commits.len();
+        cluster.run_load(&all, 100 * MILLISECOND, 100 * MILLISECOND);
+        stall_ms = if cluster.commits.len() > commit_count { 0 } else { stall_ms + 100 };
+        longest_stall_ms = stall_ms.max(longest_stall_ms);
+    }
+    println!(
+        "seed {seed}: {} rounds, {} commits, longest stall {longest_stall_ms} ms",
+        cluster.get_status(9).round,
+        cluster.commits.len()
+    );
+    longest_stall_ms
+}
+
+#[test]
+fn three_withholders_and_15_percent_loss_cause_no_long_stall() {
+    let stalls_ms: Vec<_> = (0..4).map(measure_longest_stall_ms).collect();
+    assert!(stalls_ms.iter().all(|stall_ms| *stall_ms < 5000), "{stalls_ms:?}");
 }
 
 #[test]

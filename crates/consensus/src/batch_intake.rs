@@ -1,0 +1,164 @@
+//! The batches of peers on their way into the log. One is logged once a vertex names it and its author's budget
+//! allows it, and only then can that vertex get a vote.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use mojave_crypto::Digest;
+use mojave_types::storage::Log;
+use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
+
+use crate::api::Output;
+use crate::batch::Batch;
+use crate::context::Context;
+use crate::store::Store;
+use crate::vertex::{MAX_BATCHES_PER_VERTEX, Node, VertexId};
+
+/// Per author. The oldest is dropped, and fetched if it is needed after all.
+const MAX_QUEUED_BATCHES: usize = 2 * MAX_BATCHES_PER_VERTEX;
+
+#[derive(Clone)]
+struct QueuedBatch {
+    batch: Batch,
+    /// Whether `Output::BatchReceived` was emitted.
+    is_announced: bool,
+}
+
+/// A vertex with batches that are not logged and charged for it yet.
+struct PendingVertex {
+    digests: Vec<Digest>,
+    /// Since when it has been above the budget in the first round without a quorum.
+    blocked_since: Option<Micros>,
+}
+
+pub(crate) struct BatchIntake {
+    /// Per author, the batches that are only in memory.
+    queues: Vec<VecDeque<QueuedBatch>>,
+    pending: BTreeMap<VertexId, PendingVertex>,
+}
+
+impl BatchIntake {
+    pub fn new(size: CommitteeSize) -> Self {
+        Self { queues: vec![VecDeque::new(); size.0], pending: BTreeMap::new() }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.queues.iter().flatten().map(|queued| queued.batch.bytes().len()).sum()
+    }
+
+    pub fn is_pending(&self, id: VertexId) -> bool {
+        self.pending.contains_key(&id)
+    }
+
+    /// Returns whether a vertex of `round` waits for an exemption from its budget.
+    pub fn has_blocked_vertex(&self, round: Round) -> bool {
+        self.pending
+            .range(VertexId::first_of(round)..VertexId::first_of(round + 1))
+            .any(|(_, vertex)| vertex.blocked_since.is_some())
+    }
+
+    pub fn is_queued(&self, digest: &Digest) -> bool {
+        find_queued(&self.queues, digest).is_some()
+    }
+
+    pub fn evict_before(&mut self, floor: Round) {
+        self.pending.retain(|id, _| id.round >= floor);
+    }
+
+    /// Notes the batches of a vertex that has entered the DAG. If `is_charged`, it is an own vertex or one from the
+    /// log, and its logged batches are retained at once.
+    pub fn insert_vertex(&mut self, node: &Node, is_charged: bool, store: &mut Store, log: &mut dyn Log) {
+        let mut digests = node.vertex().batches.clone();
+        digests.retain(|digest| !is_charged || !store.retain_batch(node.id().round, digest, log));
+        if digests.is_empty() {
+            self.pending.remove(&node.id());
+        } else {
+            self.pending.insert(node.id(), PendingVertex { digests, blocked_since: None });
+        }
+    }
+
+    /// Keeps a batch of `author` in memory. It is announced for early verification only if the budget will allow it.
+    pub fn queue_batch(
+        &mut self,
+        author: ValidatorIndex,
+        batch: Batch,
+        store: &mut Store,
+        context: &mut Context,
+    ) {
+        let queue = &mut self.queues[author.index()];
+        if store.batches.is_logged(&batch.digest()) || queue.iter().any(|queued| queued.batch == batch) {
+            return;
+        }
+        if queue.len() == MAX_QUEUED_BATCHES
+            && let Some(dropped) = queue.pop_front().filter(|dropped| dropped.is_announced)
+        {
+            store.payload_budget.spend_credit(author, dropped.batch.bytes().len());
+        }
+        let announced = queue.iter().filter(|queued| queued.is_announced).map(|queued| &queued.batch);
+        let size_bytes = announced.chain([&batch]).map(|batch| batch.bytes().len()).sum();
+        store.refill_payload_budget(context.now);
+        let is_announced = store.payload_budget.has_credit(author, size_bytes);
+        if is_announced {
+            context.outputs.push(Output::BatchReceived { author, batch: batch.clone() });
+        }
+        if self.pending.values().rev().any(|vertex| vertex.digests.contains(&batch.digest())) {
+            context.request_poll();
+        }
+        queue.push_back(QueuedBatch { batch, is_announced });
+    }
+
+    /// Logs the held batches of pending vertices that are certified, within the budget, or exempt from it.
+    pub fn admit_batches(&mut self, store: &mut Store, context: &mut Context, log: &mut dyn Log) {
+        self.pending.retain(|&id, vertex| {
+            let (is_certified, mut is_incomplete) = (store.dag.get_certified_digest(id).is_some(), false);
+            vertex.digests.retain(|digest| {
+                // The rest of an uncertified vertex waits for its first missing batch, so invented digests cost little.
+                if is_incomplete && !is_certified {
+                    return true;
+                }
+                let location = find_queued(&self.queues, digest);
+                let queued_bytes =
+                    location.map(|(sender, index)| self.queues[sender][index].batch.bytes().len());
+                let size_bytes =
+                    queued_bytes.or_else(|| store.batches.get_size_bytes(digest)).filter(|size_bytes| {
+                        is_certified
+                            || store.payload_budget.has_credit(id.author, *size_bytes)
+                            || poll_exemption(id, &mut vertex.blocked_since, store, context)
+                    });
+                let Some(size_bytes) = size_bytes else {
+                    is_incomplete = true;
+                    return true;
+                };
+                store.payload_budget.charge_batch(id, size_bytes);
+                if let Some(QueuedBatch { batch, is_announced }) =
+                    location.and_then(|(sender, index)| self.queues[sender].remove(index))
+                {
+                    store.batches.log_batch(&batch, log);
+                    context.outputs.extend(
+                        (!is_announced).then_some(Output::BatchReceived { author: id.author, batch }),
+                    );
+                }
+                !store.retain_batch(id.round, digest, log)
+            });
+            !vertex.digests.is_empty()
+        });
+    }
+}
+
+/// Returns the queue of a batch and its index there. Several authors may name one batch.
+fn find_queued(queues: &[VecDeque<QueuedBatch>], digest: &Digest) -> Option<(usize, usize)> {
+    queues.iter().enumerate().find_map(|(sender, queue)| {
+        Some((sender, queue.iter().position(|queued| queued.batch.digest() == *digest)?))
+    })
+}
+
+/// Validators compute budgets at different times, so a round that stalls may be waiting for an honest vertex that is
+/// above its budget here.
+fn poll_exemption(
+    id: VertexId,
+    blocked_since: &mut Option<Micros>,
+    store: &Store,
+    context: &mut Context,
+) -> bool {
+    id.round == store.dag.quorum_round() + 1
+        && context.poll_elapsed(*blocked_since.get_or_insert(context.now), context.timeouts.get_retry_limit())
+}

@@ -1,0 +1,95 @@
+//! How many batch bytes each author may have logged and ordered.
+//!
+//! The budget is relative, so it limits no load that f+1 authors share: f authors can order a small multiple of what
+//! an honest one does, and no more. Credit must cover a batch in advance, which also bounds a burst.
+
+use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
+
+use crate::batch::MAX_BATCH_BYTES;
+use crate::vertex::VertexId;
+
+/// The rate that an author may use whatever the others do.
+const MIN_BYTES_PER_MS: u64 = 1500;
+/// An author charges itself this much, so that its vertices are within the budget as each peer computes it.
+const OWN_CHARGE_PERCENT: u64 = 125;
+const MIN_CAPACITY_BYTES: u64 = MAX_BATCH_BYTES as u64 * OWN_CHARGE_PERCENT / 100;
+/// The credit per round and its limit, in multiples of the reference size.
+const REFILL_FACTOR: u64 = 2;
+const CAPACITY_FACTOR: u64 = 4;
+/// Each round removes this fraction of a peak size.
+const PEAK_DECAY_ROUNDS: u64 = 16;
+
+#[derive(Clone, Copy)]
+struct Account {
+    credit_bytes: u64,
+    /// The decaying size of the largest recent vertex.
+    peak_bytes: u64,
+    /// The round of the vertex that was charged last, and its size so far.
+    newest_vertex: (Round, u64),
+}
+
+pub(crate) struct PayloadBudget {
+    size: CommitteeSize,
+    own_index: ValidatorIndex,
+    accounts: Vec<Account>,
+    /// The round and the time of the last refill.
+    refilled_at: (Round, Micros),
+}
+
+impl PayloadBudget {
+    pub fn new(size: CommitteeSize, own_index: ValidatorIndex) -> Self {
+        let account =
+            Account { credit_bytes: MIN_CAPACITY_BYTES, peak_bytes: 0, newest_vertex: (Round(0), 0) };
+        Self { size, own_index, accounts: vec![account; size.0], refilled_at: (Round(0), 0) }
+    }
+
+    /// Adds credit for the rounds and the time since the last call.
+    pub fn refill_accounts(&mut self, quorum_round: Round, now: Micros) {
+        let (previous_round, previous_time) = std::mem::replace(&mut self.refilled_at, (quorum_round, now));
+        let timed_bytes = now.saturating_sub(previous_time).saturating_mul(MIN_BYTES_PER_MS) / 1000;
+        self.add_credit(timed_bytes, MIN_CAPACITY_BYTES);
+        for _ in 0..quorum_round.count_since(previous_round).min(CAPACITY_FACTOR / REFILL_FACTOR) {
+            let reference_bytes = self.compute_reference_bytes();
+            self.add_credit(REFILL_FACTOR * reference_bytes, CAPACITY_FACTOR * reference_bytes);
+            self.accounts
+                .iter_mut()
+                .for_each(|account| account.peak_bytes -= account.peak_bytes / PEAK_DECAY_ROUNDS);
+        }
+    }
+
+    fn add_credit(&mut self, added_bytes: u64, capacity_bytes: u64) {
+        for Account { credit_bytes, .. } in &mut self.accounts {
+            *credit_bytes = credit_bytes.saturating_add(added_bytes).min(capacity_bytes).max(*credit_bytes);
+        }
+    }
+
+    /// Returns a vertex size that f+1 authors have recently reached, and so an honest one.
+    fn compute_reference_bytes(&self) -> u64 {
+        let mut sizes: Vec<_> = self.accounts.iter().map(|account| account.peak_bytes).collect();
+        sizes.sort_unstable();
+        sizes[self.size.0 - self.size.weak_quorum()]
+    }
+
+    fn compute_charge(&self, author: ValidatorIndex, size_bytes: usize) -> u64 {
+        size_bytes as u64 * if author == self.own_index { OWN_CHARGE_PERCENT } else { 100 } / 100
+    }
+
+    pub fn has_credit(&self, author: ValidatorIndex, size_bytes: usize) -> bool {
+        self.compute_charge(author, size_bytes) <= self.accounts[author.index()].credit_bytes
+    }
+
+    pub fn spend_credit(&mut self, author: ValidatorIndex, size_bytes: usize) {
+        let charge = self.compute_charge(author, size_bytes);
+        let credit_bytes = &mut self.accounts[author.index()].credit_bytes;
+        *credit_bytes = credit_bytes.saturating_sub(charge);
+    }
+
+    /// Charges one batch of the vertex `id`, whether or not there is credit.
+    pub fn charge_batch(&mut self, id: VertexId, size_bytes: usize) {
+        self.spend_credit(id.author, size_bytes);
+        let account = &mut self.accounts[id.author.index()];
+        let earlier_bytes = if account.newest_vertex.0 == id.round { account.newest_vertex.1 } else { 0 };
+        account.newest_vertex = (id.round, earlier_bytes + size_bytes as u64);
+        account.peak_bytes = account.peak_bytes.max(account.newest_vertex.1);
+    }
+}
