@@ -1,0 +1,78 @@
+//! What floods get from a validator, and what it tells those that it refuses.
+
+use mojave_types::{
+    ClientId, ClientMessage, Height, Operation, OverloadCause, ProtocolVersion, Query, Refusal,
+    ServerMessage, encode,
+};
+use mojave_validator::PeerMessage;
+
+use crate::committee::{ACCOUNT, Committee};
+
+fn start_committee() -> Committee {
+    Committee::start(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4])
+}
+
+#[test]
+fn peer_that_exhausts_its_budget_does_not_affect_another_peer() {
+    let mut committee = start_committee();
+    committee.open_accounts(0..1);
+    let request = PeerMessage::GetCertificate { certified: Height(0), executed: Height(1) };
+    committee
+        .in_flight
+        .extend(std::iter::repeat_n((1, 0, request.clone()), 100_000).chain([(2, 0, request)]));
+    committee.run_for_ms(1);
+    let count_replies = |index| {
+        let messages = committee.in_flight.iter();
+        messages
+            .filter(|(_, to, message)| *to == index && matches!(message, PeerMessage::Certificate(_)))
+            .count()
+    };
+    assert!((1..5000).contains(&count_replies(1)), "{} requests were answered", count_replies(1));
+    assert_eq!(count_replies(2), 1);
+}
+
+/// Floods validator 0 with `message` for a second, and asserts that a second client is served within 20 ms throughout.
+/// Returns the number and the size of the replies to the flood.
+fn send_flood(committee: &mut Committee, message: &ClientMessage) -> (usize, usize) {
+    let (mut reply_count, mut size_bytes) = (0, 0);
+    for id in 0..50 {
+        (0..100).for_each(|_| committee.send_message(1, message.clone()));
+        committee.send_message(2, ClientMessage::GetStatus { id });
+        committee.run_for_ms(20);
+        assert_eq!(committee.replies.extract_if(.., |(client, _)| *client == ClientId(2)).count(), 1);
+        for (_, reply) in committee.replies.drain(..) {
+            reply_count += usize::from(!matches!(reply, ServerMessage::ReadUnavailable { .. }));
+            size_bytes += encode(&reply).len();
+        }
+    }
+    (reply_count, size_bytes)
+}
+
+#[test]
+fn scans_are_charged_for_their_rows_and_blocks_for_their_bytes() {
+    let mut committee = start_committee();
+    committee.open_accounts(0..1000);
+    let height = committee.get_status(0).certified_height;
+    let [short_count, long_count] = [10, 1000].map(|limit| {
+        let queries = vec![Query::Accounts { bucket: ACCOUNT.bucket(), after: None, limit }];
+        send_flood(&mut committee, &ClientMessage::Read { id: 0, height, queries }).0
+    });
+    assert_eq!(short_count, 5000);
+    assert!((100..=510).contains(&long_count), "{long_count} scans of 1,000 rows were served in a second");
+
+    let (_, size_bytes) =
+        send_flood(&mut committee, &ClientMessage::GetBlocks { id: 0, first_height: Height(1) });
+    assert!((20_000_000..100_000_000).contains(&size_bytes), "{size_bytes} bytes were sent in a second");
+}
+
+#[test]
+fn validator_that_recovers_names_that_as_the_cause_of_its_refusal() {
+    let mut committee = start_committee();
+    committee.restart_member(0, ProtocolVersion::LATEST);
+    committee.submit_operation(Operation::Transfer { to: ACCOUNT, amount: 1 });
+    committee.run_for_ms(1);
+    let expected = Refusal::from(OverloadCause::NotReady);
+    assert!(
+        matches!(committee.replies[..], [(_, ServerMessage::Refused { refusal, .. })] if refusal == expected)
+    );
+}

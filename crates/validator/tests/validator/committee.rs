@@ -1,0 +1,155 @@
+//! Four validators with memory disks. Each step takes a millisecond, and delivers everything sent in the previous one.
+
+use std::sync::Arc;
+
+use mojave_crypto::coin::{CoinSecret, deal};
+use mojave_storage::memory::MemoryDisk;
+use mojave_types::testing::{build_genesis, derive_key, derive_validator_key};
+use mojave_types::{
+    AccountId, ClientId, ClientMessage, Micros, Network, Operation, ProtocolVersion, Request, RequestId,
+    RequestKey, ServerMessage, ShardId, Status, ValidatorId, ValidatorIndex, ValidatorStatus,
+};
+use mojave_validator::{Config, Effect, HaltCause, PeerMessage, Storage, Tuning, Validator};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+/// The only account of genesis.
+pub const ACCOUNT: AccountId = AccountId([1; 16]);
+
+pub fn get_validator_id(index: usize) -> ValidatorId {
+    ValidatorId { shard: ShardId(0), index: ValidatorIndex(index as u8) }
+}
+
+pub struct Member {
+    /// `None` before the start and after a halt.
+    pub validator: Option<Validator>,
+    pub halt: Option<(HaltCause, String)>,
+    disk: MemoryDisk,
+    coin_secret: CoinSecret,
+}
+
+pub struct Committee {
+    pub network: Arc<Network>,
+    pub members: Vec<Member>,
+    pub replies: Vec<(ClientId, ServerMessage)>,
+    /// Each with the indexes of its sender and its recipient.
+    pub in_flight: Vec<(usize, usize, PeerMessage)>,
+    rng: ChaCha20Rng,
+    pub now: Micros,
+}
+
+impl Committee {
+    pub fn start(initial_version: ProtocolVersion, supported_versions: [ProtocolVersion; 4]) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let (mut genesis, coin_secrets) = (build_genesis(1, 4), deal(4, 3, &mut rng));
+        genesis.protocol_version = initial_version;
+        for (info, secret) in genesis.committees[0].validators.iter_mut().zip(&coin_secrets) {
+            info.coin_key = secret.public_key();
+        }
+        let now = (genesis.created_at_ms + 1000) * 1000;
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let disk = MemoryDisk::new(mojave_execution::genesis::plan_rows(&network, ShardId(0)));
+        let create_member =
+            |coin_secret| Member { validator: None, halt: None, disk: disk.clone(), coin_secret };
+        let members = coin_secrets.into_iter().map(create_member).collect();
+        let mut committee = Self { network, members, replies: Vec::new(), in_flight: Vec::new(), rng, now };
+        (0..4).for_each(|index| committee.restart_member(index, supported_versions[index]));
+        committee.run_for_ms(1000);
+        committee
+    }
+
+    pub fn restart_member(&mut self, index: usize, supported_protocol: ProtocolVersion) {
+        let (member, id) = (&mut self.members[index], get_validator_id(index));
+        (member.validator, member.halt) = (None, None);
+        member.disk.crash();
+        let directory = member.disk.open();
+        let storage = Storage {
+            condition: directory.condition,
+            log: Box::new(directory.log),
+            store: directory.store,
+            archive: Box::new(directory.archive),
+            volumes: directory.volumes,
+        };
+        let config = Config {
+            network: self.network.clone(),
+            id,
+            secret_key: derive_validator_key(id),
+            coin_secret: member.coin_secret.clone(),
+            tuning: Tuning { supported_protocol, ..Tuning::default() },
+            seed: self.rng.random(),
+        };
+        member.validator = Some(Validator::open(config, storage, self.now));
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now += 1000;
+            for (from, to, message) in std::mem::take(&mut self.in_flight) {
+                if let Some(validator) = &mut self.members[to].validator {
+                    validator.handle_peer_message(get_validator_id(from), message, self.now);
+                }
+            }
+            (0..4).for_each(|index| self.poll_member(index));
+        }
+    }
+
+    fn poll_member(&mut self, index: usize) {
+        let member = &mut self.members[index];
+        let Some(validator) = &mut member.validator else { return };
+        member.disk.complete_sync();
+        validator.poll(self.now);
+        for effect in validator.take_effects() {
+            assert!(member.halt.is_none(), "an effect follows the halt");
+            match effect {
+                Effect::SendPeer { to, message, .. } => {
+                    self.in_flight.extend(to.iter().map(|to| (index, to.index(), message.clone())))
+                }
+                Effect::SendClient { to, message } => self.replies.push((to, message)),
+                Effect::Run { job, .. } => validator.handle_completion(job(), self.now),
+                Effect::Halt { cause, reason } => member.halt = Some((cause, reason)),
+            }
+        }
+        member.validator.take_if(|_| member.halt.is_some());
+    }
+
+    pub fn get_status(&self, index: usize) -> ValidatorStatus {
+        self.members[index].validator.as_ref().unwrap().get_status(self.now)
+    }
+
+    /// Sends `message` to validator 0.
+    pub fn send_message(&mut self, client: u64, message: ClientMessage) {
+        self.members[0].validator.as_mut().unwrap().handle_client_message(
+            ClientId(client),
+            message,
+            self.now,
+        );
+    }
+
+    pub fn submit_operation(&mut self, operation: Operation) {
+        let key = RequestKey {
+            account: ACCOUNT,
+            id: RequestId::new(self.now / 1000, self.rng.random::<u64>().into()),
+        };
+        let signed =
+            Request { key, expires_at_ms: None, operation }.sign(&self.network, &derive_key("registrar"));
+        self.send_message(0, ClientMessage::Submit(signed));
+    }
+
+    /// Opens the accounts with `numbers`, all in one bucket, and asserts that each request settles.
+    pub fn open_accounts(&mut self, numbers: std::ops::Range<u128>) {
+        self.replies.clear();
+        for number in numbers.clone() {
+            let account = AccountId((number << 32).to_le_bytes()).with_bucket(ACCOUNT.bucket());
+            let key = derive_key("registrar").public_key();
+            self.submit_operation(Operation::OpenAccount { account, key, recovery_key: None });
+        }
+        self.run_for_ms(1000);
+        let count_settled = |(_, reply)| match reply {
+            ServerMessage::Entries { entries, .. } => {
+                entries.iter().filter(|entry| entry.status == Status::Settled).count()
+            }
+            reply => panic!("expected entries, got {reply:?}"),
+        };
+        assert_eq!(self.replies.drain(..).map(count_settled).sum::<usize>(), numbers.count());
+    }
+}

@@ -1,0 +1,7 @@
+//! One committee of four through the validator's public interface. The simulator tests whole networks.
+
+#![allow(clippy::unwrap_used)]
+
+mod budgets;
+mod committee;
+mod versions;
