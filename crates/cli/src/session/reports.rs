@@ -7,6 +7,8 @@ use mojave_client::{Client, ClientError};
 use mojave_types::{CommitteeSize, ShardId, ValidatorId, ValidatorStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A connection that fails later than this may have hit a handshake timeout, which grows for the next one.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 const NOTICE_DELAY: Duration = Duration::from_secs(10);
 
 /// One report per member, or `None` if it did not answer.
@@ -76,7 +78,10 @@ pub fn wait_for_first_answer(client: &Client, timeout: Duration) -> Result<()> {
             }
         }
         let cause = client.get_connection_error().map(|cause| format!(" ({cause})")).unwrap_or_default();
-        ensure!(is_connecting, "no validator is reachable; is the network running?{cause}");
+        ensure!(
+            is_connecting || started_at.elapsed() >= MAX_REFUSAL_DELAY,
+            "no validator is reachable; is the network running?{cause}"
+        );
         ensure!(
             started_at.elapsed() < timeout,
             "no answer from any validator within {} s; nothing was sent{cause}",
@@ -84,7 +89,7 @@ pub fn wait_for_first_answer(client: &Client, timeout: Duration) -> Result<()> {
         );
         if started_at.elapsed() >= NOTICE_DELAY && !std::mem::replace(&mut has_given_notice, true) {
             eprintln!(
-                "no validator has answered yet; waiting up to {} s. Nothing was sent, so Ctrl-C is safe",
+                "no validator has answered yet{cause}; waiting up to {} s. Nothing was sent, so Ctrl-C is safe",
                 timeout.as_secs()
             );
         }

@@ -27,8 +27,9 @@ use self::process::Process;
 use self::process::Restart;
 use crate::Console;
 
-/// In timeouts of the client, which follow the emulated round trip.
-const READY_TIMEOUT_FACTOR: u32 = 3;
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+/// This many emulated round trips are added to it.
+const READY_ROUND_TRIP_COUNT: u32 = 32;
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
@@ -160,9 +161,10 @@ impl LocalNetwork {
         console.progress.show_stage(&format!("Starting {total} validators"));
         waiting.iter().try_for_each(|id| self.start_validator(*id))?;
         let client = Client::connect(self.network.clone(), ClientConfig::default(), None)?;
+        let round_trip_ms = self.options.emulation.map_or(0, |emulation| emulation.rtt_ms as u64);
+        let timeout = READY_TIMEOUT + Duration::from_millis(round_trip_ms) * READY_ROUND_TRIP_COUNT;
         let started = Instant::now();
         while let Some(first) = waiting.first() {
-            let timeout = Duration::from_micros(client.get_timeout()) * READY_TIMEOUT_FACTOR;
             ensure!(
                 started.elapsed() < timeout,
                 "{} validators were not ready after {timeout:?}; see {}",
