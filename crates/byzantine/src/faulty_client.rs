@@ -166,12 +166,11 @@ impl FaultyClient {
                     Query::Control,
                 ];
                 let query = &queries[self.rng.random_range(0..queries.len())];
-                let mut queries = vec![query.clone(); MAX_READ_WEIGHT / query.get_weight()];
+                let queries = vec![query.clone(); MAX_READ_WEIGHT / query.get_weight()];
                 if self.rng.random() {
                     return ClientMessage::Read { id, height: any_height, queries };
                 }
-                let height_count = draw_size(queries.len(), &mut self.rng);
-                queries.truncate(queries.len() / height_count);
+                let height_count = draw_size(u32::MAX as usize, &mut self.rng);
                 ClientMessage::ReadFrom {
                     id,
                     min_height: any_height,

@@ -1,4 +1,4 @@
-//! Orders forged and replayed requests and bundles, and attests that every batch it sees is valid.
+//! Orders forged and replayed requests and bundles, and sends the verdict that every batch it sees is valid.
 
 use mojave_consensus::Message;
 use mojave_crypto::Digest;

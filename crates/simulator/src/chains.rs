@@ -14,12 +14,18 @@ use crate::summary::Counter;
 pub struct Chains {
     /// Per shard, the blocks from height 1, each from the first node that archived it.
     pub blocks: Vec<Vec<CertifiedBlock>>,
+    /// Per shard, the first block under the latest protocol, unless that is the protocol of genesis.
+    pub activation_heights: Vec<Option<Height>>,
     past_owners: BTreeSet<(BucketId, ShardId)>,
 }
 
 impl Chains {
     pub fn new(shard_count: usize) -> Self {
-        Self { blocks: vec![Vec::new(); shard_count], past_owners: BTreeSet::new() }
+        Self {
+            blocks: vec![Vec::new(); shard_count],
+            activation_heights: vec![None; shard_count],
+            past_owners: BTreeSet::new(),
+        }
     }
 
     pub fn get_height(&self, shard: ShardId) -> Height {
@@ -61,6 +67,13 @@ impl Chains {
                 }
                 ShardEvent::MoveStarted { route, .. } => {
                     self.past_owners.insert((route.bucket, route.source));
+                }
+                ShardEvent::SystemConfigChanged(config)
+                    if config.protocol_version > cluster.network.genesis.protocol_version =>
+                {
+                    let header = &block.certificate.header;
+                    self.activation_heights[header.shard.index()].get_or_insert(header.height);
+                    cluster.records.summary.add(Counter::Activations, (!cluster.is_healed).into());
                 }
                 ShardEvent::MoveAborted { .. } => cluster.count(Counter::AbortedMoves),
                 ShardEvent::BucketActivated { bucket, .. } => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mojave_crypto::coin::CoinSecret;
 use mojave_storage::memory::MemoryDisk;
 use mojave_types::testing::derive_validator_key;
-use mojave_types::{Micros, Network, ServerMessage, ShardId, ValidatorId};
+use mojave_types::{Micros, Network, ProtocolVersion, ServerMessage, ShardId, ValidatorId};
 use mojave_validator::Config;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -54,12 +54,16 @@ impl Cluster {
         let twins = scenario.roles.iter().filter(|(_, role)| *role == Role::Twins).map(|(id, _)| *id);
         let mut nodes = Vec::new();
         for id in network.validators().chain(twins) {
+            let mut tuning = scenario.build_tuning();
+            if scenario.has_upgrade && rng.random_bool(0.8) {
+                tuning.supported_protocol = ProtocolVersion::V1;
+            }
             let config = Config {
                 network: network.clone(),
                 id,
                 secret_key: derive_validator_key(id),
                 coin_secret: coin_secrets[id.shard.index()][id.index.index()].clone(),
-                tuning: scenario.build_tuning(),
+                tuning,
                 seed: [0; 32],
             };
             let disk = genesis_disks[id.shard.index()].clone();

@@ -16,12 +16,16 @@ use crate::world::World;
 const FINAL_RESEND_COUNT: usize = 8;
 
 impl World {
-    pub fn finish(mut self) -> Result<RunSummary, String> {
+    pub(crate) fn heal(&mut self) -> Result<(), String> {
         (self.filter, self.step_faults) = (None, None);
         if let Some(mut scheduler) = self.leader_scheduler.take() {
             scheduler.release_all(&mut self.cluster);
         }
-        self.cluster.heal()?;
+        self.cluster.heal()
+    }
+
+    pub fn finish(mut self) -> Result<RunSummary, String> {
+        self.heal()?;
         self.run_until("all requests to resolve", Self::are_clients_idle)?;
         self.cluster.end_coalition();
         self.finish_moves()?;

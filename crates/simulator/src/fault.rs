@@ -14,6 +14,8 @@ pub enum Fault {
     SetPaused(NodeIndex, bool),
     /// Cuts the node off from all other nodes, or reconnects it.
     SetIsolated(NodeIndex, bool),
+    /// Installs a release that supports the latest protocol, and restarts the node if it ran an older one.
+    Upgrade(NodeIndex),
     SaveBackup(NodeIndex),
     /// Like `Wipe`, it crashes the node first and leaves it down.
     RestoreBackup(NodeIndex),

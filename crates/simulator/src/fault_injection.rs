@@ -1,6 +1,6 @@
 //! Applies crashes, pauses, partitions and lost disks to a cluster, and ends them.
 
-use mojave_types::Micros;
+use mojave_types::{Micros, ProtocolVersion};
 use rand::RngExt;
 
 use crate::agenda::Event;
@@ -28,6 +28,7 @@ impl Cluster {
             }
             Fault::SetIsolated(node, true) => self.links.isolated.extend([node]),
             Fault::SetIsolated(node, false) => self.links.isolated.retain(|isolated| *isolated != node),
+            Fault::Upgrade(node) => self.upgrade_node(node)?,
             Fault::SaveBackup(node) => self.nodes[node].backup = self.nodes[node].disk.clone(),
             Fault::RestoreBackup(node) => {
                 self.crash_node(node)?;
@@ -49,6 +50,18 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    fn upgrade_node(&mut self, index: NodeIndex) -> Result<(), String> {
+        let node = &mut self.nodes[index];
+        let old_version =
+            std::mem::replace(&mut node.config.tuning.supported_protocol, ProtocolVersion::LATEST);
+        if old_version == ProtocolVersion::LATEST || !node.is_running() {
+            return Ok(());
+        }
+        self.count(Counter::Upgrades);
+        self.inject_fault(Fault::Crash(index))?;
+        self.inject_fault(Fault::Start(index))
     }
 
     fn crash_node(&mut self, node: NodeIndex) -> Result<(), String> {

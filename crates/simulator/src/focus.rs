@@ -14,6 +14,7 @@ use crate::random_faults::start_random_faults;
 use crate::scenario::Focus;
 use crate::step_faults::StepFaults;
 use crate::summary::Counter;
+use crate::upgrade::schedule_upgrades;
 use crate::world::World;
 
 /// The fault phase ends after this many events, even if its focus is unfinished.
@@ -28,7 +29,13 @@ pub fn run_focus(world: &mut World) -> Result<(), String> {
         start_random_faults(&mut world.cluster);
         world.step_faults = Some(StepFaults::default());
     }
-    if world.cluster.network.shard_count() > 1 && world.cluster.scenario.focus.has_random_faults() {
+    let has_upgrade = world.cluster.scenario.has_upgrade;
+    if has_upgrade {
+        schedule_upgrades(&mut world.cluster);
+    }
+    if has_upgrade
+        || world.cluster.network.shard_count() > 1 && world.cluster.scenario.focus.has_random_faults()
+    {
         world.workload.is_planning = true;
         world.cluster.agenda.schedule_after(0, Event::ReadControlState);
     }

@@ -23,7 +23,7 @@ impl Scenario {
             let composes_batches = |role: &(_, Role)| {
                 matches!(role.1, Role::Byzantine(Behavior::ComposeBatches | Behavior::Collude))
             };
-            if !attack.has_faulty_client && !attack.roles.iter().any(composes_batches) {
+            if !attack.roles.iter().any(composes_batches) {
                 return attack;
             }
         }
@@ -57,6 +57,7 @@ impl Scenario {
             max_clock_skew: choose_weighted(&[(0, 1), (50_000, 1), (3_000_000, 1)], rng),
             has_small_limits: !matches!(focus, Crashes | Moves) || rng.random_bool(0.7),
             has_short_retention: rng.random_bool(0.2),
+            has_upgrade: rng.random_bool(0.3),
             has_mutating_client: rng.random_bool(0.3),
             ..Self::create_quiet(shard_count, committee_size)
         };

@@ -34,6 +34,7 @@ mod setup;
 mod step_faults;
 mod summary;
 mod traffic;
+mod upgrade;
 mod workload;
 mod world;
 
@@ -57,5 +58,9 @@ pub fn simulate_seed(seed: u64) -> Result<RunSummary, String> {
 pub fn simulate_scenario(scenario: Scenario) -> Result<RunSummary, String> {
     let mut world = World::new(scenario);
     focus::run_focus(&mut world)?;
+    if world.cluster.scenario.has_upgrade {
+        world.heal()?;
+        upgrade::complete_upgrade(&mut world)?;
+    }
     world.finish()
 }

@@ -32,7 +32,7 @@ pub struct Node {
     pub usage: Usage,
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
     pub crash_after_job_count: Option<u32>,
-    config: Config,
+    pub config: Config,
     coalition: Coalition,
     behavior: Option<Behavior>,
     clock_offset: Micros,

@@ -1,8 +1,11 @@
 //! Draws plans: an operator that moves buckets back and forth, and a planner that aborts, replays and lies.
 
+use std::collections::BTreeSet;
+
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    BucketId, BucketMove, ControlView, MoveId, Network, Plan, PlanAction, ShardId, SignedPlan,
+    BucketId, BucketMove, ControlView, MoveId, Network, Plan, PlanAction, ProtocolVersion, ShardId,
+    SignedPlan, ValidatorId,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -13,11 +16,13 @@ use crate::setup::USED_BUCKET_COUNT;
 pub struct Planning {
     rng: ChaCha20Rng,
     submitted: Vec<SignedPlan>,
+    /// The validators that any activation plan has ignored.
+    pub ignored_validators: BTreeSet<ValidatorId>,
 }
 
 impl Planning {
     pub fn new(rng: ChaCha20Rng) -> Self {
-        Self { rng, submitted: Vec::new() }
+        Self { rng, submitted: Vec::new(), ignored_validators: BTreeSet::new() }
     }
 
     fn draw_moves(&mut self, network: &Network, view: &ControlView) -> PlanAction {
@@ -51,7 +56,22 @@ impl Planning {
         }
     }
 
+    /// Returns a plan that activates the latest protocol without the validators that have not reported it.
+    pub fn sign_activation(&mut self, network: &Network, view: &ControlView) -> SignedPlan {
+        let version = ProtocolVersion::LATEST;
+        let is_outdated =
+            |id: &ValidatorId| view.supported_versions[id.shard.index()][id.index.index()] < version;
+        let ignored_validators: Vec<_> = network.validators().filter(is_outdated).collect();
+        self.ignored_validators.extend(&ignored_validators);
+        let action = PlanAction::ActivateProtocol { version, ignored_validators };
+        Plan { number: view.next_plan_number, expires_at_ms: u64::MAX, action }
+            .sign(network, &derive_key("operator"))
+    }
+
     pub fn draw_plan(&mut self, network: &Network, view: &ControlView) -> Option<SignedPlan> {
+        if view.system_config.protocol_version < ProtocolVersion::LATEST && self.rng.random_bool(0.5) {
+            return Some(self.sign_activation(network, view));
+        }
         let (action, signer) = match self.rng.random_range(0..20) {
             0 => return self.submitted.choose(&mut self.rng).cloned(),
             1..4 => (self.draw_malicious_action(), "planner"),

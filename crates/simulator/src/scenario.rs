@@ -80,6 +80,8 @@ pub struct Scenario {
     pub has_short_retention: bool,
     pub has_mutating_client: bool,
     pub has_faulty_client: bool,
+    /// Whether the network starts at protocol 1. See `upgrade.rs`.
+    pub has_upgrade: bool,
     /// A coalition draws new tactics after this many rounds.
     pub phase_round_count: u64,
     pub parameters: Parameters,
@@ -107,6 +109,7 @@ impl Scenario {
             has_short_retention: false,
             has_mutating_client: false,
             has_faulty_client: false,
+            has_upgrade: false,
             phase_round_count: 32,
             parameters: Parameters::default(),
             adjust_tuning: |_| {},

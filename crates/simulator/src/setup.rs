@@ -6,7 +6,9 @@ use mojave_byzantine::Coalition;
 use mojave_client::ClientConfig;
 use mojave_crypto::coin::{CoinSecret, deal};
 use mojave_types::testing::{build_genesis, derive_key};
-use mojave_types::{AccountId, Amount, BucketId, CommitteeSize, GenesisAccount, Micros, Network, ShardId};
+use mojave_types::{
+    AccountId, Amount, BucketId, CommitteeSize, GenesisAccount, Micros, Network, ProtocolVersion, ShardId,
+};
 use mojave_validator::Tuning;
 use rand_chacha::ChaCha20Rng;
 
@@ -37,6 +39,9 @@ impl Scenario {
     pub(crate) fn build_network(&self, rng: &mut ChaCha20Rng) -> (Arc<Network>, Vec<Vec<CoinSecret>>) {
         let mut genesis = build_genesis(self.shard_count, self.committee_size);
         genesis.created_at_ms = START_TIME / 1000 - 60_000;
+        if self.has_upgrade {
+            genesis.protocol_version = ProtocolVersion::V1;
+        }
         genesis.parameters = self.parameters.clone();
         let size = CommitteeSize(self.committee_size.into());
         let coin_secrets: Vec<_> =

@@ -62,6 +62,14 @@ define_counters! {
     /// Validators that were left behind by more than the garbage collection depth.
     DeepLags,
     StateSyncs,
+    /// Running validators that were restarted on a newer release.
+    Upgrades,
+    /// Shards that switched to the latest protocol during the fault phase.
+    Activations,
+    /// Validators that halted at an activation which had ignored them.
+    VersionHalts,
+    /// State syncs that skipped the block of an activation.
+    SyncsAcrossActivation,
     /// Validators that had deleted a part of their log at the end.
     ReleasedLogs,
     /// Rounds whose leaders the scheduler learned early and kept from being supported.

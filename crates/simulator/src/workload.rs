@@ -15,7 +15,7 @@ const MAX_OPEN_CALLS: usize = 40;
 
 pub struct Workload {
     pub traffic: Traffic,
-    planning: Planning,
+    pub planning: Planning,
     pub control_view: Option<Box<ControlView>>,
     pub is_planning: bool,
     pub traffic_paused_until: Micros,

@@ -3,14 +3,16 @@
 use std::rc::Rc;
 
 use mojave_consensus::Message;
-use mojave_types::{MAX_PEER_FRAME_BYTES, Micros, Query, ShardId, ValidatorId, ValidatorSet, encode};
-use mojave_validator::{Effect, PeerMessage};
+use mojave_types::{
+    MAX_PEER_FRAME_BYTES, Micros, ProtocolVersion, Query, ShardId, ValidatorId, ValidatorSet, encode,
+};
+use mojave_validator::{Effect, HaltCause, PeerMessage};
 
 use crate::agenda::Event;
 use crate::chains::Chains;
 use crate::client_host::ClientHost;
 use crate::cluster::Cluster;
-use crate::fault::NodeIndex;
+use crate::fault::{Fault, NodeIndex};
 use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::leader_scheduler::LeaderScheduler;
 use crate::random_faults::draw_fault;
@@ -134,11 +136,23 @@ impl World {
 
     fn poll_node(&mut self, node: NodeIndex) -> Result<(), String> {
         for effect in self.cluster.nodes[node].poll(&mut self.cluster.agenda) {
+            let is_last = matches!(effect, Effect::Halt { .. });
             self.carry_out(node, effect)?;
+            if is_last {
+                break;
+            }
         }
         self.chains.collect_blocks(&mut self.cluster, node)?;
         for _ in 0..self.cluster.nodes[node].take_sync_count() {
             self.cluster.count(Counter::StateSyncs);
+            let synced = &self.cluster.nodes[node];
+            let height = synced.get_status(&self.cluster.agenda).map(|status| status.certified_height);
+            let activation_height = self.chains.activation_heights[synced.id().shard.index()];
+            if activation_height <= height
+                && activation_height.is_some_and(|height| synced.read_block(height).is_none())
+            {
+                self.cluster.count(Counter::SyncsAcrossActivation);
+            }
             if let Some(step_faults) = &self.step_faults {
                 step_faults.reach_step(&mut self.cluster, Counter::CrashesAfterSync, &[node]);
             }
@@ -156,6 +170,16 @@ impl World {
         let from = self.cluster.nodes[node].id();
         if self.cluster.nodes[node].is_honest() {
             self.cluster.monitor.observe(from, &message)?;
+            if let PeerMessage::BlockSignature(signature) = &message
+                && self.cluster.nodes[node].config.tuning.supported_protocol < ProtocolVersion::LATEST
+                && self.chains.activation_heights[from.shard.index()]
+                    .is_some_and(|height| signature.height >= height)
+            {
+                return Err(format!(
+                    "validator {from} signed block {}, whose protocol it does not support",
+                    signature.height
+                ));
+            }
             if let Some(step_faults) = &mut self.step_faults {
                 step_faults.observe_steps(&mut self.cluster, node, shard, &message);
             }
@@ -186,12 +210,23 @@ impl World {
         Ok(())
     }
 
+    /// Returns whether `node` runs an old release, and the operator has planned an activation without it.
+    fn is_excluded(&self, node: NodeIndex) -> bool {
+        let config = &self.cluster.nodes[node].config;
+        config.tuning.supported_protocol < ProtocolVersion::LATEST
+            && self.workload.planning.ignored_validators.contains(&config.id)
+    }
+
     fn carry_out(&mut self, node: NodeIndex, effect: Effect) -> Result<(), String> {
         match effect {
             Effect::SendPeer { shard, to, message } => self.send_to_peers(node, shard, to, message),
             Effect::SendClient { to, message } => {
                 self.cluster.send_to_client(node, to.0 as usize, message);
                 Ok(())
+            }
+            Effect::Halt { cause: HaltCause::OutdatedRelease, .. } if self.is_excluded(node) => {
+                self.cluster.count(Counter::VersionHalts);
+                self.cluster.inject_fault(Fault::Upgrade(node))
             }
             Effect::Halt { .. } if !self.cluster.nodes[node].is_honest() => self.cluster.nodes[node].crash(),
             Effect::Halt { reason, .. } => {

@@ -68,7 +68,7 @@ fn compose_message(kind: Flood, observations: &Observations, context: &mut Conte
             let proposals = observations.proposals.iter().rev().take(MAX_VERTEX_COUNT).cloned().collect();
             Message::Vertices(Evidence { proposals, ..Evidence::default() })
         }
-        Flood::Attestations => return PeerMessage::BatchesVerified(list_digests(usize::MAX)),
+        Flood::Verdicts => return PeerMessage::BatchesVerified(list_digests(usize::MAX)),
         Flood::BlockSignatures => {
             let (height, header_hash) = (Height(draw_counter(height.0, u64::MAX, rng)), Digest(rng.random()));
             let signature = context.secret_key.sign(&context.network.block_domain, &header_hash);

@@ -13,8 +13,7 @@ fn run_seed(seed: u64) -> RunSummary {
 #[test]
 fn first_seeds_pass_and_reach_every_counted_state() {
     let summary = (0..SEED_COUNT).par_bridge().map(run_seed).reduce(RunSummary::default, RunSummary::merge);
-    let attack_counters = [Counter::FaultyClientMessages];
-    for counter in Counter::ALL.iter().filter(|counter| !attack_counters.contains(counter)) {
+    for counter in Counter::ALL {
         assert!(summary.get_count(*counter) > 0, "no seed reached {counter:?}:\n{summary}");
     }
     assert!(summary.get_count(Counter::Moves) > 2 * SEED_COUNT, "too few moves:\n{summary}");
