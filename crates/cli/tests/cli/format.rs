@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use mojave_client::{Client, ClientConfig};
 use mojave_fixtures::{ADVICE, get_fixture_path};
-use mojave_types::{CertifiedBlock, Height, ShardEvent, Status};
+use mojave_types::{CertifiedBlock, Height, ProtocolVersion, ShardEvent, Status};
 use rustix::process::Signal;
 
-use crate::support::{Background, Shell, lock_machine, send_signal};
+use crate::support::{Background, Shell, lock_machine, send_signal, wait_until};
 
 const ARCHIVE_NAME: &str = "network.tar.xz";
 const LOCALNET_ARGUMENTS: [&str; 3] = ["--shards", "2", "--no-planner"];
@@ -71,6 +71,23 @@ fn read_archived_blocks(shell: &Shell) -> Vec<CertifiedBlock> {
     all_blocks
 }
 
+fn check_activation(shell: &Shell) {
+    let latest = ProtocolVersion::LATEST.0;
+    shell.expect_error(&format!("protocol activate {}", latest + 1), "do not support protocol");
+    shell.expect_error(&format!("protocol activate {latest} --ignore 9-9"), "must name validators");
+    for _ in 0..2 {
+        shell.run(&format!("protocol activate {latest}"));
+    }
+    wait_until("every validator runs the latest protocol", || {
+        let versions = shell.run("protocol show");
+        assert_eq!(versions["active_protocol"], latest);
+        versions["validators"].as_array().unwrap().iter().all(|row| row["active_protocol"] == latest)
+    });
+    shell.expect_error("protocol activate 1", "version_not_higher");
+    shell.run("plan submit promoter --to 1");
+    shell.run("transfer --from promoter --to alice --amount 1");
+}
+
 fn check_archive(archive: &Path) {
     let directory = tempfile::tempdir().unwrap();
     let shell = Shell(directory.path());
@@ -94,6 +111,7 @@ fn check_archive(archive: &Path) {
     shell.run("plan submit alice --to 0");
     shell.run("account freeze --from alice-recovery");
     assert_eq!(["alice", "promoter"].map(|name| shell.get_balance(name)), [41_019, 9301]);
+    check_activation(&shell);
     let audit = shell.run("audit --accounts");
     assert_eq!(audit["held"], audit["supply"]);
     stop_localnet(localnet);
