@@ -45,7 +45,7 @@ pub struct Tuning {
     pub max_batch_delay: Micros,
     /// How long the first f+1 exporters of a bucket work alone. At most a quarter of the snapshot interval applies.
     pub backup_export_delay: Micros,
-    /// How long a download that blocks execution may receive nothing before a newer snapshot is sought. It doubles
+    /// How long a download that blocks execution may get only refusals before a newer snapshot is sought. It doubles
     /// each time.
     pub stall_timeout: Micros,
     /// How long a lease lasts without renewal. It doubles for a peer whose lease has expired.

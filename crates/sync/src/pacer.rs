@@ -12,6 +12,8 @@ use crate::output::Outbox;
 const INITIAL_BYTES_PER_S: u64 = 100_000_000;
 /// Delay that bulk traffic does not cause must not stop it.
 const MIN_BYTES_PER_S: u64 = 4_000_000;
+/// Up to this rate the lowest sample counts. A full link delays every probe, and a CPU that others keep busy only some.
+const LOW_BYTES_PER_S: u64 = 30_000_000;
 const BURST_MS: u64 = 3;
 /// A smaller transfer ends before a measurement could affect it.
 const MIN_PROBED_BYTES: u64 = 8 << 20;
@@ -27,12 +29,11 @@ const DRAIN_TIME: Micros = 200_000;
 /// The rate grows slowly for this many adjustments after a decrease, because it is then near the capacity.
 const SLOW_INCREASE_COUNT: u32 = 12;
 const SLOW_INCREASE_PERCENT: u64 = 2;
-const FAST_INCREASE_PERCENT: u64 = 10;
+const FAST_INCREASE_PERCENT: u64 = 6;
 /// The base round trip is the minimum over one or two such periods, so it follows a change of the route.
 const BASE_PERIOD: Micros = 10_000_000;
+const MAX_ROUND_TRIP: Micros = 3_600_000_000;
 const JITTER_SAMPLE_COUNT: u64 = 8;
-/// Jitter counts up to this or half the base round trip, because a growing queue also looks like jitter.
-const MIN_JITTER_LIMIT: Micros = 10_000;
 
 #[derive(Clone, Copy)]
 pub enum Direction {
@@ -46,8 +47,9 @@ struct Path {
     /// The minimum of the current and of the previous period.
     minimums: [Micros; 2],
     period: u64,
-    previous_round_trip: Micros,
-    /// The mean difference between consecutive round trips.
+    /// The last two round trips, newest first.
+    previous_round_trips: [Micros; 2],
+    /// The mean second difference of the round trips, to which a steadily growing queue adds nothing.
     jitter: Micros,
     sample_count: u64,
     /// The probes without a reply. A peer gets one sample for each.
@@ -60,17 +62,19 @@ impl Path {
     fn measure_queueing_delay(&mut self, round_trip: Micros, now: Micros) -> Micros {
         let period = now / BASE_PERIOD;
         if self.sample_count == 0 || period > self.period + 1 {
-            (self.minimums, self.previous_round_trip, self.sample_count) = ([round_trip; 2], round_trip, 0);
+            (self.minimums, self.previous_round_trips, self.sample_count) =
+                ([round_trip; 2], [round_trip; 2], 0);
         } else if period > self.period {
             self.minimums = [round_trip, self.minimums[0]];
         }
         self.minimums[0] = self.minimums[0].min(round_trip);
         let weight = self.sample_count.clamp(1, JITTER_SAMPLE_COUNT);
-        self.jitter = (self.jitter * (weight - 1) + round_trip.abs_diff(self.previous_round_trip)) / weight;
-        (self.period, self.previous_round_trip) = (period, round_trip);
+        let [previous, earlier] = self.previous_round_trips;
+        self.jitter = (self.jitter * (weight - 1) + (round_trip + earlier).abs_diff(2 * previous)) / weight;
+        (self.period, self.previous_round_trips) = (period, [round_trip, previous]);
         self.sample_count += 1;
         let base = self.minimums[0].min(self.minimums[1]);
-        (round_trip - base).saturating_sub(self.jitter.min(MIN_JITTER_LIMIT.max(base / 2)) * 2)
+        (round_trip - base).saturating_sub(self.jitter)
     }
 }
 
@@ -89,6 +93,8 @@ pub struct Pacer {
     bytes_since_adjustment: u64,
     delay_samples: Vec<Micros>,
     previous_delay: Micros,
+    /// The rate returns to this once a large decrease has drained the queue.
+    safe_bytes_per_s: u64,
     remaining_slow_increase_count: u32,
 }
 
@@ -109,6 +115,7 @@ impl Pacer {
             bytes_since_adjustment: 0,
             delay_samples: Vec::new(),
             previous_delay: 0,
+            safe_bytes_per_s: 0,
             remaining_slow_increase_count: 0,
         }
     }
@@ -164,10 +171,11 @@ impl Pacer {
             return;
         }
         path.sampled_at = now;
-        let delay = path.measure_queueing_delay(now.saturating_sub(sent_at), now);
+        let delay = path.measure_queueing_delay(now.saturating_sub(sent_at).min(MAX_ROUND_TRIP), now);
         self.delay_samples.extend((sent_at >= self.adjusted_at).then_some(delay));
         if self.delay_samples.len() == SAMPLES_PER_ADJUSTMENT {
-            let delay = *self.delay_samples.select_nth_unstable(DECIDING_SAMPLE_INDEX).1;
+            let index = if self.bytes_per_s > LOW_BYTES_PER_S { DECIDING_SAMPLE_INDEX } else { 0 };
+            let delay = *self.delay_samples.select_nth_unstable(index).1;
             self.adjust_rate(delay, now);
         }
     }
@@ -176,23 +184,27 @@ impl Pacer {
         let duration = now.saturating_sub(self.adjusted_at).max(1);
         let used_bytes_per_s = self.bytes_since_adjustment.saturating_mul(1_000_000) / duration;
         let is_draining = delay < self.previous_delay * 7 / 8;
+        self.previous_delay = delay;
         let mut rate = self.bytes_per_s;
         if delay > TARGET_DELAY && !is_draining {
-            self.remaining_slow_increase_count = SLOW_INCREASE_COUNT;
             if delay > DRAIN_TIME {
-                // The windows of the downloads limit the traffic, to about the capacity.
-                (rate, self.remaining_slow_increase_count) = (rate.min(used_bytes_per_s), 0);
+                // The windows of the downloads limit the traffic, to about the capacity. Such a queue outlasts the next samples.
+                (rate, self.previous_delay) = (rate.min(used_bytes_per_s), MAX_ROUND_TRIP);
             }
+            (self.safe_bytes_per_s, self.remaining_slow_increase_count) = (rate * 3 / 4, SLOW_INCREASE_COUNT);
             rate -= rate * (100 * delay.min(DRAIN_TIME) / DRAIN_TIME).clamp(8, 50) / 100;
         } else if delay <= TARGET_DELAY && used_bytes_per_s >= rate * 3 / 4 {
             let is_slow = self.remaining_slow_increase_count > 0;
             self.remaining_slow_increase_count -= u32::from(is_slow);
             rate += rate * if is_slow { SLOW_INCREASE_PERCENT } else { FAST_INCREASE_PERCENT } / 100;
         }
+        if delay <= TARGET_DELAY {
+            rate = rate.max(self.safe_bytes_per_s);
+        }
         self.bytes_per_s = rate.max(MIN_BYTES_PER_S).min(self.max_bytes_per_s);
         tracing::debug!(delay, used_bytes_per_s, self.bytes_per_s, "adjusted the rate of bulk traffic");
         self.limiters.iter_mut().for_each(|limiter| limiter.set_rate(self.bytes_per_s));
-        (self.previous_delay, self.adjusted_at, self.bytes_since_adjustment) = (delay, now, 0);
+        (self.adjusted_at, self.bytes_since_adjustment) = (now, 0);
         self.delay_samples.clear();
     }
 }

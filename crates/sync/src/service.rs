@@ -152,12 +152,12 @@ impl SyncService {
             Message::Unavailable { subject, index } => {
                 self.downloader.handle_unavailable(from, subject, index, now)
             }
-            Message::GetOffer { .. } | Message::GetManifest { .. } => {
+            Message::GetOffer { .. } | Message::GetManifest { .. } | Message::GetChunk { .. } => {
                 // The peer may need the snapshot that this validator delays as a backup exporter.
                 self.flusher.start_delayed_flush(&mut self.outbox);
                 self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
-            Message::RenewLease { .. } | Message::EndLease | Message::GetChunk { .. } => {
+            Message::RenewLease { .. } | Message::EndLease => {
                 self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
         }

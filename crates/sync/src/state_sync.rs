@@ -19,8 +19,6 @@ use crate::output::{JobQueue, JobResult, Outbox, Output};
 use crate::store::StateStore;
 use crate::writes;
 
-/// Sources that are only silent probably still have the subject, so a download waits longer before it gives that up.
-const SILENCE_DOUBLING_COUNT: u32 = 3;
 const RENEWALS_PER_LEASE_TIMEOUT: u64 = 5;
 const MIN_RENEWAL_INTERVAL: Micros = 100_000;
 
@@ -116,14 +114,15 @@ impl StateSync {
 
     pub fn poll(&mut self, catalog: &Catalog, downloader: &mut Downloader, now: Micros, outbox: &mut Outbox) {
         self.poll_discovery(downloader, now, outbox);
+        // A correct source that has lost the subject says so, so silence alone is no reason to give it up.
         if self.discovery.is_none()
+            && downloader.has_refusal()
             && let Some(stalled_at) = downloader.get_stall_start()
         {
             let start = stalled_at.max(self.searched_at);
-            let doubling_count =
-                self.stall_count + if downloader.has_refusal() { 0 } else { SILENCE_DOUBLING_COUNT };
+
             if outbox
-                .poll_timer(compute_deadline(start, self.config.tuning.stall_timeout, doubling_count), now)
+                .poll_timer(compute_deadline(start, self.config.tuning.stall_timeout, self.stall_count), now)
             {
                 self.stall_count += 1;
                 self.start_search(catalog, now);

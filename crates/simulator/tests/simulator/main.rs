@@ -20,6 +20,7 @@ mod relay;
 mod requests;
 mod sealed_records;
 mod seeds;
+mod state_sync;
 mod support;
 
 #[global_allocator]

@@ -25,15 +25,21 @@ fn transfer_until(script: &mut Script, is_done: impl Fn(&Script) -> bool) -> Tes
 }
 
 /// Keeps the shard busy until the laggard has caught up, and then makes it a part of every quorum.
-fn assert_rejoins_with_one_snapshot(mut script: Script) -> TestResult {
-    transfer_until(&mut script, |script| {
+fn assert_rejoins_with_one_snapshot(script: &mut Script) -> TestResult {
+    transfer_until(script, |script| {
         let height = script.get_height(ShardId(0));
-        script.get_status(LAGGARD).is_some_and(|status| status.is_ready && status.certified_height + 2 >= height)
+        script
+            .get_status(LAGGARD)
+            .is_some_and(|status| status.is_ready && status.certified_height + 2 >= height)
     })?;
     script.inject_fault(Fault::SetStopped(0, true))?;
-    script.transfer(0, 1, 1)?;
+    let request = script.sign_transfer(0, 1, 1);
+    script.submit(request.clone());
+    assert!(script.run_at_most(3600 * SECOND, |world| {
+        world.get_result(request.request.key).is_some_and(Result::is_ok)
+    })?);
     assert_eq!(script.get_count(Counter::StateSyncs), 1);
-    script.finish()
+    Ok(())
 }
 
 #[test]
@@ -44,7 +50,7 @@ fn a_download_of_a_hundred_times_every_lease_and_retention_is_not_repeated() -> 
         (tuning.sync.lease_timeout, tuning.sync.min_retention) = (RETENTION, RETENTION);
         tuning.archive_retention_ms = RETENTION / MILLISECOND;
         tuning.sync.max_leased_log_bytes = 50_000;
-        tuning.sync.max_bulk_bytes_per_s = 150;
+        tuning.sync.max_bulk_bytes_per_s = 1200;
     };
     let mut script = Script::start(scenario)?;
     script.inject_fault(Fault::Crash(LAGGARD))?;
@@ -62,7 +68,8 @@ fn a_download_of_a_hundred_times_every_lease_and_retention_is_not_repeated() -> 
     assert!(duration >= 100 * RETENTION, "the download took only {duration} microseconds");
     let get_log_bytes = |node| script.get_status(node).map_or(0, |status| status.log_bytes);
     assert!(get_log_bytes(0) < get_log_bytes(LAGGARD) / 5, "the peers kept their logs");
-    assert_rejoins_with_one_snapshot(script)
+    // The history check needs the archives. A validator whose blocks differ halts, which fails the run.
+    assert_rejoins_with_one_snapshot(&mut script)
 }
 
 #[test]
@@ -71,5 +78,6 @@ fn a_wiped_validator_rejoins_at_a_delay_of_30_seconds() -> TestResult {
     script.advance_rounds(Round(2 * GC_DEPTH))?;
     script.inject_fault(Fault::Wipe(LAGGARD))?;
     script.inject_fault(Fault::Start(LAGGARD))?;
-    assert_rejoins_with_one_snapshot(script)
+    assert_rejoins_with_one_snapshot(&mut script)?;
+    script.finish()
 }

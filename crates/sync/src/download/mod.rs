@@ -21,6 +21,9 @@ use crate::message::{ChunkInfo, Subject};
 use crate::output::Outbox;
 use crate::pacer::{Direction, Pacer};
 
+/// With more to download than this, the links of the first f+1 exporters would be the limit.
+const MAX_EXPORTER_BACKLOG_BYTES: u64 = 8 << 20;
+
 pub struct Downloader {
     config: Arc<Config>,
     transfers: BTreeMap<Subject, Transfer>,
@@ -197,7 +200,9 @@ impl Downloader {
         if self.transfers.is_empty() {
             return;
         }
+        let backlog_bytes: u64 = self.transfers.values().map(|transfer| transfer.size_bytes).sum();
         for transfer in self.transfers.values_mut() {
+            transfer.needs_all_links |= backlog_bytes > MAX_EXPORTER_BACKLOG_BYTES;
             transfer.request_manifest(self.config.tuning.request_timeout, now, outbox);
         }
         loop {

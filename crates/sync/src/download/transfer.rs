@@ -14,7 +14,7 @@ use crate::message::{ChunkInfo, Message, Subject};
 use crate::output::Outbox;
 use crate::sections::{SectionSet, get_section};
 
-/// A bucket up to this size comes from its exporters, and shares its ingestion, its table and its checkpoint with others.
+/// A bucket up to this size shares its ingestion, its table and its checkpoint with others.
 const MAX_SMALL_BUCKET_BYTES: u64 = 4 << 20;
 /// The first sources keep the backups from scanning as long as the manifest grows at this rate, which is 20 MB/s.
 const MIN_SCANNED_BYTES_PER_MICROSECOND: u64 = 20;
@@ -48,14 +48,16 @@ pub struct Transfer {
     sources: BTreeMap<ValidatorId, Source>,
     /// When the backup sources are asked too.
     backups_start_at: Micros,
+    /// Whether the backup sources are asked for chunks from the start.
+    pub needs_all_links: bool,
     manifest: ManifestAssembler,
     /// The size of the chunks in the manifest so far.
-    size_bytes: u64,
+    pub size_bytes: u64,
     pub chunks: ChunkTable,
     /// Whether execution waits for it.
     pub is_urgent: bool,
     pub progressed_at: Micros,
-    /// When a source last replied that it cannot serve the subject.
+    /// When a source last refused a request or sent a corrupt chunk.
     pub refused_at: Micros,
 }
 
@@ -70,6 +72,7 @@ impl Transfer {
             sources: first_sources.into_iter().map(|id| (id, Source::default())).collect(),
             backups_start_at,
             manifest: ManifestAssembler::new(manifest),
+            needs_all_links: false,
             size_bytes: 0,
             chunks: ChunkTable::default(),
             is_urgent,
@@ -169,7 +172,7 @@ impl Transfer {
         {
             let expected = &self.manifest.chunks[index as usize];
             if bytes.len() != expected.size_bytes as usize || hash_bulk(&bytes) != expected.digest {
-                source.is_corrupt = true;
+                (source.is_corrupt, self.refused_at) = (true, now);
                 return false;
             }
             self.chunks.insert_verified(index, bytes);
@@ -188,7 +191,7 @@ impl Transfer {
         now: Micros,
         outbox: &mut Outbox,
     ) -> Option<ValidatorId> {
-        let uses_backups = !self.is_small_bucket() || outbox.poll_timer(self.backups_start_at, now);
+        let uses_backups = self.needs_all_links || outbox.poll_timer(self.backups_start_at, now);
         let usable = self.sources.iter().filter(|(id, source)| {
             !source.is_corrupt
                 && (uses_backups || !source.is_backup)
