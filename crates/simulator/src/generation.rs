@@ -112,7 +112,7 @@ impl Scenario {
             }
         }
         scenario.draw_parameters(rng);
-        scenario.parameters.snapshot_interval_entries = 16 * u64::from(committee_size);
+        scenario.parameters.snapshot_interval_ms = 8 * scenario.estimate_round_time() / 1000;
         scenario
     }
 

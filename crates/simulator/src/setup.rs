@@ -116,6 +116,11 @@ impl Scenario {
         ] {
             *timer = self.timers.scale(*timer);
         }
+        if self.focus == Focus::Coalition {
+            // The default caches exceed the bound on the heap.
+            let cache = &mut tuning.cache;
+            [cache.account_bytes, cache.record_bytes, cache.row_bytes, cache.version_bytes] = [4 << 20; 4];
+        }
         tuning.archive_retention_ms = u64::MAX;
         if self.has_small_limits {
             tuning.min_offloaded_item_count = 2;

@@ -188,7 +188,9 @@ impl World {
             PeerMessage::Consensus(Message::Batch(batch)) => {
                 self.ledger_time.observe_batch(batch, self.cluster.agenda.now)
             }
-            PeerMessage::Sync(mojave_sync::Message::GetOffer { .. }) => self.has_snapshot_leases = true,
+            PeerMessage::Sync(
+                mojave_sync::Message::GetOffer { .. } | mojave_sync::Message::GetManifest { .. },
+            ) => self.has_snapshot_leases = true,
             _ => {}
         }
         if let Some(filter) = &mut self.filter {
