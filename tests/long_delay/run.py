@@ -45,7 +45,7 @@ class Scenario:
         print(f"{elapsed_s:6.0f} s {elapsed_s / self._delay_s:4.0f} d  {message}", flush=True)
 
     def _run_client(self, line: str) -> Any:
-        return json.loads(self._deployment.run_command(f"{line} --json --timeout {self._timeout_s}"))
+        return json.loads(self._deployment.run_command(f"{line} --json"))
 
     def _wait_until(self, condition: Callable[[], bool]) -> None:
         while not condition():

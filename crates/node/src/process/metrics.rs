@@ -49,6 +49,8 @@ impl Collector for Sample {
             ("pending_requests", "Admitted requests that are not committed.", status.pending_request_count),
             ("unacknowledged_segments", "The backlog of all channels.", status.unacknowledged_segment_count),
             ("max_commit_gap_milliseconds", "The longest stall since the start.", status.max_commit_gap_ms),
+            ("unconfirmed_clock_jump_milliseconds", "A jump of the wall clock that timestamps do not follow yet.",
+                status.unconfirmed_clock_jump_ms),
             ("validator_connections", "Connections to validators.", transport.validator_connection_count as u64),
             ("client_connections", "Connections from clients.", transport.client_connection_count as u64),
             ("inbound_handshakes", "Connections whose peer is not authenticated.", transport.handshake_count as u64),
