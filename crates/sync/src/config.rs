@@ -58,7 +58,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             chunk_bytes: 256 << 10,
-            max_buffered_bytes: 64 << 20,
+            max_buffered_bytes: 96 << 20,
             max_bulk_bytes_per_s: 500_000_000,
             max_served_bytes_per_s: 250_000_000,
             max_leased_log_bytes: 1 << 30,

@@ -71,16 +71,19 @@ impl ChunkTable {
         self.received.insert(index, bytes);
     }
 
-    /// Takes the received chunks before the first missing one, or all if `allows_gaps`. Each run becomes one table.
+    /// Takes the first received chunks until there are `target_bytes`. Each run becomes one table.
     pub fn take_runs(
         &mut self,
         manifest: &[ChunkInfo],
         selection: &Selection,
-        allows_gaps: bool,
+        target_bytes: usize,
     ) -> Vec<Run> {
-        let end = self.missing.first().copied().filter(|_| !allows_gaps).unwrap_or(u32::MAX);
+        let mut taken_bytes = 0;
         let mut runs: Vec<Run> = Vec::new();
-        for (index, bytes) in self.received.extract_if(..end, |_, _| true) {
+        while taken_bytes < target_bytes
+            && let Some((index, bytes)) = self.received.pop_first()
+        {
+            taken_bytes += bytes.len();
             self.received_bytes -= bytes.len();
             let range = KeyRange::for_chunk(manifest, index as usize);
             match runs.last_mut() {

@@ -169,7 +169,7 @@ impl Downloader {
         let is_buffer_full = self.count_held_bytes() >= buffer_bytes / 2;
         let works: Vec<Work> = (self.transfers.values_mut())
             .filter(|transfer| !(is_batch_open && transfer.is_deferrable() && transfer.is_received()))
-            .filter_map(|transfer| transfer.take_work(buffer_bytes / 4, is_buffer_full))
+            .filter_map(|transfer| transfer.take_work(buffer_bytes.div_ceil(6), is_buffer_full))
             .collect();
         let chunks = works.iter().flat_map(|work| &work.runs).flat_map(|run| &run.chunks);
         self.ingesting_bytes = (!works.is_empty()).then(|| chunks.map(Vec::len).sum());

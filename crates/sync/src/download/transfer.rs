@@ -231,18 +231,17 @@ impl Transfer {
         Some(size_bytes)
     }
 
-    /// Returns what the next job must do. Received chunks wait until `min_run_bytes` of them make one table, unless
+    /// Returns what the next job must do. Received chunks wait until `run_bytes` of them make one table, unless
     /// `is_buffer_full`. It must not be called again before that job has completed.
-    pub fn take_work(&mut self, min_run_bytes: usize, is_buffer_full: bool) -> Option<Work> {
+    pub fn take_work(&mut self, run_bytes: usize, is_buffer_full: bool) -> Option<Work> {
         let (manifest, is_received) = (&self.manifest.chunks, self.is_received());
         let has_small_bucket = is_received
             && self.is_small_bucket()
             && self.chunks.count_received_bytes() as u64 == self.size_bytes;
-        let mut runs = Vec::new();
-        if is_received || is_buffer_full || self.chunks.count_ordered_bytes() >= min_run_bytes {
-            let allows_gaps = self.chunks.count_ordered_bytes() < min_run_bytes;
-            runs = self.chunks.take_runs(manifest, &self.selection, allows_gaps);
-        }
+        // A job that took the whole buffer would stop the download until it ends.
+        let has_run = is_buffer_full || self.chunks.count_ordered_bytes() >= run_bytes;
+        let target_bytes = if is_received { usize::MAX } else { usize::from(has_run) * run_bytes };
+        let runs = self.chunks.take_runs(manifest, &self.selection, target_bytes);
         let uncompared = self.chunks.list_uncompared(manifest);
         (is_received || !runs.is_empty() || !uncompared.is_empty()).then(|| Work {
             subject: self.subject,
