@@ -53,3 +53,13 @@ faults at hand. The first version found 1, 2, 3, 7 and 9. These changes added th
   the end of the phase.
 - Log age first counted all rounds. A member that keeps an idle committee running makes rounds without blocks, and so
   without snapshots. It now counts only rounds under load.
+- Written bytes were first bounded by four times the bytes received, and the table above used that bound. It allowed
+  any flood of new batches, and forbade naming a batch twice, which correct authors do too. Consensus budgets each naming
+  per second, so the bound is now a rate.
+
+## Findings on the fixed code
+
+| Seed of `generate_attack` | Finding | Fix |
+|---|---|---|
+| 210 | A client's block requests made a validator send several hundred MB/s, within its CPU budget | Replies to queries are limited to 100 MB/s |
+| 26 | A batch of 4,096 ticks used 4 kB of its author's budget and 1 MB of memory: a heap of 625 MB | A batch is charged at least 128 bytes per item |

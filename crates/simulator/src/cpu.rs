@@ -64,7 +64,6 @@ pub struct Usage {
     pub max_job_backlog: Micros,
     /// The largest heap of a process at its end.
     pub max_heap_bytes: u64,
-    pub peer_input_bytes: u64,
     pub client_input_bytes: u64,
     pub sent_bytes: u64,
     /// The size of its own batches, each counted once.

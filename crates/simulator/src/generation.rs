@@ -19,13 +19,7 @@ impl Scenario {
     pub fn generate(seed: u64) -> Self {
         use Focus::*;
         if seed % ATTACK_SEED_INTERVAL == ATTACK_SEED_INTERVAL - 1 {
-            let attack = Self::generate_attack(seed);
-            let composes_batches = |role: &(_, Role)| {
-                matches!(role.1, Role::Byzantine(Behavior::ComposeBatches | Behavior::Collude))
-            };
-            if !attack.roles.iter().any(composes_batches) {
-                return attack;
-            }
+            return Self::generate_attack(seed);
         }
         let rng = &mut ChaCha20Rng::seed_from_u64(seed);
         // A round of ten validators costs about nine times as much as one of four.

@@ -111,7 +111,6 @@ impl Process {
         meter.add_io(1, frame_bytes);
         match input {
             Input::Peer(from, frame) => {
-                usage.peer_input_bytes += frame_bytes;
                 if let Ok(message) = decode(&frame)
                     && adversary.is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
                 {

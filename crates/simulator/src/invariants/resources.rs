@@ -15,6 +15,8 @@ pub struct Exposure {
     pub faulty_party_count: u64,
     /// The blocks of the other shards. Each may have to be relayed.
     pub foreign_block_count: u64,
+    /// The batches of the correct validators of its committee.
+    pub correct_payload_bytes: u64,
 }
 
 fn check_limit(name: &str, party: impl std::fmt::Display, value: u64, limit: u64) -> Result<(), String> {
@@ -22,7 +24,7 @@ fn check_limit(name: &str, party: impl std::fmt::Display, value: u64, limit: u64
 }
 
 pub fn check_validator_usage(id: ValidatorId, usage: &Usage, exposure: &Exposure) -> Result<(), String> {
-    let Exposure { elapsed, faulty_party_count, foreign_block_count } = *exposure;
+    let Exposure { elapsed, faulty_party_count, foreign_block_count, correct_payload_bytes } = *exposure;
     let limits = [
         ("turn time in microseconds", usage.max_turn_time, SECOND / 10),
         ("job backlog in microseconds", usage.max_job_backlog, SECOND),
@@ -30,7 +32,7 @@ pub fn check_validator_usage(id: ValidatorId, usage: &Usage, exposure: &Exposure
         ("heap bytes", usage.max_heap_bytes, (64 + 48 * faulty_party_count) * MIB),
         // 100 bytes per microsecond are 100 MB/s.
         ("sent bytes", usage.sent_bytes, faulty_party_count * (32 * MIB + 100 * elapsed)),
-        ("written bytes", usage.written_bytes, MIB + 4 * (usage.peer_input_bytes + usage.client_input_bytes)),
+        ("written bytes", usage.written_bytes, elapsed + 8 * correct_payload_bytes + faulty_party_count * (4 * MIB + 4 * elapsed)),
         (
             "proposed bytes",
             usage.proposed_bytes,
