@@ -169,9 +169,10 @@ impl Attack<'_> {
         let should_release_logs = !world.has_snapshot_leases && now >= world.workload.traffic_paused_until;
         for node in world.cluster.nodes.iter().filter(|node| node.is_honest()) {
             let id @ ValidatorId { shard, .. } = node.id();
-            let correct = world.cluster.nodes.iter().filter(|node| node.is_honest() && node.id().shard == shard);
+            let correct =
+                world.cluster.nodes.iter().filter(|node| node.is_honest() && node.id().shard == shard);
             let exposure = Exposure {
-correct_payload_bytes: correct.map(|node| node.usage.proposed_bytes).sum(),
+                correct_payload_bytes: correct.map(|node| node.usage.proposed_bytes).sum(),
                 elapsed: now - START_TIME,
                 faulty_party_count: world.cluster.scenario.list_faulty(shard).len() as u64
                     + u64::from(world.cluster.scenario.has_faulty_client),

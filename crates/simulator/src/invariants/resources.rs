@@ -32,7 +32,11 @@ pub fn check_validator_usage(id: ValidatorId, usage: &Usage, exposure: &Exposure
         ("heap bytes", usage.max_heap_bytes, (64 + 48 * faulty_party_count) * MIB),
         // 100 bytes per microsecond are 100 MB/s.
         ("sent bytes", usage.sent_bytes, faulty_party_count * (32 * MIB + 100 * elapsed)),
-        ("written bytes", usage.written_bytes, elapsed + 8 * correct_payload_bytes + faulty_party_count * (4 * MIB + 4 * elapsed)),
+        (
+            "written bytes",
+            usage.written_bytes,
+            elapsed + 8 * correct_payload_bytes + faulty_party_count * (4 * MIB + 4 * elapsed),
+        ),
         (
             "proposed bytes",
             usage.proposed_bytes,

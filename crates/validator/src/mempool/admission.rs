@@ -57,7 +57,10 @@ pub(crate) struct Admission {
     /// The arrival time of the oldest request in the job in flight.
     job_started_with: Option<Micros>,
     verified: VecDeque<(Origin, VerifiedItem)>,
+    /// Verified requests of light clients, which pass a backlog in `verified`.
+    expedited: VecDeque<(Origin, VerifiedItem)>,
     proposed: VecDeque<ProposedBatch>,
+    is_expedited_next: bool,
     pending_count: usize,
     client_counts: HashMap<ClientId, u32>,
     account_counts: HashMap<AccountId, u32>,
@@ -72,7 +75,9 @@ impl Admission {
             unverified: VecDeque::new(),
             job_started_with: None,
             verified: VecDeque::new(),
+            expedited: VecDeque::new(),
             proposed: VecDeque::new(),
+            is_expedited_next: false,
             pending_count: 0,
             client_counts: HashMap::new(),
             account_counts: HashMap::new(),
@@ -102,6 +107,10 @@ impl Admission {
         spent_count <= BAD_SIGNATURE_BURST / 2 || spent_count + count_pending() <= BAD_SIGNATURE_BURST
     }
 
+    fn is_client_heavy(&self, client: ClientId) -> bool {
+        self.client_counts.get(&client).is_some_and(|count| *count >= LIGHT_CLIENT_REQUESTS)
+    }
+
     fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
         if self.pending_count < MIN_CONGESTED_REQUESTS {
             return true;
@@ -116,11 +125,9 @@ impl Admission {
                 .get(&account)
                 .is_some_and(|count| *count as usize > self.pending_count / ACCOUNT_SHARE_DIVISOR)
         };
-        let is_client_heavy =
-            || self.client_counts.get(&client).is_some_and(|count| *count >= LIGHT_CLIENT_REQUESTS);
         !(self.pending_count >= MAX_PENDING_REQUESTS
             || exceeds(3) && is_account_dominant()
-            || exceeds(4) && is_client_heavy())
+            || exceeds(4) && self.is_client_heavy(client))
     }
 
     pub fn submit(&mut self, client: ClientId, request: SignedRequest, now: Micros) -> Result<(), Refusal> {
@@ -181,6 +188,12 @@ impl Admission {
     fn accept_checked(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
         for (origin, result) in checked {
             match result {
+                Ok(item)
+                    if self.verified.len() >= MIN_CONGESTED_REQUESTS
+                        && !self.is_client_heavy(origin.client) =>
+                {
+                    self.expedited.push_back((origin, item))
+                }
                 Ok(item) => self.verified.push_back((origin, item)),
                 Err(item) => {
                     self.release(&origin);
@@ -200,11 +213,11 @@ impl Admission {
 
     /// Returns whether the next proposal would carry requests.
     pub fn has_requests(&self) -> bool {
-        !self.verified.is_empty() || !self.unverified.is_empty() && !self.has_enough_for_job()
+        self.count_verified() > 0 || !self.unverified.is_empty() && !self.has_enough_for_job()
     }
 
     pub fn count_verified(&self) -> usize {
-        self.verified.len()
+        self.verified.len() + self.expedited.len()
     }
 
     /// Verifies the requests that are too few for a job, so that they make the proposal at hand.
@@ -216,7 +229,10 @@ impl Admission {
     }
 
     pub fn pop_verified(&mut self) -> Option<(Origin, VerifiedItem)> {
-        self.verified.pop_front()
+        // The queues alternate, so that many light clients cannot starve the backlog.
+        self.is_expedited_next =
+            !self.expedited.is_empty() && (!self.is_expedited_next || self.verified.is_empty());
+        if self.is_expedited_next { self.expedited.pop_front() } else { self.verified.pop_front() }
     }
 
     pub fn record_proposal(&mut self, digest: Digest, origins: Vec<Origin>, now: Micros) {
