@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::sampling::{choose_one, draw_counter, draw_size};
 
-pub const MAX_FAULTY_CONNECTIONS: usize = 256;
+const MAX_FAULTY_CONNECTIONS: usize = 256;
 const MAX_BURST_MESSAGE_COUNT: usize = 256;
 /// The first requests are kept, to be resent and watched when they are old.
 const MAX_KEPT_REQUESTS: usize = 16;

@@ -25,5 +25,5 @@ mod withhold;
 pub use adversary::Adversary;
 pub use behavior::Behavior;
 pub use coalition::Coalition;
-pub use faulty_client::{FaultyClient, MAX_FAULTY_CONNECTIONS};
+pub use faulty_client::FaultyClient;
 pub use mutate_messages::mutate_bytes;

@@ -6,3 +6,5 @@ pub mod ledger_time;
 pub mod log_age;
 pub mod resources;
 pub mod signatures;
+#[cfg(test)]
+mod tests;

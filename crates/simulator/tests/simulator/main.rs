@@ -4,7 +4,6 @@ mod block_size;
 mod certification;
 mod congestion;
 mod decoders;
-#[allow(dead_code)]
 mod faulty_author;
 mod faulty_relayers;
 mod invalid_batches;
