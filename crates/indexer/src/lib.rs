@@ -3,6 +3,7 @@
 //! Fetchers download blocks, the sequencer merges them into one causal order, and the writer commits entries,
 //! postings and its progress in one transaction. [`IndexReader`] works on any database that a writer fills.
 
+mod archived_source;
 mod chain;
 mod database;
 mod entries;
@@ -16,6 +17,7 @@ mod returns;
 mod sequencer;
 mod writer;
 
+pub use archived_source::ArchivedSource;
 pub use chain::Cursor;
 pub use database::DatabaseLocation;
 pub use entries::IndexedEntry;

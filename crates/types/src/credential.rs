@@ -20,6 +20,9 @@ pub struct Credential {
     pub client_key: PublicKey,
     /// By each validator's wall clock.
     pub expires_at_ms: u64,
+    /// Whether validators may delete what the holder confirms as archived.
+    #[serde(default)]
+    pub is_archiver: bool,
 }
 
 /// A credential signed by `Genesis::operator_key`.

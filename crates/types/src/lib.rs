@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+pub mod archive;
 mod block;
 mod channel;
 mod control;

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{MultiProof, Signature};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::{ArchiveReply, ArchiveRequest};
 use crate::{
     AccountId, Answer, Certificate, Entry, Epoch, Height, ProtocolVersion, Query, Refusal, RequestKey, Round,
     SignedPlan, SignedRequest, ValidatorSet,
@@ -56,6 +57,7 @@ pub enum ClientMessage {
         height_count: u32,
         queries: Vec<Query>,
     },
+    Archive(ArchiveRequest),
 }
 
 /// The largest sum of `Query::get_weight` in one `ClientMessage::Read`.
@@ -113,6 +115,7 @@ pub enum ServerMessage {
         answers: Vec<Answer>,
         height: Height,
     },
+    Archive(ArchiveReply),
 }
 
 /// One validator's unverifiable report on itself, for monitoring only. Counters start at 0 in each process.
@@ -129,6 +132,8 @@ pub struct ValidatorStatus {
     pub round: Round,
     pub executed_height: Height,
     pub certified_height: Height,
+    /// It has read the blocks up to this height back from the archive, or does not store their entries.
+    pub archived_height: Height,
     pub epoch: Epoch,
     /// The time of its newest executed block.
     pub ledger_time_ms: u64,
@@ -143,6 +148,8 @@ pub struct ValidatorStatus {
     pub snapshot_bytes: u64,
     /// The volumes of sealed records that it has yet to download from its committee.
     pub missing_volume_count: u64,
+    /// The volumes of its shard that it has not found in the archive.
+    pub unarchived_volume_count: u64,
     /// Admitted requests that are not yet committed.
     pub pending_request_count: u64,
     /// Segments on outgoing channels that are not yet acknowledged.

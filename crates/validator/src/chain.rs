@@ -1,4 +1,4 @@
-//! Certified blocks: the newest ones in memory for proofs, and all of them in the archive.
+//! Certified blocks: the newest ones in memory for proofs, and the older ones on disk.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -7,9 +7,10 @@ use borsh::BorshDeserialize;
 use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_execution::EntryList;
 use mojave_types::storage::BlockArchive;
-use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode, encode_into};
+use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode};
 
 use crate::cost::{self, Cost};
+use crate::local_blocks::LocalBlocks;
 
 /// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
 const MAX_RECENT_BLOCKS: usize = 64;
@@ -47,18 +48,24 @@ impl RecentBlock {
 }
 
 pub(crate) struct Chain {
-    pub archive: Box<dyn BlockArchive>,
+    pub blocks: LocalBlocks,
     archives_entries: bool,
     /// `None` at genesis.
     pub tip: Option<CertifiedTip>,
     recent: VecDeque<RecentBlock>,
-    /// The cost of the reads of `archive` during `measure_reads`.
+    /// The cost of the reads of `blocks` during `measure_reads`.
     read_cost: Cell<Cost>,
 }
 
 impl Chain {
     pub fn new(archive: Box<dyn BlockArchive>, archives_entries: bool) -> Self {
-        Self { archive, archives_entries, tip: None, recent: VecDeque::new(), read_cost: Cell::new(0) }
+        Self {
+            blocks: LocalBlocks::new(archive),
+            archives_entries,
+            tip: None,
+            recent: VecDeque::new(),
+            read_cost: Cell::new(0),
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -72,14 +79,12 @@ impl Chain {
     }
 
     pub fn append(&mut self, tip: CertifiedTip, block: RecentBlock, events: &[ShardEvent]) {
-        // With the entries, the two parts are the encoding of a `CertifiedBlock`.
-        let (mut prefix, mut entries) = (encode(&block.certificate), [].as_slice());
-        if self.archives_entries {
-            encode_into(&(events, block.entries.len() as u32), &mut prefix);
-            entries = block.entries.as_bytes();
-        }
-        let header = &block.certificate.header;
-        self.archive.append(header.height, header.ledger_time_ms, &[&prefix, entries]);
+        // The three parts are the encoding of a `CertifiedBlock`.
+        let (certificate, prefix) =
+            (encode(&block.certificate), encode(&(events, block.entries.len() as u32)));
+        let parts = [&certificate, &prefix, block.entries.as_bytes()];
+        self.blocks
+            .append(&block.certificate.header, if self.archives_entries { &parts } else { &parts[..1] });
 
         self.tip = Some(tip);
         self.recent.push_back(block);
@@ -96,7 +101,7 @@ impl Chain {
     }
 
     fn read_archive(&self, height: Height) -> Option<Vec<u8>> {
-        let block = self.archive.read(height)?;
+        let block = self.blocks.read(height)?;
         self.read_cost.update(|total| total + cost::FILE_READ + cost::estimate_bytes(block.len()));
         Some(block)
     }
@@ -117,7 +122,14 @@ impl Chain {
 
     /// Returns the next height after `height` that [`Self::read_block`] has, if that is known.
     pub fn find_next_block(&self, height: Height) -> Option<Height> {
-        self.archive.find_next_height(height).filter(|next| self.read_block(*next).is_some())
+        self.blocks.find_next_height(height).filter(|next| self.read_block(*next).is_some())
+    }
+
+    /// Returns the oldest stored block that is not known to be archived.
+    pub fn find_unarchived_height(&self) -> Option<Height> {
+        self.blocks
+            .find_next_height(self.blocks.get_archived_height())
+            .filter(|height| *height <= self.get_height())
     }
 
     pub fn read_certificate(&self, height: Height) -> Option<Certificate> {

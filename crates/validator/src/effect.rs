@@ -1,21 +1,26 @@
 //! What a validator asks its shell to do.
 
 use mojave_consensus::Batch;
+use mojave_crypto::Digest;
 use mojave_execution::Prefetched;
 use mojave_types::storage::Job;
-use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
+use mojave_types::{
+    AuthenticatedClient, ClientId, Height, ServerMessage, ShardId, ValidatorIndex, ValidatorSet,
+};
 
 use crate::message::PeerMessage;
 use crate::prepared_batch::PreparedBatch;
 use crate::submission::CheckedSubmissions;
 
-/// Each queue runs its jobs in order on a thread of its own.
+/// Each queue but `Archive` runs its jobs in order on a thread of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobQueue {
     /// Signature verification, decoding and prefetching.
     Compute,
     Flush,
     Bulk,
+    /// Jobs that may wait long for object storage. They run concurrently.
+    Archive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,4 +71,26 @@ pub(crate) enum JobResult {
     },
     Sync(mojave_sync::Completion),
     Volume(mojave_volume::Completion),
+    ReadBack(ReadBack),
+    ArchiveQuery {
+        client: ClientId,
+        reply: Option<Box<ServerMessage>>,
+    },
+}
+
+/// What a job has found in the archive.
+pub(crate) enum ReadBack {
+    /// `segment` has the header hashes from `first_height` on, and the archiver that confirmed them.
+    Blocks {
+        first_height: Height,
+        segment: Option<(Vec<Digest>, AuthenticatedClient)>,
+    },
+    Volumes(Vec<ConfirmedVolume>),
+}
+
+pub(crate) struct ConfirmedVolume {
+    pub root: Digest,
+    /// Whether the job checked the contents as well as the confirmation.
+    pub was_read_back: bool,
+    pub archiver: AuthenticatedClient,
 }

@@ -111,6 +111,7 @@ impl SealedRecords {
             match output {
                 Output::Send { to, message } => outbox.send(to, PeerMessage::Volume(message)),
                 Output::Run(job) => outbox.run(JobQueue::Bulk, || JobResult::Volume(job())),
+                Output::ReadArchive(job) => outbox.run(JobQueue::Archive, || JobResult::Volume(job())),
                 Output::Sealed { height, root } => {
                     mempool.protocol_queue.push_attestation(Attestation::Sealed { height, root })
                 }

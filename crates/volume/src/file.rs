@@ -39,8 +39,12 @@ pub struct VolumeWriter {
 
 impl VolumeWriter {
     pub fn new(store: &dyn VolumeStore) -> Self {
+        Self::for_file(store.create_file())
+    }
+
+    pub fn for_file(file: Box<dyn VolumeFile>) -> Self {
         Self {
-            file: store.create_file(),
+            file,
             buffer: Vec::new(),
             size_bytes: 0,
             page_start: VolumeKey::MIN,
@@ -127,10 +131,22 @@ pub fn read_pages(
     key: VolumeKey,
     extent: Extent,
 ) -> Option<ProvenPages> {
-    let read_child =
-        |child: &Pointer| store.read_range(root, child.offset, MAX_CHILD_BYTES.min(child.length as usize));
-    let root_offset = store.get_size_bytes(root)?.checked_sub(POINTER_BYTES as u64)?;
-    let mut pointers: Vec<Pointer> = vec![decode(&store.read_range(root, root_offset, POINTER_BYTES)?).ok()?];
+    let read_range = |offset, length| store.read_range(root, offset, length);
+    read_pages_with(read_range, store.get_size_bytes(root)?, root, key, extent)
+}
+
+/// Like [`read_pages`], for a file of `size_bytes` from which `read_range` takes an offset and a length.
+pub fn read_pages_with(
+    mut read_range: impl FnMut(u64, usize) -> Option<Vec<u8>>,
+    size_bytes: u64,
+    root: &Digest,
+    key: VolumeKey,
+    extent: Extent,
+) -> Option<ProvenPages> {
+    let root_offset = size_bytes.checked_sub(POINTER_BYTES as u64)?;
+    let mut pointers: Vec<Pointer> = vec![decode(&read_range(root_offset, POINTER_BYTES)?).ok()?];
+    let mut read_child =
+        |child: &Pointer| read_range(child.offset, MAX_CHILD_BYTES.min(child.length as usize));
     let mut path = MerklePath::default();
     for level in (1..=pointers[0].level).rev() {
         pointers = decode(&read_child(pointers.first()?)?).ok()?;

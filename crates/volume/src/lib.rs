@@ -14,7 +14,7 @@ mod sealer;
 mod server;
 mod service;
 
-pub use file::{Extent, VolumeWriter, read_pages};
+pub use file::{Extent, VolumeWriter, read_pages, read_pages_with};
 pub use message::{Message, PageRequest};
 pub use output::{Completion, Output};
 pub use service::VolumeService;

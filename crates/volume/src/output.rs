@@ -15,6 +15,8 @@ pub enum Output {
     },
     /// Jobs must run in order, on one background thread.
     Run(Job<Completion>),
+    /// A job that waits for the archive. Such jobs may run in any order, and must not delay the others.
+    ReadArchive(Job<Completion>),
     /// The volume of the pending seal at `height` is durable.
     Sealed {
         height: Height,
@@ -49,6 +51,7 @@ pub(crate) enum JobResult {
     Sealed(Progress<SealCursor>),
     Repaired(Progress<()>),
     Read { requester: ValidatorId, request: PageRequest, proof: Option<ProvenPages> },
+    ReadFromArchive { requester: ValidatorId, request: PageRequest, proof: Option<ProvenPages> },
     Deleted,
 }
 

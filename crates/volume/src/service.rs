@@ -4,17 +4,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
-use mojave_types::storage::SharedReader;
-use mojave_types::volume::{SealTask, SealedRange, SharedVolumeStore, Volume};
+use mojave_types::archive::SharedArchive;
+use mojave_types::storage::{Job, SharedReader};
+use mojave_types::volume::{ProvenPages, SealTask, SealedRange, SharedVolumeStore, Volume, VolumeKey};
 use mojave_types::{BucketId, Height, Micros, Network, RequestKey, ValidatorId};
 
-use crate::file::Extent;
+use crate::file::{Extent, read_pages};
 use crate::lookups::Lookups;
-use crate::message::Message;
+use crate::message::{Message, PageRequest};
 use crate::output::{Completion, JobResult, Outbox, Output};
 use crate::repair::Repair;
 use crate::sealer::Sealer;
 use crate::server::Server;
+
+/// A reply to the archiver has this many index nodes, about 1.6 MB.
+const NODES_PER_READ: usize = 3;
 
 pub struct VolumeService {
     id: ValidatorId,
@@ -25,6 +29,8 @@ pub struct VolumeService {
     repair: Repair,
     /// The volumes of the executed state.
     volumes: Arc<Vec<Volume>>,
+    /// The roots of those that the archive is not known to have, oldest first.
+    unarchived_roots: Vec<Digest>,
     /// The height of the seal that is pending in the executed state, and the root of its volume once that is durable.
     pending_seal: Option<(Height, Option<Digest>)>,
     /// Whether the stored volumes must be compared with `volumes` again.
@@ -44,6 +50,7 @@ impl VolumeService {
             lookups: Lookups::new(id, network.committee_size),
             repair: Repair::new(id, network.committee_size, store),
             volumes: Arc::default(),
+            unarchived_roots: Vec::new(),
             pending_seal: None,
             needs_reconciliation: true,
             has_built_volume: false,
@@ -53,7 +60,8 @@ impl VolumeService {
     /// Must be called whenever the executed state has changed.
     pub fn set_tasks(&mut self, seal: Option<&Arc<SealTask>>, volumes: &Arc<Vec<Volume>>) {
         if !Arc::ptr_eq(volumes, &self.volumes) {
-            (self.volumes, self.needs_reconciliation) = (volumes.clone(), true);
+            self.volumes = volumes.clone();
+            self.classify_volumes();
         }
         if seal.map(|task| task.height) != self.pending_seal.map(|(height, _)| height) {
             self.pending_seal = seal.map(|task| (task.height, None));
@@ -61,15 +69,54 @@ impl VolumeService {
         }
     }
 
+    fn classify_volumes(&mut self) {
+        let roots = self.volumes.iter().map(|volume| volume.root);
+        let (archived, unarchived): (Vec<_>, _) =
+            roots.partition(|root| self.server.archived_roots.contains(root));
+        (self.server.archived_roots, self.unarchived_roots) = (archived.into_iter().collect(), unarchived);
+        self.needs_reconciliation = true;
+    }
+
+    /// Reads from `archive` the pages of volumes that are not stored here.
+    pub fn attach_archive(&mut self, archive: SharedArchive) {
+        self.server.archive = Some(archive);
+    }
+
+    pub fn get_unarchived_roots(&self) -> &[Digest] {
+        &self.unarchived_roots
+    }
+
+    pub fn is_stored(&self, root: &Digest) -> bool {
+        self.server.stored_roots.contains(root)
+    }
+
+    /// Deletes the volume and ends its repair, because the archive has it.
+    pub fn set_archived(&mut self, root: Digest) {
+        self.server.archived_roots.insert(root);
+        self.classify_volumes();
+    }
+
+    /// Returns a job that reads the pages of a few index nodes, from the one that covers `key`.
+    pub fn prepare_node_read(&self, root: Digest, mut key: VolumeKey) -> Job<Vec<ProvenPages>> {
+        let store = self.server.store.clone();
+        let read_node = move || {
+            let node =
+                read_pages(&*store, &root, Some(key).filter(|key| *key != VolumeKey::MAX)?, Extent::Node)?;
+            key = node.iter_from(key).last()?.end;
+            Some(node)
+        };
+        Box::new(|| std::iter::from_fn(read_node).take(NODES_PER_READ).collect())
+    }
+
     /// Starts fetching the witness of `key` in `bucket`. [`Output::LookedUp`] follows within two seconds.
     pub fn look_up(&mut self, bucket: BucketId, key: RequestKey, range: SealedRange, now: Micros) {
         self.lookups.start((bucket, key), range, &mut self.server, &mut self.outbox, now);
     }
 
-    /// Returns the number of the shard's volumes that this validator lacks. Until it has built one, that of the pending
+    /// Returns the number of the shard's unarchived volumes that this validator lacks. Until it has built one, that of the pending
     /// seal counts too, since it may have attested to it with a disk that is lost.
     pub fn count_missing_volumes(&self) -> usize {
-        self.volumes.iter().filter(|volume| !self.server.has_intact(&volume.root)).count()
+        self.unarchived_roots.iter().filter(|root| !self.server.has_intact(root)).count()
             + usize::from(self.pending_seal.is_some() && !self.has_built_volume)
     }
 
@@ -107,13 +154,27 @@ impl VolumeService {
                     tracing::warn!(root = %request.root, "a volume is damaged; downloading it again");
                     self.needs_reconciliation = true;
                 }
-                if requester == self.id {
-                    self.lookups.handle_reply(requester, request.key, proof, &mut self.outbox, now);
-                } else {
-                    self.outbox.send(requester, Message::Pages { request, proof });
-                }
+                self.deliver_pages(requester, request, proof, now);
+            }
+            JobResult::ReadFromArchive { requester, request, proof } => {
+                self.server.pending_archive_read_count -= 1;
+                self.deliver_pages(requester, request, proof, now);
             }
             JobResult::Deleted => {}
+        }
+    }
+
+    fn deliver_pages(
+        &mut self,
+        requester: ValidatorId,
+        request: PageRequest,
+        proof: Option<ProvenPages>,
+        now: Micros,
+    ) {
+        if requester == self.id {
+            self.lookups.handle_reply(requester, request.key, proof, &mut self.outbox, now);
+        } else {
+            self.outbox.send(requester, Message::Pages { request, proof });
         }
     }
 
@@ -137,10 +198,13 @@ impl VolumeService {
     fn reconcile_volumes(&mut self) {
         let is_missing = |volume: &&Volume| {
             !self.server.has_intact(&volume.root)
+                && !self.server.archived_roots.contains(&volume.root)
                 && self.sealer.list_task_heights().all(|height| height != volume.height)
         };
         self.repair
             .set_missing(self.volumes.iter().rev().filter(is_missing).map(|volume| volume.root).collect());
+        let released_roots = &self.server.stored_roots & &self.server.archived_roots;
+        self.server.delete_volumes(|root| released_roots.contains(root), &mut self.outbox);
         // Until its root is known, any stored volume may be the one that this validator attested to before a restart.
         let pending_root = match self.pending_seal {
             Some((_, None)) => return,

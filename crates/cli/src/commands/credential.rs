@@ -43,6 +43,9 @@ enum Command {
         /// The time until it expires, such as 12h or 90d
         #[arg(long, value_name = "DURATION", default_value = "365d", value_parser = humantime::parse_duration)]
         valid_for: Duration,
+        /// Also let the holder run `mojave archiver`, whose confirmations make validators delete history
+        #[arg(long)]
+        archiver: bool,
     },
     /// Print a credential and check its signature and expiry, without contacting the network
     Show {
@@ -61,8 +64,11 @@ fn print_credential(options: &NetworkArguments, path: &Path, credential: &Creden
     let Credential { name, client_key, expires_at_ms, .. } = credential;
     let expiry =
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(*expires_at_ms));
-    let text =
+    let mut text =
         format!("file      {}\nname      {name}\nkey       {client_key}\nexpires   {expiry}", path.display());
+    if credential.is_archiver {
+        text += "\nrole      archiver";
+    }
     let mut json = json!(credential);
     json["file"] = json!(path.to_string_lossy());
     options.print(text, json)
@@ -89,6 +95,7 @@ fn issue_credential(
     name: String,
     output: Option<PathBuf>,
     lifetime: Duration,
+    is_archiver: bool,
 ) -> Result<()> {
     ensure!(
         Credential::is_valid_name(&name),
@@ -104,8 +111,13 @@ fn issue_credential(
     let path = output.unwrap_or_else(|| format!("{name}.credential.key").into());
     let secret_key = SecretKey::from_seed(&rand::random());
     let expires_at_ms = compute_expiry_ms(lifetime);
-    let credential =
-        Credential { network_id: network.id, name, client_key: secret_key.public_key(), expires_at_ms };
+    let credential = Credential {
+        network_id: network.id,
+        name,
+        client_key: secret_key.public_key(),
+        expires_at_ms,
+        is_archiver,
+    };
     save_credential(&path, credential.clone().sign(&operator_key), &secret_key)?;
     print_credential(options, &path, &credential)
 }
@@ -147,8 +159,8 @@ fn revoke_credential(mut options: NetworkArguments, signer: &str, target: &str) 
 
 pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
     match command {
-        Command::Issue { name, output, valid_for } => {
-            issue_credential(&network, &from, name, output, valid_for)
+        Command::Issue { name, output, valid_for, archiver } => {
+            issue_credential(&network, &from, name, output, valid_for, archiver)
         }
         Command::Revoke { target } => revoke_credential(network, &from, &target),
         Command::Show { file } => show_credential(&network, file),

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::Client;
-use mojave_indexer::{DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
+use mojave_indexer::{ArchivedSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 
 use super::gateway::ServerArguments;
 use crate::session::{load_network, locate_network};
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// A SQLite file or a postgresql:// URL [default: index.sqlite in the network directory]
     #[arg(long, value_name = "FILE|URL", env = "MOJAVE_DATABASE", hide_env_values = true)]
     database: Option<String>,
+    /// Read old blocks straight from this archive, a directory or s3://BUCKET/PREFIX, instead of through validators
+    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
+    archive: Option<ArchiveLocation>,
     /// Continue after blocks that no validator has any more; statements will lack their entries
     #[arg(long)]
     skip_gaps: bool,
@@ -32,12 +36,16 @@ pub struct Arguments {
 /// `client` should serve nothing else: its thread verifies every block.
 pub fn start_indexer(
     client: Client,
+    archive: Option<Archive>,
     database: &DatabaseLocation,
     options: FollowerOptions,
 ) -> Result<Indexer> {
     let writer =
         IndexWriter::open(database, client.network()).with_context(|| format!("cannot open {database}"))?;
-    Ok(Indexer::start(Arc::new(client), writer, options))
+    Ok(match archive {
+        Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer, options),
+        None => Indexer::start(Arc::new(client), writer, options),
+    })
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -50,6 +58,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
     let network = load_network(&arguments.server.network)?;
     let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
-    let mut indexer = start_indexer(client, &database, options)?;
+    let archive = arguments.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
+    let mut indexer = start_indexer(client, archive, &database, options)?;
     arguments.server.serve_api(network, arguments.listen, Some(database), || Ok(indexer.require_running()?))
 }

@@ -133,8 +133,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let database = DatabaseLocation::Sqlite(local.directory.get_root().join(DEFAULT_DATABASE_NAME));
     let database = (!arguments.no_indexer).then_some(database);
     // An earlier run may have had no indexer. The index's status lists any gap.
-    let start =
-        |database| start_indexer(local.connect_client()?, database, FollowerOptions { skip_gaps: true });
+    let start = |database| {
+        start_indexer(
+            local.connect_client()?,
+            Some(local.open_archive()?),
+            database,
+            FollowerOptions { skip_gaps: true },
+        )
+    };
     let mut indexer = database.as_ref().map(start).transpose()?;
     let gateway = start_local_gateway(&local, &arguments.listen, database)?;
     terminal.clear();

@@ -36,6 +36,7 @@ mod transfer;
 mod verify;
 
 // Operators.
+mod archiver;
 mod ceremony;
 mod credential;
 mod genesis;
@@ -77,6 +78,7 @@ define_commands! {
     Ceremony => ceremony,
     Genesis => genesis,
     Planner => planner,
+    Archiver => archiver,
     Host => host,
     Validator => validator,
 

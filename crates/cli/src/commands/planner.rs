@@ -34,6 +34,14 @@ pub struct Arguments {
     emulate_link: Option<LinkEmulation>,
 }
 
+/// For a process that keeps no state, and can therefore exit at any point.
+pub fn exit_at_end_of_input() {
+    std::thread::spawn(|| {
+        _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::process::exit(0);
+    });
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { trigger_ratio, target_ratio, min_hot_cost_per_s, .. } = arguments;
     ensure!(
@@ -50,11 +58,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     crate::logging::configure_logging().with_ansi(false).init();
     if arguments.supervised {
-        // The planner keeps no state, so it can exit at any point.
-        std::thread::spawn(|| {
-            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(0);
-        });
+        exit_at_end_of_input();
     }
     let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
     let client_config = ClientConfig { credential, ..ClientConfig::default() };

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use mojave_archive::ArchiveLocation;
 use mojave_network::{Limits, LinkEmulation};
 use mojave_node::{
     Behavior, HALT_EXIT_CODE, Marker, ProcessOptions, StandardInput, StopReason, Tuning, load_network,
@@ -55,7 +56,11 @@ pub struct Settings {
     /// Delays what the validator sends. Test networks on one machine only.
     #[arg(long, value_name = "RTT_MS,JITTER_MS,LOSS_PERCENT")]
     emulate_link: Option<LinkEmulation>,
-    /// How long certified blocks are kept for indexers and auditors.
+    /// Where `mojave archiver` writes: a directory, or s3://BUCKET/PREFIX with the AWS_* variables. The validator
+    /// deletes the blocks and sealed records that it can read back from there, and serves them from there.
+    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
+    archive: Option<ArchiveLocation>,
+    /// How long certified blocks are kept for indexers and auditors, unless they are in --archive.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().archive_retention_ms / 1000)]
     archive_retention_s: u64,
     /// Archives certificates but no entries, which saves a quarter of the disk writes. It is off because indexers
@@ -107,6 +112,7 @@ impl Settings {
             format!("--max-clients={}", self.max_clients),
             format!("--min-turn-interval-us={}", self.min_turn_interval_us),
         ];
+        arguments.extend(self.archive.as_ref().map(|location| format!("--archive={location}")));
         arguments.extend(self.account_cache_mib.map(|size_mib| format!("--account-cache-mib={size_mib}")));
         arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
         arguments.extend(self.archive_certificates_only.then(|| "--archive-certificates-only".to_owned()));
@@ -154,6 +160,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         key_path: arguments.key,
         data_directory: arguments.data_directory,
         genesis_store: arguments.genesis_store,
+        archive: settings.archive,
         listen_address: arguments.listen,
         metrics_address: arguments.metrics_listen,
         standard_input,

@@ -1,5 +1,6 @@
 //! From a hosts file to a running network, with one loopback address per host.
 
+mod archive;
 mod credentials;
 
 use std::fs::File;
@@ -24,6 +25,8 @@ struct Deployment {
     root: TempDir,
     /// The first three bytes of the hosts' addresses. They are random, so that tests can run in parallel.
     subnet: String,
+    /// The environment variables of the hosts.
+    variables: Vec<(&'static str, String)>,
 }
 
 /// A `mojave host` process. Dropping it sends SIGKILL, and its validators then stop by themselves.
@@ -39,7 +42,7 @@ fn split_words(line: &str) -> Vec<&str> {
 impl Deployment {
     fn new() -> Self {
         let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-        Self { root: tempfile::tempdir().unwrap(), subnet }
+        Self { root: tempfile::tempdir().unwrap(), subnet, variables: Vec::new() }
     }
 
     fn write_hosts_file(&self, extra_lines: &str) {
@@ -99,7 +102,7 @@ impl Deployment {
         let metrics_address = format!("{}.{host}:{FIRST_METRICS_PORT}", self.subnet);
         let line = format!("host --directory h{host} --log-json --metrics-listen {metrics_address}");
         let mut command = create_command(self.root.path(), &split_words(&line));
-        command.env_remove("RUST_LOG");
+        command.env_remove("RUST_LOG").envs(self.variables.clone());
         let log = File::create(&log_path).unwrap();
         HostProcess { child: command.stderr(log).spawn().unwrap(), log_path }
     }

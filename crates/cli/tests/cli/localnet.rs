@@ -29,7 +29,7 @@ fn two_networks_run_at_once_and_one_resumes_after_ctrl_c() {
     assert_eq!(client.submit(request).wait().unwrap().status(), Status::Settled);
 
     let children = first.list_children();
-    assert!(children.len() >= 9, "8 validators and the planner, got {children:?}");
+    assert!(children.len() >= 10, "8 validators, the archiver and the planner, got {children:?}");
     send_signal(first.child.id(), Signal::INT);
     assert!(first.wait().0);
     assert!(children.iter().all(|pid| read_process_state(*pid).is_none()));

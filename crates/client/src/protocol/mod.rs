@@ -162,7 +162,7 @@ impl ClientCore {
                     context.events.push_back(ClientEvent::ValidatorStatus { call, result: Ok(status) });
                 }
             }
-            ServerMessage::Malformed => {}
+            ServerMessage::Malformed | ServerMessage::Archive(_) => {}
         }
     }
 

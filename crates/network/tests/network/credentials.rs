@@ -18,8 +18,13 @@ fn create_fixture() -> Fixture {
 
 fn issue_credential(fixture: &Fixture, name: &str, issuer: &str, expires_at_ms: u64) -> ClientCredential {
     let (secret_key, network_id) = (derive_key(name), fixture.make_config(None).network.id);
-    let credential =
-        Credential { network_id, name: name.into(), client_key: secret_key.public_key(), expires_at_ms };
+    let credential = Credential {
+        network_id,
+        name: name.into(),
+        client_key: secret_key.public_key(),
+        expires_at_ms,
+        is_archiver: false,
+    };
     ClientCredential { secret_key, signed: Some(credential.sign(&derive_key(issuer))) }
 }
 

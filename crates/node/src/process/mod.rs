@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use mojave_archive::{Archive, ArchiveLocation};
 use mojave_network::{Clock, Endpoint, EndpointConfig, Identity, Limits, LinkEmulation};
 use mojave_types::Network;
 use mojave_validator::{Config, Storage, Tuning, Validator};
@@ -36,6 +37,7 @@ pub struct ProcessOptions {
     pub data_directory: PathBuf,
     /// It is built if it does not exist.
     pub genesis_store: PathBuf,
+    pub archive: Option<ArchiveLocation>,
     /// The default is the port in genesis on all interfaces, or on loopback if genesis names loopback.
     pub listen_address: Option<SocketAddr>,
     pub metrics_address: Option<SocketAddr>,
@@ -74,6 +76,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let (id, ValidatorKeys { secret_key, coin_secret }) =
         ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
+    let archive = options.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
     let mut endpoint = Endpoint::new(EndpointConfig {
         network: network.clone(),
         identity: Identity::Validator(id, secret_key.clone()),
@@ -103,7 +106,10 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         options.account_cache_bytes.unwrap_or_else(|| memory::choose_account_cache_bytes(&network, id));
     let config = Config { network, id, secret_key, coin_secret, tuning, seed: rand::random() };
     let clock = Clock::new();
-    let validator = Validator::open(config.clone(), storage, clock.now());
+    let mut validator = Validator::open(config.clone(), storage, clock.now());
+    if let Some(archive) = archive {
+        validator.attach_archive(Arc::new(archive));
+    }
     prefault_heap(options.prefaulted_heap_bytes);
 
     let genesis_address = config.network.get_validator(id).map_or("", |validator| &validator.address);

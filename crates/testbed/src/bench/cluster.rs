@@ -199,7 +199,7 @@ impl ClusterBench<'_> {
             header.part_count
         );
         parts.for_each(|(_, part)| recording.load.merge(part.load));
-        let check = check_files(&network, directories, self.console)?;
+        let check = check_files(&network, directories, None, self.console)?;
         Ok(Report::new(self.workload, &network, &recording, check))
     }
 }

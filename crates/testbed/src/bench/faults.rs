@@ -321,10 +321,10 @@ impl FaultInjector {
         }
     }
 
-    /// Tells the follower which archiving validators are honest and up to date.
+    /// Tells the follower which validators are honest and up to date.
     fn update_sources(&self, context: &FaultContext) {
         let network = context.local.get_network();
-        let members = context.local.get_archivers();
+        let members = network.committee_size.members();
         for shard in network.shards() {
             let get_height =
                 |index| context.monitor.views[&ValidatorId { shard, index }].status.certified_height;

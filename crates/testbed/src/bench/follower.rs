@@ -1,4 +1,4 @@
-//! A thread that copies each shard's certified blocks to a file as they appear.
+//! A thread that follows each shard's certified blocks as they appear, and can copy them to a file.
 //!
 //! It does not use `mojave-client`, because it knows which validators are faulty and must never wait for one of
 //! them: the arrival times of blocks measure moves and commit gaps.
@@ -78,7 +78,7 @@ impl Follower {
     pub fn start(
         network: &Arc<Network>,
         clock: Clock,
-        path: &Path,
+        copy_path: Option<&Path>,
         cpus: &[usize],
         should_verify: bool,
     ) -> Result<Self> {
@@ -88,12 +88,12 @@ impl Follower {
             should_verify,
             should_stop: AtomicBool::new(false),
         });
-        let mut file = BackgroundFile::create(path)?;
+        let mut file = copy_path.map(BackgroundFile::create).transpose()?;
         let (network, thread_shared, cpus) = (network.clone(), shared.clone(), cpus.to_vec());
         let thread = std::thread::Builder::new().name("follower".into()).spawn(move || {
             host::pin_thread(&cpus)?;
-            let result = follow_blocks(&network, &thread_shared, clock, &mut file);
-            file.close().and(result)
+            let result = follow_blocks(&network, &thread_shared, clock, file.as_mut());
+            file.map_or(Ok(()), BackgroundFile::close).and(result)
         })?;
         Ok(Self { shared, thread: Some(thread) })
     }
@@ -165,11 +165,15 @@ fn follow_blocks(
     network: &Arc<Network>,
     shared: &Shared,
     clock: Clock,
-    file: &mut BackgroundFile,
+    mut file: Option<&mut BackgroundFile>,
 ) -> Result<()> {
     let mut endpoint = open_observer_endpoint(network)?;
     let mut cursors = vec![Cursor::default(); network.shard_count()];
     let mut log = BlockLog::default();
+    let should_copy = file.is_some();
+    let mut write_blocks = |log: &mut BlockLog| {
+        file.iter_mut().try_for_each(|file| log.drain_to(file)).context("cannot write the blocks")
+    };
     let retry_timeout = if shared.should_verify { REMOTE_RETRY_TIMEOUT } else { RETRY_TIMEOUT };
     while !shared.should_stop.load(Ordering::Relaxed) {
         let (now, sources) = (clock.now(), lock(&shared.sources).clone());
@@ -192,7 +196,7 @@ fn follow_blocks(
                 cursor.asked_at = Some(now);
             }
         }
-        log.drain_to(file).context("cannot write the blocks")?;
+        write_blocks(&mut log)?;
         for (from, blocks) in receive_blocks(&mut endpoint, network, shared.should_verify)? {
             if !lock(&shared.sources)[from.shard.index()].contains(from.index) {
                 continue;
@@ -203,11 +207,13 @@ fn follow_blocks(
                     .with_context(|| format!("validator {from} sent a block that does not decode"))?;
                 if prefix.certificate.header.height == chain.shards[from.shard.index()].get_height() + 1 {
                     chain.append_block(from.shard, prefix, clock.now());
-                    log.push_encoded(block);
+                    if should_copy {
+                        log.push_encoded(block);
+                    }
                     cursors[from.shard.index()] = Cursor { source: from.index, asked_at: None };
                 }
             }
         }
     }
-    log.drain_to(file).context("cannot write the blocks")
+    write_blocks(&mut log)
 }

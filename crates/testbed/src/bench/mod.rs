@@ -1,5 +1,6 @@
 //! Runs a workload on a local network, and records everything that the report and the checker need.
 
+mod archived_blocks;
 pub(crate) mod chain;
 mod client_flood;
 mod cluster;
@@ -21,6 +22,7 @@ use indicatif::HumanBytes;
 use mojave_network::LinkEmulation;
 use mojave_types::Micros;
 
+use self::archived_blocks::ArchivedBlocks;
 pub use self::chain::ObservedMove;
 pub use self::cluster::{ClusterBench, LoadPart};
 pub use self::recording::Recording;
@@ -165,9 +167,12 @@ impl Bench {
 
     /// Stops the network and checks the recording. The directory is kept if the check fails.
     pub fn finish(mut self, recording: &Recording, console: Console) -> Result<Report> {
+        let archived = ArchivedBlocks::wait_for_chain(&self.local, &recording.chain, console);
         self.local.stop();
         let network = self.local.get_network().clone();
-        let check = recording::check_files(&network, &[self.local.directory.get_recording_path()], console);
+        let directories = [self.local.directory.get_recording_path()];
+        let check = archived
+            .and_then(|archived| recording::check_files(&network, &directories, Some(archived), console));
         let check = self.keep_logs_on_error(check, console)?;
         let mut report = Report::new(&self.workload, &network, recording, check);
         if !report.check.passed {

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_checker::{BlockLog, CheckOptions, CheckReport, History};
 use mojave_types::{Micros, Network};
 
+use super::archived_blocks::ArchivedBlocks;
 use super::chain::Chain;
 use super::faults::FaultRecord;
 use super::monitor::Measurements;
@@ -72,8 +73,13 @@ pub fn read_file<T>(path: &Path, load: impl FnOnce(BufReader<File>) -> std::io::
     result.with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Checks the histories and blocks in `directories`.
-pub fn check_files(network: &Arc<Network>, directories: &[PathBuf], console: Console) -> Result<CheckReport> {
+/// Checks the histories and blocks in `directories`, and the `archived` blocks.
+pub fn check_files(
+    network: &Arc<Network>,
+    directories: &[PathBuf],
+    archived: Option<ArchivedBlocks>,
+    console: Console,
+) -> Result<CheckReport> {
     console.progress.show_stage("Checking the history");
     let (history_paths, block_paths) =
         (list_files(directories, "history")?, list_files(directories, "blocks")?);
@@ -82,7 +88,10 @@ pub fn check_files(network: &Arc<Network>, directories: &[PathBuf], console: Con
         let (mut history, mut blocks) = (History::default(), BlockLog::default());
         let (history_result, block_result) = rayon::join(
             || history_paths.iter().try_for_each(|path| read_file(path, |reader| history.load(reader))),
-            || block_paths.iter().try_for_each(|path| read_file(path, |reader| blocks.load(reader))),
+            || {
+                archived.iter().try_for_each(|archived| archived.load_into(&mut blocks))?;
+                block_paths.iter().try_for_each(|path| read_file(path, |reader| blocks.load(reader)))
+            },
         );
         history_result.and(block_result)?;
         Ok(mojave_checker::check_history(&network, &history, &blocks, CheckOptions::default()))

@@ -58,8 +58,10 @@ impl Run<'_> {
             self.wait_until(&mut load, |load| load.poll_finished())?;
             return Ok(Recording::new(started_at, load.take_result(), Chain::new(network.shard_count())));
         }
+        // A local network has an archive, from which the check reads the blocks.
+        let copy_path = local.is_none().then(|| directory.join("0.blocks"));
         let follower =
-            Follower::start(network, clock, &directory.join("0.blocks"), &self.load.cpus, local.is_none())?;
+            Follower::start(network, clock, copy_path.as_deref(), &self.load.cpus, local.is_none())?;
         let client = connect_client(network, self.load.emulation)?;
         let operator = Operator::new(client.clone(), self.operator_key.clone());
         let started_at = self.start_load(&mut load, clock)?;

@@ -1,15 +1,8 @@
 //! The validator options that an operator would choose for a workload when all validators share one machine.
 
-use mojave_types::CommitteeSize;
-
 use crate::local::{ValidatorTuning, host};
 use crate::workload::Workload;
 
-/// Blocks are copied as they appear, so validators need to keep them only briefly.
-const ARCHIVE_RETENTION_RANGE_S: (f64, f64) = (5.0, 30.0);
-/// Within that range, the retention keeps the archives of all validators to this size at the peak rate.
-const ARCHIVE_BUDGET_BYTES: f64 = 2e9;
-const ARCHIVED_BYTES_PER_REQUEST: f64 = 300.0;
 const SHARED_CPU_TURN_INTERVAL_US: u32 = 3000;
 /// The heap that a validator grows by, per request per second on its shard, and its bound.
 const HEAP_MIB_PER_REQUEST_RATE: f64 = 0.05;
@@ -22,21 +15,13 @@ const MAX_PREALLOCATED_LOG_MIB: f64 = 256.0;
 
 impl Workload {
     pub(super) fn choose_tuning(&self) -> ValidatorTuning {
-        let size = CommitteeSize(self.network.validators_per_shard);
-        let validator_count = self.network.shards * size.0;
-        let archived_bytes_per_s =
-            self.get_peak_rate() * ARCHIVED_BYTES_PER_REQUEST * size.weak_quorum() as f64;
-        let retention_s = (ARCHIVE_BUDGET_BYTES / archived_bytes_per_s)
-            .clamp(ARCHIVE_RETENTION_RANGE_S.0, ARCHIVE_RETENTION_RANGE_S.1);
+        let validator_count = self.network.shards * self.network.validators_per_shard;
         let shard_rate = self.get_peak_rate() / self.network.shards as f64;
         let heap_mib = shard_rate * HEAP_MIB_PER_REQUEST_RATE;
         let memory_mib =
             (host::get_memory_bytes() >> 20) as f64 * PREFAULTED_MEMORY_SHARE / validator_count as f64;
         let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
         ValidatorTuning {
-            archive_retention_s: retention_s as u64,
-            // Faults take the lowest and the highest f indexes first.
-            archivers: size.members().iter().skip(size.max_faulty()).take(size.weak_quorum()).collect(),
             min_turn_interval_us: if validator_count > cpu_count { SHARED_CPU_TURN_INTERVAL_US } else { 0 },
             preallocate_log_mib: (shard_rate * LOG_MIB_PER_REQUEST_RATE).min(MAX_PREALLOCATED_LOG_MIB) as u16,
             prefault_heap_mib: heap_mib.min(memory_mib).min(MAX_PREFAULTED_MIB) as u16,

@@ -71,6 +71,10 @@ impl NetworkDirectory {
         self.get_root().join(format!("logs/{process_name}.log"))
     }
 
+    pub fn get_archive_path(&self) -> PathBuf {
+        self.get_root().join("archive")
+    }
+
     pub fn get_recording_path(&self) -> PathBuf {
         self.get_root().join("recording")
     }

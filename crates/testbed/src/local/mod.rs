@@ -1,4 +1,4 @@
-//! A test network on this machine: one process per validator, and the planner.
+//! A test network on this machine: one process per validator, the archiver and the planner.
 
 mod directory;
 mod genesis;
@@ -14,10 +14,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::{Client, ClientConfig};
 use mojave_network::LinkEmulation;
 use mojave_node::{FaultCommand, create_own_command};
-use mojave_types::{Genesis, Network, ValidatorId, ValidatorSet};
+use mojave_types::{Genesis, Network, ValidatorId};
 use rustix::process::Signal;
 
 pub use self::directory::NetworkDirectory;
@@ -45,9 +46,6 @@ pub struct LaunchOptions {
 /// The values of the `mojave validator` options with the same names.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct ValidatorTuning {
-    pub archive_retention_s: u64,
-    /// The validators of each committee that archive whole blocks.
-    pub archivers: ValidatorSet,
     pub min_turn_interval_us: u32,
     /// These two apply to a validator's first start only.
     pub prefault_heap_mib: u16,
@@ -74,9 +72,11 @@ struct ValidatorSlot {
 pub struct LocalNetwork {
     validators: BTreeMap<ValidatorId, ValidatorSlot>,
     planner: Option<Process>,
+    archiver: Option<Process>,
     network: Arc<Network>,
     runs_own_executable: bool,
     planner_restart: Restart,
+    archiver_restart: Restart,
     options: LaunchOptions,
     cpus: CpuPlan,
     _ports: Vec<PortReservation>,
@@ -130,8 +130,10 @@ impl LocalNetwork {
         Ok(Self {
             validators: network.validators().map(|id| (id, ValidatorSlot::default())).collect(),
             planner: None,
+            archiver: None,
             runs_own_executable: std::env::current_exe().is_ok_and(|path| path == options.executable),
             planner_restart: Restart::default(),
+            archiver_restart: Restart::default(),
             network,
             options,
             cpus,
@@ -154,7 +156,7 @@ impl LocalNetwork {
         Ok(Client::connect(self.network.clone(), ClientConfig::default(), self.options.emulation)?)
     }
 
-    /// Starts every validator and waits until all are ready.
+    /// Starts every validator, waits until all are ready, and starts the archiver.
     pub fn start_validators(&mut self, console: Console) -> Result<()> {
         let mut waiting: Vec<ValidatorId> = self.network.validators().collect();
         let total = waiting.len();
@@ -181,7 +183,7 @@ impl LocalNetwork {
                 .collect();
             console.progress.show_detail(&format!("{} of {total} ready", total - waiting.len()));
         }
-        Ok(())
+        self.start_archiver()
     }
 
     fn start_process(&self, name: String, arguments: &[OsString], cpus: &[usize]) -> Result<Process> {
@@ -197,10 +199,11 @@ impl LocalNetwork {
         process
     }
 
-    /// Returns the arguments that the validator and the planner have in common.
-    fn list_arguments(&self, command: &str, key_path: PathBuf) -> Vec<OsString> {
-        let mut arguments = vec![command.into(), "--supervised".into(), "--key".into(), key_path.into()];
-        arguments.extend(["--genesis".into(), self.directory.paths.get_genesis_path().into()]);
+    /// Returns the arguments of `command`. `option_names` are those of its genesis file and its key file.
+    fn list_arguments(&self, command: &str, option_names: [&str; 2], key_path: PathBuf) -> Vec<OsString> {
+        let mut arguments =
+            vec![command.into(), "--supervised".into(), option_names[1].into(), key_path.into()];
+        arguments.extend([option_names[0].into(), self.directory.paths.get_genesis_path().into()]);
         if let Some(emulation) = self.options.emulation {
             arguments.extend(["--emulate-link".into(), emulation.to_string().into()]);
         }
@@ -208,18 +211,17 @@ impl LocalNetwork {
     }
 
     pub fn start_validator(&mut self, id: ValidatorId) -> Result<()> {
-        let mut arguments = self.list_arguments("validator", self.directory.paths.get_key_path(id));
+        let mut arguments =
+            self.list_arguments("validator", ["--genesis", "--key"], self.directory.paths.get_key_path(id));
         arguments.extend(["--data-directory".into(), self.directory.paths.get_data_directory(id).into()]);
         arguments.extend(["--genesis-store".into(), self.directory.paths.get_genesis_store(id.shard).into()]);
+        arguments.extend(["--archive".into(), self.directory.get_archive_path().into()]);
         if let Some(tuning) = self.options.tuning {
-            arguments.push(format!("--archive-retention-s={}", tuning.archive_retention_s).into());
             arguments.push(format!("--min-turn-interval-us={}", tuning.min_turn_interval_us).into());
             if !std::mem::replace(&mut self.validators.entry(id).or_default().has_started, true) {
                 arguments.push(format!("--prefault-heap-mib={}", tuning.prefault_heap_mib).into());
                 arguments.push(format!("--preallocate-log-mib={}", tuning.preallocate_log_mib).into());
             }
-            arguments
-                .extend((!tuning.archivers.contains(id.index)).then(|| "--archive-certificates-only".into()));
         }
         let cpus = self.cpus.get_shard_cpus(id.shard);
         let process = self.start_process(format!("validator-{id}"), &arguments, cpus)?;
@@ -228,15 +230,28 @@ impl LocalNetwork {
     }
 
     pub fn start_planner(&mut self) -> Result<()> {
-        let arguments = self.list_arguments("planner", self.directory.get_role_key_path("planner"));
+        let arguments = self.list_arguments(
+            "planner",
+            ["--genesis", "--key"],
+            self.directory.get_role_key_path("planner"),
+        );
         self.planner =
             Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
         Ok(())
     }
 
-    /// Returns the validators of each committee that serve whole blocks.
-    pub fn get_archivers(&self) -> ValidatorSet {
-        self.options.tuning.map_or(self.get_network().committee_size.members(), |tuning| tuning.archivers)
+    fn start_archiver(&mut self) -> Result<()> {
+        let key_path = self.directory.get_role_key_path("operator");
+        let mut arguments = self.list_arguments("archiver", ["--network", "--credential"], key_path);
+        arguments.extend(["--archive".into(), self.directory.get_archive_path().into()]);
+        self.archiver =
+            Some(self.start_process("archiver".into(), &arguments, self.cpus.get_launcher_cpus())?);
+        Ok(())
+    }
+
+    pub fn open_archive(&self) -> Result<Archive> {
+        let path = std::path::absolute(self.directory.get_archive_path())?;
+        Archive::open(&ArchiveLocation::Directory(path), self.network.clone())
     }
 
     pub fn stop_planner(&mut self) {
@@ -308,7 +323,7 @@ impl LocalNetwork {
 
     fn list_processes(&mut self) -> impl Iterator<Item = &mut Process> {
         let validators = self.validators.values_mut().filter_map(|slot| slot.process.as_mut());
-        validators.chain(&mut self.planner)
+        validators.chain(&mut self.planner).chain(&mut self.archiver)
     }
 
     /// Fails with the end of its log if a process has exited by itself.
@@ -326,6 +341,9 @@ impl LocalNetwork {
         if self.planner_restart.poll(&mut self.planner, console.progress)? {
             self.start_planner()?;
         }
+        if self.archiver_restart.poll(&mut self.archiver, console.progress)? {
+            self.start_archiver()?;
+        }
         Ok(due)
     }
 
@@ -333,7 +351,7 @@ impl LocalNetwork {
     pub fn stop(&mut self) {
         self.list_processes().for_each(Process::kill);
         self.validators.values_mut().for_each(|slot| slot.process = None);
-        self.planner = None;
+        (self.planner, self.archiver) = (None, None);
     }
 }
 

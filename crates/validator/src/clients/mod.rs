@@ -1,5 +1,6 @@
 //! How a validator answers clients.
 
+mod archive_queries;
 mod context;
 mod queries;
 mod query_queue;
@@ -19,6 +20,7 @@ use mojave_types::{
 };
 use rand_chacha::ChaCha20Rng;
 
+use self::archive_queries::{ArchiveQueries, ArchiveQuery};
 pub(crate) use self::context::ClientContext;
 use self::queries::{prove_status, read_answers, read_blocks};
 use self::query_queue::{ClientQuery, QueryQueue};
@@ -54,6 +56,7 @@ pub(crate) struct ClientService {
     rng: ChaCha20Rng,
     watches: Watches,
     queries: QueryQueue,
+    pub archive_queries: ArchiveQueries,
     plan_limiters: RateLimiters<ClientId>,
     proof_limiters: RateLimiters<ClientId>,
     overloaded_refusal_count: u64,
@@ -66,6 +69,7 @@ impl ClientService {
             rng,
             watches: Watches::default(),
             queries: QueryQueue::new(),
+            archive_queries: ArchiveQueries::new(),
             plan_limiters: RateLimiters::new(MAX_PLANS_PER_S, MAX_PLANS_PER_S / 2),
             proof_limiters: RateLimiters::new(MAX_PROOFS_PER_S, PROOF_BURST),
             overloaded_refusal_count: 0,
@@ -132,6 +136,9 @@ impl ClientService {
                     results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
                 }
             }
+            ClientMessage::Archive(request) => {
+                self.archive_queries.push(client, ArchiveQuery::Request(request))
+            }
             // A client whose queue is full gets no reply to these two, and retries after its timeout.
             ClientMessage::GetBlocks { id, first_height } => {
                 self.queries.push(client, ClientQuery::Blocks { id, height: first_height }, now);
@@ -144,6 +151,7 @@ impl ClientService {
 
     pub fn remove_client(&mut self, client: ClientId) {
         self.queries.remove_client(client);
+        self.archive_queries.remove_client(client);
         self.watches.remove_client(client);
     }
 
@@ -332,6 +340,14 @@ impl ClientService {
             ClientQuery::Blocks { id, height } => {
                 let (reply, read_cost) = context.chain.measure_reads(|chain| read_blocks(chain, id, height));
                 *work += read_cost;
+                if let ServerMessage::BlocksUnavailable { next_height: next_local_height, .. } = reply
+                    && self.archive_queries.archive.is_some()
+                {
+                    let shard = self.config.id.shard;
+                    let query = ArchiveQuery::Blocks { id, shard, first_height: height, next_local_height };
+                    self.archive_queries.push(client, query);
+                    return None;
+                }
                 Some(reply)
             }
             ClientQuery::Status { id } => {
@@ -343,6 +359,6 @@ impl ClientService {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.queries.next_deadline()
+        self.queries.next_deadline().into_iter().chain(self.archive_queries.next_deadline()).min()
     }
 }

@@ -109,9 +109,9 @@ impl Validator {
         clients.restart_moved_watches(&events, &mut context);
 
         if let Some(PendingSnapshot { changes, position, replay_from, pinned_heights }) = pending.snapshot {
-            let oldest_time_ms =
-                certificate.header.ledger_time_ms.saturating_sub(self.config.tuning.archive_retention_ms);
-            let before_flush = self.pipeline.chain.archive.prepare_sync(oldest_time_ms);
+            let retention_ms = self.config.tuning.archive_retention_ms;
+            let before_flush =
+                self.pipeline.chain.blocks.prepare_flush(certificate.header.ledger_time_ms, retention_ms);
             let request =
                 FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };
             self.sync.flush(request, now);

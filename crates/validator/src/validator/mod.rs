@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use mojave_consensus::Consensus;
 use mojave_sync::SyncService;
+use mojave_types::archive::SharedArchive;
 use mojave_types::storage::Log;
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Micros, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
@@ -18,6 +19,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::clients::{ClientContext, ClientService};
 use crate::commit_time::CommitTime;
 use crate::config::{Config, Storage};
+use crate::confirmations::Confirmations;
 use crate::cost::{self, Cost};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::mempool::Mempool;
@@ -44,6 +46,8 @@ pub struct Validator {
     relay: Relay,
     clients: ClientService,
     sealed: SealedRecords,
+    /// `None` without an archive.
+    confirmations: Option<Confirmations>,
 
     peer_budgets: PeerBudgets,
     readiness: Readiness,
@@ -97,9 +101,18 @@ impl Validator {
             sync,
             pipeline,
             sealed,
+            confirmations: None,
         };
         validator.adopt_snapshot(now);
         validator
+    }
+
+    /// Makes it delete the blocks and volumes that it can read back from `archive`, and serve them from there.
+    pub fn attach_archive(&mut self, archive: SharedArchive) {
+        self.pipeline.chain.blocks.has_archive = true;
+        self.sealed.volumes.attach_archive(archive.clone());
+        self.clients.archive_queries.archive = Some(archive.clone());
+        self.confirmations = Some(Confirmations::new(archive, self.config.id.shard));
     }
 
     /// Handles a message from the validator `from`, which the transport has authenticated.
@@ -200,6 +213,21 @@ impl Validator {
                 self.pipeline.state.handle_job_result(generation, rows, &self.sync)
             }
             JobResult::Volume(completion) => self.sealed.volumes.handle_completion(completion, now),
+            JobResult::ReadBack(result) => {
+                let Pipeline { chain, state, .. } = &mut self.pipeline;
+                if let Some(confirmations) = &mut self.confirmations {
+                    confirmations.handle_job_result(
+                        result,
+                        chain,
+                        &mut self.sealed.volumes,
+                        &state.executor,
+                        now,
+                    );
+                }
+            }
+            JobResult::ArchiveQuery { client, reply } => {
+                self.clients.archive_queries.handle_job_result(client, reply, &mut self.outbox, now)
+            }
             JobResult::Sync(completion) => {
                 self.sync.handle_completion(completion, now);
                 self.process_sync_outputs(now);
@@ -235,6 +263,7 @@ impl Validator {
             round: consensus.round,
             executed_height: executor.get_height(),
             certified_height: self.pipeline.chain.get_height(),
+            archived_height: self.pipeline.chain.blocks.get_archived_height(),
             epoch: executor.get_header().epoch,
             ledger_time_ms: executor.get_header().ledger_time_ms,
             unconfirmed_clock_jump_ms: consensus.unconfirmed_clock_jump_ms,
@@ -244,6 +273,7 @@ impl Validator {
             log_bytes: self.log.get_size_bytes(),
             snapshot_bytes: executor.estimate_state_bytes(),
             missing_volume_count: self.sealed.volumes.count_missing_volumes() as u64,
+            unarchived_volume_count: self.sealed.volumes.get_unarchived_roots().len() as u64,
             pending_request_count: self.mempool.admission.count_pending() as u64,
             unacknowledged_segment_count: channels
                 .map(|channel| channel.sent_count - channel.acknowledged_count)

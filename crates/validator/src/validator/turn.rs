@@ -41,6 +41,7 @@ impl Validator {
         }
         let has_resumed_clients = self.poll_volumes(now);
         self.serve_clients(now);
+        self.poll_archive(now);
         self.pipeline.state.start_preloads(&self.sync, &mut self.outbox);
         self.outbox.release_durable(&mut *self.log);
         self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
@@ -62,6 +63,7 @@ impl Validator {
             self.consensus.next_deadline(),
             self.sync.next_deadline(),
             self.sealed.volumes.next_deadline(),
+            self.get_confirmation_deadline().map(|deadline| deadline.max(now)),
             self.mempool.next_deadline(self.readiness.is_ready),
             self.pipeline.next_deadline(),
             self.relay.next_deadline(self.readiness.is_ready, now),
@@ -109,6 +111,18 @@ impl Validator {
             clients.handle_message(client, message, &mut context);
         }
         has_messages
+    }
+
+    fn poll_archive(&mut self, now: Micros) {
+        let (chain, volumes) = (&mut self.pipeline.chain, &self.sealed.volumes);
+        self.clients.archive_queries.poll(chain, volumes, &mut self.outbox, now);
+        if let Some(confirmations) = &mut self.confirmations {
+            confirmations.poll(chain, volumes, &mut self.outbox, now);
+        }
+    }
+
+    fn get_confirmation_deadline(&self) -> Option<Micros> {
+        self.confirmations.as_ref()?.next_deadline(&self.pipeline.chain, &self.sealed.volumes)
     }
 
     fn serve_clients(&mut self, now: Micros) {

@@ -104,7 +104,7 @@ impl Cluster {
                 service.poll(Height(5), true, now);
                 for output in service.take_outputs() {
                     match output {
-                        Output::Run(job) => service.handle_completion(job(), now),
+                        Output::Run(job) | Output::ReadArchive(job) => service.handle_completion(job(), now),
                         Output::Sealed { root, .. } => self.sealed_roots.push(root),
                         Output::LookedUp { witness, .. } => self.lookup_results.push(witness),
                         Output::Send { to, mut message } => {

@@ -1,0 +1,48 @@
+//! `mojave archiver`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use mojave_archive::{Archive, ArchiveLocation, run_archiver};
+use mojave_client::{LinkEmulation, load_credential};
+
+use super::planner::exit_at_end_of_input;
+use crate::credential::CredentialArguments;
+use crate::session::{load_network, locate_network};
+
+/// Copy certified blocks and sealed records to a directory or an S3 bucket
+///
+/// Validators that run with the same --archive read them back, and then delete their own copies. The archiver keeps no
+/// other state, so it can be killed at any time.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory with genesis.json, or that file
+    #[arg(long, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
+    network: PathBuf,
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in the network directory]
+    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
+    archive: Option<ArchiveLocation>,
+    #[command(flatten)]
+    credential: CredentialArguments,
+    /// Exit when standard input is closed
+    #[arg(long)]
+    supervised: bool,
+    /// Delay what the archiver sends: round trip in ms, jitter in ms, loss in percent. Test networks only
+    #[arg(long, value_name = "RTT,JITTER,LOSS")]
+    emulate_link: Option<LinkEmulation>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (network, directory) = (load_network(&arguments.network)?, locate_network(&arguments.network).0);
+    let path = (arguments.credential.find_path(directory))
+        .context("pass --credential with a file from `mojave credential issue --archiver`")?;
+    let location = match arguments.archive {
+        Some(location) => location,
+        None => ArchiveLocation::Directory(std::path::absolute(directory.join("archive"))?),
+    };
+    crate::logging::configure_logging().with_ansi(false).init();
+    if arguments.supervised {
+        exit_at_end_of_input();
+    }
+    match run_archiver(Archive::open(&location, network)?, load_credential(path)?, arguments.emulate_link)? {}
+}
