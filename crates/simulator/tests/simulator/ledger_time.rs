@@ -78,6 +78,7 @@ fn ineligible_author_is_not_first_at_most_sale_openings() -> TestResult {
         .collect();
     assert_eq!(buyers.len(), SALE_COUNT as usize);
     let win_count = buyers.iter().filter(|buyer| **buyer == get_account_id(2)).count();
+    println!("the faulty author was first in {win_count} of {SALE_COUNT} sales");
     assert!(win_count <= 50, "one author of four was first in {win_count} of {SALE_COUNT} sales");
     Ok(())
 }

@@ -1,0 +1,35 @@
+# Ledger time against faulty authors and wrong clocks
+
+## Payload in a block with an old time
+
+Only proposers kept payload out of the first round after an idle period. A faulty one did not, and a transfer settled an hour after its expiry.
+After a long stall the same old time made new requests `id_in_future`.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| Take the time from the next round | One more round for every commit |
+| Release payload once 2f+1 authors of its round are committed | One more round whenever f authors are down and another is ineligible |
+| Refuse the vote for good | Not live: the vertex may be an honest one that was delayed, and its round may need it |
+| **Count the leaders' own timestamps** | Free, but no help if the author adds a late vertex to the last round before the pause |
+| **Postpone the vote until the round is decided or proves to need it** | Covers that case, and works under protocol 1 |
+
+We use the last two, and two empty vertices after a stall.
+
+## The first purchase of a sale
+
+An ineligible author's vertex commits one block late, and older rounds came first in a block. So it had both the new time and the first place,
+and won 87 of 100 openings at n = 4. Protocol 2 orders the whole block by the coin's permutation of the authors: 25 of 100.
+
+## Clocks that jump
+
+A validator that starts 48 hours after its last block cannot tell whether it was stopped or its clock is fast, and neither can peers with the same time source.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| Refuse to start without a flag | Every restart of an idle network would need it |
+| Limit the advance per block | Thousands of blocks pass in minutes, and a real stop leaves expiries wrong meanwhile |
+| Wait for a fixed time | It is either an outage after each long stop, or too short to notice a wrong clock |
+| **Use request ids as independent clocks** | The first request after a real stop confirms the jump at no cost, and under fast clocks requests keep settling |
+
+Our first version let only the validator that received a request extend the hold. Its peers accepted the wrong clock after an hour, and their
+vertices then confirmed it for everyone. A peer's vertex with payload now extends the hold too.
