@@ -20,3 +20,9 @@ The cost falls on loads that reach at most f validators. At n = 4 with one valid
 | 8 MB/s on each of two validators | 242 ms |
 | 1 MB/s on one | 234 ms |
 | 4 MB/s on one | 2,634 ms |
+
+Counting bytes alone was wrong. A batch of 4,096 one-byte items cost 4 kB of budget and decoded to 1.1 MB, and the simulator's colluding authors
+raised an honest heap to 624 MB with those. An item now counts as at least 128 bytes.
+
+How fast the reference size decays trades the share of faulty authors against uneven honest load. With 16 MB/s in pieces of 128 KiB to random ones of seven validators,
+13 of 250 pieces took over 150 ms without a budget, 26 with a decay of 1/3 per round, and 20 with 1/8, which we use.

@@ -65,6 +65,8 @@ pub struct Config {
     pub secret_key: SecretKey,
     pub coin_secret: CoinSecret,
     pub timing: Timing,
+    /// Returns what the bytes of a batch are charged to the budget of its author, if that is more than their length.
+    pub compute_batch_weight: fn(&[u8]) -> usize,
     /// Secret, and fresh at each start. It seeds batch verification, nonces and the choice of peers.
     pub seed: [u8; 32],
 }

@@ -91,12 +91,15 @@ impl BatchIntake {
         if queue.len() == MAX_QUEUED_BATCHES
             && let Some(dropped) = queue.pop_front().filter(|dropped| dropped.is_announced)
         {
-            store.payload_budget.spend_credit(author, dropped.batch.bytes().len());
+            store
+                .payload_budget
+                .spend_credit(author, store.payload_budget.compute_weight(dropped.batch.bytes()));
         }
         let announced = queue.iter().filter(|queued| queued.is_announced).map(|queued| &queued.batch);
-        let size_bytes = announced.chain([&batch]).map(|batch| batch.bytes().len()).sum();
+        let weight =
+            announced.chain([&batch]).map(|batch| store.payload_budget.compute_weight(batch.bytes())).sum();
         store.refill_payload_budget(context.now);
-        let is_announced = store.payload_budget.has_credit(author, size_bytes);
+        let is_announced = store.payload_budget.has_credit(author, weight);
         if is_announced {
             context.outputs.push(Output::BatchReceived { author, batch: batch.clone() });
         }
@@ -116,23 +119,23 @@ impl BatchIntake {
                     return true;
                 }
                 let location = find_queued(&self.queues, digest);
-                let queued_bytes =
-                    location.map(|(sender, index)| self.queues[sender][index].batch.bytes().len());
-                let size_bytes =
-                    queued_bytes.or_else(|| store.batches.get_size_bytes(digest)).filter(|size_bytes| {
-                        is_certified
-                            || store.payload_budget.has_credit(id.author, *size_bytes)
-                            || poll_exemption(id, &mut vertex.blocked_since, store, context)
-                    });
-                let Some(size_bytes) = size_bytes else {
+                let queued_weight = location.map(|(sender, index)| {
+                    store.payload_budget.compute_weight(self.queues[sender][index].batch.bytes())
+                });
+                let weight = queued_weight.or_else(|| store.batches.get_weight(digest)).filter(|weight| {
+                    is_certified
+                        || store.payload_budget.has_credit(id.author, *weight)
+                        || poll_exemption(id, &mut vertex.blocked_since, store, context)
+                });
+                let Some(weight) = weight else {
                     is_incomplete = true;
                     return true;
                 };
-                store.payload_budget.charge_batch(id, size_bytes);
+                store.payload_budget.charge_batch(id, weight);
                 if let Some(QueuedBatch { batch, is_announced }) =
                     location.and_then(|(sender, index)| self.queues[sender].remove(index))
                 {
-                    store.batches.log_batch(&batch, log);
+                    store.log_batch(&batch, log);
                     context.outputs.extend(
                         (!is_announced).then_some(Output::BatchReceived { author: id.author, batch }),
                     );

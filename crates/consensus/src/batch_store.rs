@@ -12,7 +12,7 @@ const MAX_CACHE_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct BatchStore {
-    /// With the size of the batch in bytes.
+    /// With the weight of the batch in the payload budget.
     positions: BTreeMap<Digest, (LogPosition, usize)>,
     cache: BTreeMap<LogPosition, Batch>,
     cache_bytes: usize,
@@ -32,12 +32,12 @@ impl BatchStore {
         self.positions.contains_key(digest)
     }
 
-    pub fn get_size_bytes(&self, digest: &Digest) -> Option<usize> {
+    pub fn get_weight(&self, digest: &Digest) -> Option<usize> {
         Some(self.positions.get(digest)?.1)
     }
 
-    pub fn restore_position(&mut self, digest: Digest, position: LogPosition, size_bytes: usize) {
-        self.positions.insert(digest, (position, size_bytes));
+    pub fn restore_position(&mut self, digest: Digest, position: LogPosition, weight: usize) {
+        self.positions.insert(digest, (position, weight));
     }
 
     fn find_reusable_position(&self, digest: &Digest) -> Option<LogPosition> {
@@ -45,12 +45,12 @@ impl BatchStore {
     }
 
     /// Logs `batch` unless the log has it at or after `reuse_start`, and returns its position.
-    pub fn log_batch(&mut self, batch: &Batch, log: &mut dyn Log) -> LogPosition {
+    pub fn log_batch(&mut self, batch: &Batch, weight: usize, log: &mut dyn Log) -> LogPosition {
         if let Some(position) = self.find_reusable_position(&batch.digest()) {
             return position;
         }
         let position = append_batch(log, batch);
-        self.positions.insert(batch.digest(), (position, batch.bytes().len()));
+        self.positions.insert(batch.digest(), (position, weight));
         self.cache.insert(position, batch.clone());
         self.cache_bytes += batch.bytes().len();
         self.shrink_cache();
@@ -60,7 +60,7 @@ impl BatchStore {
     /// Like `log_batch` for a batch that is logged already. Returns `None` if it is not.
     pub fn renew_batch(&mut self, digest: &Digest, log: &mut dyn Log) -> Option<LogPosition> {
         self.find_reusable_position(digest)
-            .or_else(|| Some(self.log_batch(&self.read_batch(digest, log)?, log)))
+            .or_else(|| Some(self.log_batch(&self.read_batch(digest, log)?, self.get_weight(digest)?, log)))
     }
 
     pub fn read_batch(&self, digest: &Digest, log: &dyn Log) -> Option<Batch> {

@@ -17,7 +17,7 @@ const MIN_CAPACITY_BYTES: u64 = MAX_BATCH_BYTES as u64 * OWN_CHARGE_PERCENT / 10
 const REFILL_FACTOR: u64 = 2;
 const CAPACITY_FACTOR: u64 = 4;
 /// Each round removes this fraction of a peak size.
-const PEAK_DECAY_ROUNDS: u64 = 16;
+const PEAK_DECAY_ROUNDS: u64 = 8;
 
 #[derive(Clone, Copy)]
 struct Account {
@@ -31,26 +31,44 @@ struct Account {
 pub(crate) struct PayloadBudget {
     size: CommitteeSize,
     own_index: ValidatorIndex,
+    compute_weight: fn(&[u8]) -> usize,
     accounts: Vec<Account>,
     /// The round and the time of the last refill.
     refilled_at: (Round, Micros),
+    /// The credit for the time since the last round.
+    timed_bytes: u64,
 }
 
 impl PayloadBudget {
-    pub fn new(size: CommitteeSize, own_index: ValidatorIndex) -> Self {
+    pub fn new(size: CommitteeSize, own_index: ValidatorIndex, compute_weight: fn(&[u8]) -> usize) -> Self {
         let account =
             Account { credit_bytes: MIN_CAPACITY_BYTES, peak_bytes: 0, newest_vertex: (Round(0), 0) };
-        Self { size, own_index, accounts: vec![account; size.0], refilled_at: (Round(0), 0) }
+        Self {
+            size,
+            own_index,
+            compute_weight,
+            accounts: vec![account; size.0],
+            refilled_at: (Round(0), 0),
+            timed_bytes: 0,
+        }
     }
 
-    /// Adds credit for the rounds and the time since the last call.
+    /// Returns the number of bytes that a batch counts as. The limit lets every batch fit in the budget.
+    pub fn compute_weight(&self, bytes: &[u8]) -> usize {
+        (self.compute_weight)(bytes).max(bytes.len()).min(MAX_BATCH_BYTES)
+    }
+
+    /// Adds credit for the time since the last call, and at each new round whatever the reference size allows beyond that.
     pub fn refill_accounts(&mut self, quorum_round: Round, now: Micros) {
         let (previous_round, previous_time) = std::mem::replace(&mut self.refilled_at, (quorum_round, now));
         let timed_bytes = now.saturating_sub(previous_time).saturating_mul(MIN_BYTES_PER_MS) / 1000;
         self.add_credit(timed_bytes, MIN_CAPACITY_BYTES);
+        self.timed_bytes = self.timed_bytes.saturating_add(timed_bytes).min(MIN_CAPACITY_BYTES);
         for _ in 0..quorum_round.count_since(previous_round).min(CAPACITY_FACTOR / REFILL_FACTOR) {
             let reference_bytes = self.compute_reference_bytes();
-            self.add_credit(REFILL_FACTOR * reference_bytes, CAPACITY_FACTOR * reference_bytes);
+            let added_bytes =
+                (REFILL_FACTOR * reference_bytes).saturating_sub(std::mem::take(&mut self.timed_bytes));
+            self.add_credit(added_bytes, CAPACITY_FACTOR * reference_bytes);
             self.accounts
                 .iter_mut()
                 .for_each(|account| account.peak_bytes -= account.peak_bytes / PEAK_DECAY_ROUNDS);
@@ -70,26 +88,26 @@ impl PayloadBudget {
         sizes[self.size.0 - self.size.weak_quorum()]
     }
 
-    fn compute_charge(&self, author: ValidatorIndex, size_bytes: usize) -> u64 {
-        size_bytes as u64 * if author == self.own_index { OWN_CHARGE_PERCENT } else { 100 } / 100
+    fn compute_charge(&self, author: ValidatorIndex, weight: usize) -> u64 {
+        weight as u64 * if author == self.own_index { OWN_CHARGE_PERCENT } else { 100 } / 100
     }
 
-    pub fn has_credit(&self, author: ValidatorIndex, size_bytes: usize) -> bool {
-        self.compute_charge(author, size_bytes) <= self.accounts[author.index()].credit_bytes
+    pub fn has_credit(&self, author: ValidatorIndex, weight: usize) -> bool {
+        self.compute_charge(author, weight) <= self.accounts[author.index()].credit_bytes
     }
 
-    pub fn spend_credit(&mut self, author: ValidatorIndex, size_bytes: usize) {
-        let charge = self.compute_charge(author, size_bytes);
+    pub fn spend_credit(&mut self, author: ValidatorIndex, weight: usize) {
+        let charge = self.compute_charge(author, weight);
         let credit_bytes = &mut self.accounts[author.index()].credit_bytes;
         *credit_bytes = credit_bytes.saturating_sub(charge);
     }
 
     /// Charges one batch of the vertex `id`, whether or not there is credit.
-    pub fn charge_batch(&mut self, id: VertexId, size_bytes: usize) {
-        self.spend_credit(id.author, size_bytes);
+    pub fn charge_batch(&mut self, id: VertexId, weight: usize) {
+        self.spend_credit(id.author, weight);
         let account = &mut self.accounts[id.author.index()];
         let earlier_bytes = if account.newest_vertex.0 == id.round { account.newest_vertex.1 } else { 0 };
-        account.newest_vertex = (id.round, earlier_bytes + size_bytes as u64);
+        account.newest_vertex = (id.round, earlier_bytes + weight as u64);
         account.peak_bytes = account.peak_bytes.max(account.newest_vertex.1);
     }
 }

@@ -6,6 +6,7 @@ use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
 
+use crate::batch::Batch;
 use crate::batch_store::BatchStore;
 use crate::dag::{Dag, MAX_LOOKAHEAD_ROUNDS};
 use crate::fence::Fence;
@@ -27,11 +28,16 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(size: CommitteeSize, own_index: ValidatorIndex, log_end: LogPosition) -> Self {
+    pub fn new(
+        size: CommitteeSize,
+        own_index: ValidatorIndex,
+        payload_budget: PayloadBudget,
+        log_end: LogPosition,
+    ) -> Self {
         Self {
             dag: Dag::new(size, Round(1)),
             batches: BatchStore::default(),
-            payload_budget: PayloadBudget::new(size, own_index),
+            payload_budget,
             log_index: LogIndex::default(),
             fence: Fence::new(size, own_index),
             signed_end: log_end,
@@ -47,6 +53,10 @@ impl Store {
             }
             self.signed_end = log.get_end();
         }
+    }
+
+    pub fn log_batch(&mut self, batch: &Batch, log: &mut dyn Log) -> LogPosition {
+        self.batches.log_batch(batch, self.payload_budget.compute_weight(batch.bytes()), log)
     }
 
     /// Keeps a logged batch in the log as long as `round`. Returns false if it is not logged.
@@ -100,7 +110,11 @@ impl Store {
                 Record::Votes(votes) | Record::OwnVotes(votes) => vec![votes],
                 Record::Certificate(_, certificate) => certificate,
                 Record::Batch(digest) => {
-                    return self.batches.restore_position(digest, position, bytes.len() - BATCH_HEADER_BYTES);
+                    return self.batches.restore_position(
+                        digest,
+                        position,
+                        self.payload_budget.compute_weight(&bytes[BATCH_HEADER_BYTES..]),
+                    );
                 }
                 Record::Certified(_) => return,
                 Record::Signing(state) => return self.fence.state = state,

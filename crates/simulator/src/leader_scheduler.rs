@@ -8,7 +8,7 @@
 //! With `splits_views`, it also hides the few children of a starved leader from everyone but their authors, until
 //! the others have decided that slot through a fallback leader.
 //!
-//! It splits vote bundles and signs the parts with the voter's key, which is what a voter that does not batch would
+//! It splits ballots and signs the parts with the voter's key, which is what a voter that does not batch would
 //! have sent. It loses replies to fetches, which would reveal certificates, and delivers everything else in the end.
 
 use std::collections::BTreeMap;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_consensus::Batch;
+use mojave_consensus::{Batch, MAX_BATCH_BYTES};
 use mojave_types::{Item, ItemVerifier, ProtocolVersion, UnverifiedItems, VerifiedItems, decode};
 use rand_chacha::ChaCha20Rng;
 
@@ -30,7 +30,17 @@ pub(crate) enum PreparedBatch {
 
 /// Returns the item count that `batch` declares.
 pub(crate) fn count_items(batch: &Batch) -> usize {
-    batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count) as usize)
+    read_item_count(batch.bytes())
+}
+
+fn read_item_count(bytes: &[u8]) -> usize {
+    bytes.first_chunk().map_or(0, |count| u32::from_le_bytes(*count) as usize)
+}
+
+/// Returns the bytes that a batch counts as in its author's budget. Even an item of one byte costs memory and a step of
+/// execution, so a batch with the most items counts as a full one.
+pub(crate) fn compute_batch_weight(bytes: &[u8]) -> usize {
+    read_item_count(bytes).min(MAX_ITEMS_PER_BATCH) * (MAX_BATCH_BYTES / MAX_ITEMS_PER_BATCH)
 }
 
 /// Returns whether every release that supports `version` can decode `items`.

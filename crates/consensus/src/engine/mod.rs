@@ -126,7 +126,7 @@ impl Consensus {
     /// Sends a batch ahead of the next vertex. Call it only if `can_stream_batch` returns true.
     pub fn stream_batch(&mut self, batch: Batch, log: &mut dyn Log) {
         self.proposer.backlog.stage_batch(batch.clone());
-        self.store.batches.log_batch(&batch, log);
+        self.store.log_batch(&batch, log);
         self.context.send_to_all(self.context.peers, Message::Batch(batch), IMMEDIATELY);
         self.context.request_poll();
     }

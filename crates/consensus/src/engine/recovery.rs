@@ -19,6 +19,7 @@ use crate::decider::Decider;
 use crate::delay_probe::DelayProbe;
 use crate::fetcher::Fetcher;
 use crate::inbox::Inbox;
+use crate::payload_budget::PayloadBudget;
 use crate::planted::PlantedBug;
 use crate::position::Position;
 use crate::proposer::Proposer;
@@ -80,13 +81,18 @@ impl Consensus {
 
     fn create_empty(config: Config, log_end: LogPosition, now: Micros) -> Self {
         let context = Context::new(&config, now);
-        let Config { network, id, secret_key, coin_secret, .. } = config;
+        let Config { network, id, secret_key, coin_secret, compute_batch_weight, .. } = config;
         let size = network.committee_size;
         let committee = network.get_committee(id.shard).expect("the validator's shard is in genesis");
         let signer = Signer::new(&network, id.index, secret_key);
         Self {
             verifier: Verifier::new(&network, committee),
-            store: Store::new(size, id.index, log_end),
+            store: Store::new(
+                size,
+                id.index,
+                PayloadBudget::new(size, id.index, compute_batch_weight),
+                log_end,
+            ),
             coins: Coins::new((network.id, id.shard), committee, coin_secret),
             claims: Claims::new(size),
             inbox: Inbox::default(),

@@ -87,7 +87,7 @@ impl BatchFetcher {
     ) {
         let need = self.requests.remove(&batch.digest()).map(|(_, need)| need);
         if let Some(BatchNeed { vertex, .. }) = need.filter(|need| need.is_proven(store)) {
-            let position = store.batches.log_batch(&batch, log);
+            let position = store.log_batch(&batch, log);
             store.log_index.insert_batch(vertex.round, position);
             self.needs_commit_scan = true;
             context.request_poll();

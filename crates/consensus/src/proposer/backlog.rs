@@ -71,8 +71,9 @@ impl Backlog {
         {
             batches.extend(store.batches.read_batch(&digest, log).map(|batch| (batch, is_unsent)));
         }
-        let size_bytes = batches.iter().map(|(batch, _)| batch.bytes().len()).sum();
-        if !has_long_queue || store.payload_budget.has_credit(id.author, size_bytes) {
+        let weight =
+            batches.iter().map(|(batch, _)| store.payload_budget.compute_weight(batch.bytes())).sum();
+        if !has_long_queue || store.payload_budget.has_credit(id.author, weight) {
             batches.extend(
                 source
                     .take_batches(MAX_BATCHES_PER_VERTEX - batches.len())
@@ -85,9 +86,11 @@ impl Backlog {
         for (index, (batch, _)) in batches.iter().enumerate() {
             assert_batch_size(batch);
             // A batch that waits must stay in the log too.
-            store.log_index.insert_batch(id.round, store.batches.log_batch(batch, log));
-            if index == allowed_count && store.payload_budget.has_credit(id.author, batch.bytes().len()) {
-                store.payload_budget.charge_batch(id, batch.bytes().len());
+            let position = store.log_batch(batch, log);
+            store.log_index.insert_batch(id.round, position);
+            let weight = store.payload_budget.compute_weight(batch.bytes());
+            if index == allowed_count && store.payload_budget.has_credit(id.author, weight) {
+                store.payload_budget.charge_batch(id, weight);
                 allowed_count += 1;
             }
         }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use mojave_consensus::{Batch, MAX_BATCH_BYTES, MAX_BATCHES_PER_VERTEX, Message, Vertex};
 use mojave_types::storage::Log;
 use mojave_types::{Round, encode};
+use rand::RngExt;
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
 use crate::faulty_authors::{HONEST, create_vertex, get_id, send_proposal, start_honest};
@@ -136,4 +137,32 @@ fn flood_of_requests_gets_a_bounded_number_of_replies_and_reply_bytes() {
             "{count} replies with {size_bytes} bytes to {request:?}"
         );
     }
+}
+
+#[test]
+fn small_batches_are_charged_their_weight() {
+    let mut cluster = Cluster::create_stopped(4, 5);
+    cluster.compute_batch_weight = |_| usize::MAX;
+    cluster.start_all();
+    cluster.run_load(&[0], 20 * MILLISECOND, 3 * SECOND);
+    // One full batch at once, and then 1.2 MB/s.
+    assert!((6..=8).contains(&cluster.commits.len()), "{} commits", cluster.commits.len());
+}
+
+/// Like the bundles of other shards at a sale's opening: 16 MB/s in pieces of 128 KiB, each to a random validator.
+#[test]
+fn budget_delays_a_sudden_uneven_load_by_at_most_a_round() {
+    let mut cluster = Cluster::create_stopped(10, 6);
+    cluster.request_bytes = 128 << 10;
+    HONEST.iter().for_each(|index| cluster.start_validator(*index));
+    cluster.run_for(SECOND);
+    for _ in 0..250 {
+        let validator = cluster.rng.random_range(3..10);
+        cluster.run_load(&[validator], 8 * MILLISECOND, 8 * MILLISECOND);
+    }
+    cluster.run_for(5 * SECOND);
+    let latencies = cluster.requests.iter().map(|request| request.commit_time.unwrap() - request.submit_time);
+    let latency_ms = latencies.max().unwrap() / MILLISECOND;
+    // It is 245 ms without a budget.
+    assert!(latency_ms <= 300, "{latency_ms}");
 }

@@ -37,6 +37,7 @@ pub struct Cluster {
     pub now: Micros,
     pub links: Links,
     pub timing: Timing,
+    pub compute_batch_weight: fn(&[u8]) -> usize,
     pub sync_duration: Micros,
     pub request_bytes: usize,
     /// Commits between two snapshots, each of which releases the log before the previous one.
@@ -64,6 +65,7 @@ impl Cluster {
             now: GENESIS_TIME_MS * MILLISECOND,
             links: Links::with_round_trip(50 * MILLISECOND),
             timing: Timing::default(),
+            compute_batch_weight: <[u8]>::len,
             sync_duration: MILLISECOND,
             request_bytes: 8,
             snapshot_interval: usize::MAX,
@@ -101,6 +103,7 @@ impl Cluster {
             secret_key: self.keys.secret_keys[index].clone(),
             coin_secret: self.keys.coin_secrets[index].clone(),
             timing: self.timing.clone(),
+            compute_batch_weight: self.compute_batch_weight,
             seed: self.rng.random(),
         };
         let replica = &mut self.replicas[index];

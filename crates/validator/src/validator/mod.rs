@@ -27,6 +27,7 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::peer_budgets::{BudgetKind, PeerBudgets};
 use crate::pipeline::Pipeline;
+use crate::prepared_batch::compute_batch_weight;
 use crate::readiness::{Readiness, StallTimer};
 use crate::relay::Relay;
 use crate::sealed_records::SealedRecords;
@@ -78,6 +79,7 @@ impl Validator {
             secret_key: config.secret_key.clone(),
             coin_secret: config.coin_secret.clone(),
             timing: config.tuning.consensus.clone(),
+            compute_batch_weight,
             seed: rng.random(),
         };
         let pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
