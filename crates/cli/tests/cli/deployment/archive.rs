@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use mojave_client::{Client, ClientConfig};
+use mojave_archive::{Archive, ArchiveLocation};
+use mojave_client::{Client, ClientConfig, ClientError};
 use mojave_indexer::{DatabaseLocation, IndexReader};
 use mojave_types::{Height, Operation, Query, ShardId, SignedRequest, Status, ValidatorStatus};
 use rustix::process::Signal;
@@ -106,6 +107,15 @@ impl Fixture {
         self.hosts.drain(..).for_each(HostProcess::stop_gracefully);
         self.deployment.variables = if has_archive { self.list_variables() } else { Vec::new() };
         self.hosts = self.deployment.start_hosts();
+    }
+
+    fn delete_local_blocks(&mut self) {
+        self.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+        let files = (1..=4).flat_map(|host| list_files(&self.get_path(&format!("h{host}"))));
+        let identities: Vec<_> = files.filter(|path| path.ends_with("data/identity")).collect();
+        assert_eq!(identities.len(), 8);
+        identities.iter().for_each(|path| fs::remove_dir_all(path.with_file_name("archive")).unwrap());
+        self.restart_hosts(true);
     }
 
     fn set_fault(&mut self, fault: Fault, is_active: bool) {
@@ -244,12 +254,7 @@ fn run_fault_sequence(uses_s3: bool) {
         fixture.wait_until_archived();
     }
 
-    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
-    let files = (1..=4).flat_map(|host| list_files(&fixture.get_path(&format!("h{host}"))));
-    let identities: Vec<_> = files.filter(|path| path.ends_with("data/identity")).collect();
-    assert_eq!(identities.len(), 8);
-    identities.iter().for_each(|path| fs::remove_dir_all(path.with_file_name("archive")).unwrap());
-    fixture.restart_hosts(true);
+    fixture.delete_local_blocks();
     fixture.assert_history_is_complete();
     fixture.deployment.run_command("audit --network h1");
     fixture.index_all_blocks("direct.sqlite", "");
@@ -271,6 +276,36 @@ fn faulty_directory_costs_no_payment_and_no_history() {
 #[ignore = "needs rclone; `scripts/test s3` installs it"]
 fn faulty_s3_bucket_costs_no_payment_and_no_history() {
     run_fault_sequence(true);
+}
+
+#[test]
+fn two_archivers_that_start_after_blocks_were_lost_store_all_later_ones() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create(false);
+    fixture.restart_hosts(false);
+    fixture.pay_until_sealed();
+    fixture.delete_local_blocks();
+    fixture.requests.clear();
+    fixture.pay_until_sealed();
+    let _second_archiver = fixture.start_script("second", r#"exec "$0" archiver --network h1"#);
+    fixture.restart_archiver("");
+    fixture.wait_until_archived();
+    fixture.pay_until_sealed();
+    fixture.wait_until_archived();
+
+    let shard =
+        fixture.client.read(Query::Account(fixture.requests[0].request.key.account)).wait().unwrap().shard;
+    let result = fixture.client.get_blocks(shard, Height(1)).wait();
+    let Err(ClientError::BlocksUnavailable { next_height: Some(mut height), .. }) = result else {
+        panic!("expected a gap, got {result:?}")
+    };
+    let location = ArchiveLocation::Directory(fixture.get_path("storage/bucket/ledger"));
+    let archive = Archive::open(&location, fixture.client.network().clone()).unwrap();
+    while let Some(block) = archive.read_verified_blocks(shard, height).unwrap().first() {
+        fixture.requests.retain(|signed| block.entries.iter().all(|entry| entry.key != signed.request.key));
+        height += 1;
+    }
+    assert_eq!(fixture.requests.len(), 0);
 }
 
 #[test]
