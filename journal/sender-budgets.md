@@ -58,3 +58,20 @@ version started that job only in the next turn, which an idle validator might ne
 The allowance for asking for segments was one request per n rounds, for whoever offered them first. One allowance per sender is the obvious fix,
 but it allows n copies on a congested link, where [copies caused a collapse](congestion.md). A validator now asks f+1 distinct senders per n
 rounds, the fewest that include an honest one.
+
+## With real processes
+
+Two shards of ten at 25,000 transfers/s for 90 s, three faulty validators in each, all on one machine with 8 cores. Each row is one run of a
+`workloads/byzantine-*.toml`, and withholding is two. Nothing was unresolved, and every history passed its check.
+
+| Behavior | Worst window's p99, ms | Cores | Largest process, MiB | Disk, GiB |
+|---|---|---|---|---|
+| Withhold | 556 and 614 | 4.2 | 476 | 7.3 |
+| Pad bundles | 624 | 5.0 | 502 | 7.3 |
+| Compose batches | 1,388 | 5.0 | 629 | 7.4 |
+| Flood requests | 10,451 | 7.1 | 628 | 7.9 |
+| All together | 12,386 | 7.1 | 870 | 11.8 |
+
+The last two saturate the machine. We guessed that decoding dropped messages was the cost. A profile of the honest validators under the flood points at
+sending instead: clearing new pages takes 12% of the machine, copying 8% and encrypting 2%. The budgets for replies are far larger than those above:
+16 MB/s per peer in consensus, and 250 MB/s in state transfer. Charging a repeated reply more, as for pulls, was not tried there.
