@@ -75,7 +75,8 @@ pub trait PayloadSource {
     /// Returns whether an idle committee should wake up.
     fn has_payload(&self) -> bool;
     /// Returns at most `max_count` batches. It is called at the moment of proposing.
-    fn take_batches(&mut self, max_count: usize) -> Vec<Batch>;
+    /// Batches beyond a total weight of `max_weight` wait for later vertices, and delay whatever is taken after them.
+    fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch>;
 }
 
 /// One closed block with payload. After 1,024 rounds without payload there is one without batches.

@@ -96,6 +96,11 @@ impl PayloadBudget {
         self.compute_charge(author, weight) <= self.accounts[author.index()].credit_bytes
     }
 
+    /// Returns the weight that this validator may still propose.
+    pub fn get_own_credit(&self) -> usize {
+        (self.accounts[self.own_index.index()].credit_bytes * 100 / OWN_CHARGE_PERCENT) as usize
+    }
+
     pub fn spend_credit(&mut self, author: ValidatorIndex, weight: usize) {
         let charge = self.compute_charge(author, weight);
         let credit_bytes = &mut self.accounts[author.index()].credit_bytes;

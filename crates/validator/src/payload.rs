@@ -8,13 +8,15 @@ use mojave_types::{Item, Micros, VerifiedItem, accept_unsigned, encode_into};
 
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
-use crate::prepared_batch::MAX_ITEMS_PER_BATCH;
+use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight};
 use crate::relay::Relay;
 use crate::submission::Origin;
 use crate::verification::Verification;
 
 /// A batch takes no further request above this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
+/// The part of the budget that is left for the request which passes the target weight.
+const LAST_REQUEST_WEIGHT: usize = 2048;
 /// This many verified requests are sent as a batch ahead of the next vertex.
 pub(crate) const STREAMED_BATCH_REQUESTS: usize = 1024;
 
@@ -34,6 +36,10 @@ impl<'a> BatchBuilder<'a> {
             items: Vec::new(),
             origins: Vec::new(),
         }
+    }
+
+    fn get_weight(&self) -> usize {
+        self.bytes.len().max(self.items.len() * MIN_ITEM_WEIGHT)
     }
 
     /// Returns whether an item and its witness fit.
@@ -87,9 +93,10 @@ pub(crate) struct Payload<'a> {
 }
 
 impl Payload<'_> {
-    fn finish_batch(&mut self, mut builder: BatchBuilder<'_>, includes_requests: bool) -> Option<Batch> {
-        while includes_requests
-            && builder.bytes.len() < TARGET_BATCH_BYTES
+    /// Adds requests while the weight of the batch is below `target_weight`.
+    fn finish_batch(&mut self, mut builder: BatchBuilder<'_>, target_weight: usize) -> Option<Batch> {
+        while self.allows_requests
+            && builder.get_weight() < target_weight.min(TARGET_BATCH_BYTES)
             && builder.has_item_capacity()
             && let Some((origin, item)) = self.mempool.admission.pop_verified()
         {
@@ -108,7 +115,7 @@ impl Payload<'_> {
 
     /// Returns a batch of verified requests alone.
     pub fn take_request_batch(&mut self) -> Option<Batch> {
-        self.finish_batch(BatchBuilder::new(self.executor), self.allows_requests)
+        self.finish_batch(BatchBuilder::new(self.executor), TARGET_BATCH_BYTES)
     }
 }
 
@@ -119,17 +126,21 @@ impl PayloadSource for Payload<'_> {
             || self.relay.has_due_bundle(self.now)
     }
 
-    fn take_batches(&mut self, max_count: usize) -> Vec<Batch> {
+    fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {
         let mut items =
             self.mempool.protocol_queue.take_items(|| self.relay.take_due_bundles(self.executor, self.now));
         if self.allows_requests {
             self.mempool.admission.verify_remainder(self.outbox, self.now);
         }
+        // Requests above the budget stay in admission, where protocol items and light clients can pass them.
+        let mut target_weight = max_weight.saturating_sub(LAST_REQUEST_WEIGHT);
         let mut batches = Vec::new();
         while batches.len() < max_count {
             let mut builder = BatchBuilder::new(self.executor);
             builder.fill_from(&mut items);
-            let Some(batch) = self.finish_batch(builder, self.allows_requests) else { break };
+            let Some(batch) = self.finish_batch(builder, target_weight) else { break };
+            target_weight =
+                target_weight.saturating_sub(compute_batch_weight(batch.bytes()).max(batch.bytes().len()));
             batches.push(batch);
         }
         self.mempool.protocol_queue.restore_items(items);

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha20Rng;
 
 /// A batch with more items is invalid. This bounds its decoded size, since an item can be a single byte.
 pub(crate) const MAX_ITEMS_PER_BATCH: usize = 4096;
+pub(crate) const MIN_ITEM_WEIGHT: usize = MAX_BATCH_BYTES / MAX_ITEMS_PER_BATCH;
 
 /// How far to prepare a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +41,7 @@ fn read_item_count(bytes: &[u8]) -> usize {
 /// Returns the bytes that a batch counts as in its author's budget. Even an item of one byte costs memory and a step of
 /// execution, so a batch with the most items counts as a full one.
 pub(crate) fn compute_batch_weight(bytes: &[u8]) -> usize {
-    read_item_count(bytes).min(MAX_ITEMS_PER_BATCH) * (MAX_BATCH_BYTES / MAX_ITEMS_PER_BATCH)
+    read_item_count(bytes).min(MAX_ITEMS_PER_BATCH) * MIN_ITEM_WEIGHT
 }
 
 /// Returns whether every release that supports `version` can decode `items`.

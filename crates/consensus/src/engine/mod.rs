@@ -120,7 +120,8 @@ impl Consensus {
     }
 
     pub fn can_stream_batch(&self) -> bool {
-        self.proposer.backlog.can_stage_batch()
+        let backlog = &self.proposer.backlog;
+        backlog.can_stage_batch() && backlog.has_staging_credit(&self.store.payload_budget)
     }
 
     /// Sends a batch ahead of the next vertex. Call it only if `can_stream_batch` returns true.

@@ -12,6 +12,7 @@ use crate::committer::Block;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
+use crate::payload_budget::PayloadBudget;
 use crate::position::Position;
 use crate::retry::Backoff;
 use crate::store::Store;
@@ -20,6 +21,7 @@ use crate::vertex::{MAX_BATCHES_PER_VERTEX, Vertex, VertexId};
 /// Streamed and re-proposed batches leave room for this many from `PayloadSource::take_batches`.
 const RESERVED_BATCH_COUNT: usize = 2;
 const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
+const MIN_STAGING_CREDIT: usize = MAX_BATCH_BYTES / 2;
 /// Further batches are not re-proposed. Clients and relayers send their contents again.
 const MAX_REQUEUED_BATCHES: usize = 1024;
 
@@ -49,6 +51,12 @@ impl Backlog {
         self.staged.len() < MAX_STAGED_BATCHES && self.requeued.is_empty()
     }
 
+    /// Returns whether the budget has room for another streamed batch.
+    pub fn has_staging_credit(&self, budget: &PayloadBudget) -> bool {
+        let weight: usize = self.staged.iter().map(|batch| budget.compute_weight(batch.bytes())).sum();
+        weight + MIN_STAGING_CREDIT <= budget.get_own_credit()
+    }
+
     pub fn stage_batch(&mut self, batch: Batch) {
         assert!(self.can_stage_batch(), "at most {MAX_STAGED_BATCHES} batches may be streamed per vertex");
         assert_batch_size(&batch);
@@ -74,12 +82,9 @@ impl Backlog {
         let weight =
             batches.iter().map(|(batch, _)| store.payload_budget.compute_weight(batch.bytes())).sum();
         if !has_long_queue || store.payload_budget.has_credit(id.author, weight) {
-            batches.extend(
-                source
-                    .take_batches(MAX_BATCHES_PER_VERTEX - batches.len())
-                    .into_iter()
-                    .map(|batch| (batch, true)),
-            );
+            let max_weight = store.payload_budget.get_own_credit().saturating_sub(weight);
+            let taken = source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len(), max_weight);
+            batches.extend(taken.into_iter().map(|batch| (batch, true)));
         }
         assert!(batches.len() <= MAX_BATCHES_PER_VERTEX, "take_batches returned more than max_count batches");
         let mut allowed_count = 0;

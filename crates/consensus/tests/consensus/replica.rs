@@ -19,7 +19,7 @@ impl PayloadSource for Mempool {
         !self.ids.is_empty()
     }
 
-    fn take_batches(&mut self, max_count: usize) -> Vec<Batch> {
+    fn take_batches(&mut self, max_count: usize, _max_weight: usize) -> Vec<Batch> {
         let per_batch = MAX_BATCH_BYTES / self.request_bytes;
         let ids: Vec<_> = self.ids.drain(..self.ids.len().min(max_count * per_batch)).collect();
         let encode_batch = |ids: &[u64]| {

@@ -208,3 +208,16 @@ fn flood_from_many_light_connections_keeps_the_pending_requests_bounded() -> Tes
     assert_eq!(hint_count as u64, 14 * CONNECTION_COUNT as u64 - MAX_PENDING_REQUESTS);
     script.finish()
 }
+
+#[test]
+fn payment_does_not_wait_behind_the_admitted_backlog_of_another_connection() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    // One author may propose this many only over three seconds, while the others propose nothing.
+    (0..10).for_each(|wallet| send_transfers(&mut script, FLOOD, wallet, 2500));
+    script.run_for(300 * MILLISECOND)?;
+    send_transfers(&mut script, PAYER, 1, 1);
+    script.run_for(MAX_PAYMENT_TIME)?;
+    assert!(count_pending(&script) > 1024);
+    assert_eq!(count_proven_entries(&script, PAYER), 1);
+    script.finish()
+}
