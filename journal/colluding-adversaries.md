@@ -63,3 +63,5 @@ faults at hand. The first version found 1, 2, 3, 7 and 9. These changes added th
 |---|---|---|
 | 210 | A client's block requests made a validator send several hundred MB/s, within its CPU budget | Replies to queries are limited to 100 MB/s |
 | 26 | A batch of 4,096 ticks used 4 kB of its author's budget and 1 MB of memory: a heap of 625 MB | A batch is charged at least 128 bytes per item |
+| 4234 | A client that exceeded one validator's payload budget delayed its bundles and other clients by 2 s | The backlog stays in admission, where bundles and light clients pass it |
+| 379 | After those two fixes, 512 proofs per vertex used the whole budget, and no payment was proposed | Proofs take at most half, and a batch has each witness once |

@@ -66,7 +66,8 @@ pub struct Usage {
     pub max_heap_bytes: u64,
     pub client_input_bytes: u64,
     pub sent_bytes: u64,
-    /// The size of its own batches, each counted once.
+    /// The size of its own batches, each counted once. It omits witnesses, which are many times the size of the request
+    /// that needs them. Those count against the rate at which a faulty client may cause writes.
     pub proposed_bytes: u64,
     /// What it has appended to its log, and the blocks of its shard.
     pub written_bytes: u64,

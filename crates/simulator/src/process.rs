@@ -7,7 +7,7 @@ use mojave_consensus::Message;
 use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
 use mojave_types::storage::Log;
-use mojave_types::{ClientId, Micros, decode};
+use mojave_types::{ClientId, Item, Micros, decode};
 use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
 
 use crate::agenda::Input;
@@ -65,7 +65,9 @@ fn count_items(message: &PeerMessage) -> u64 {
 
 fn add_send_cost(effect: &Effect, meter: &mut CpuMeter, usage: &mut Usage) {
     if let Effect::SendPeer { message: PeerMessage::Consensus(Message::Batch(batch)), .. } = effect {
-        usage.proposed_bytes += batch.bytes().len() as u64;
+        let mut items: Vec<Item> = decode(batch.bytes()).unwrap_or_default();
+        items.retain(|item| !matches!(item, Item::Witness(_)));
+        usage.proposed_bytes += borsh::object_length(&items).unwrap_or(0) as u64;
     }
     let (frame_count, frame_bytes) = match effect {
         Effect::SendPeer { to, message, .. } => (to.len() as u64, borsh::object_length(message)),

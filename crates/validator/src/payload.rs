@@ -1,10 +1,10 @@
 //! Assembles this validator's batches at the moment of proposing: protocol items first, then client requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES, PayloadSource};
 use mojave_execution::{Executor, SealedLookup};
-use mojave_types::{Item, Micros, VerifiedItem, accept_unsigned, encode_into};
+use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
@@ -26,6 +26,8 @@ struct BatchBuilder<'a> {
     bytes: Vec<u8>,
     items: Vec<VerifiedItem>,
     origins: Vec<Origin>,
+    /// The records whose witness is in the batch.
+    witnessed: BTreeSet<(BucketId, RequestKey)>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -35,6 +37,7 @@ impl<'a> BatchBuilder<'a> {
             bytes: vec![0; size_of::<u32>()],
             items: Vec::new(),
             origins: Vec::new(),
+            witnessed: BTreeSet::new(),
         }
     }
 
@@ -49,7 +52,9 @@ impl<'a> BatchBuilder<'a> {
 
     /// Appends `item`, after the witness of its record if that is sealed.
     fn push(&mut self, item: VerifiedItem) {
-        if let Some(witness) = self.sealed.find_witness(item.item()) {
+        if let Some(witness) = self.sealed.find_witness(item.item())
+            && self.witnessed.insert((witness.bucket, witness.key))
+        {
             self.push(
                 accept_unsigned(Item::Witness(Box::new(witness.clone())))
                     .expect("a witness has no signature"),
@@ -68,6 +73,7 @@ impl<'a> BatchBuilder<'a> {
             self.push(item);
             if self.bytes.len() > MAX_BATCH_BYTES {
                 self.bytes.truncate(previous_length);
+                self.witnessed.clear();
                 // An item that fits no batch is dropped; no honest peer or client produces one.
                 if let Some(item) =
                     self.items.drain(previous_count..).next_back().filter(|_| previous_count > 0)
@@ -127,8 +133,19 @@ impl PayloadSource for Payload<'_> {
     }
 
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {
-        let mut items =
-            self.mempool.protocol_queue.take_items(|| self.relay.take_due_bundles(self.executor, self.now));
+        // Proofs take at most half of the budget, so that watches cannot displace payments.
+        let (sealed, mut proof_weight) = (self.executor.borrow_sealed(), 0);
+        let admit_proof = |proof: &Item| {
+            let has_capacity = proof_weight < max_weight / 2;
+            let witness_bytes =
+                sealed.find_witness(proof).and_then(|witness| borsh::object_length(witness).ok());
+            proof_weight += MIN_ITEM_WEIGHT + witness_bytes.unwrap_or(0);
+            has_capacity
+        };
+        let mut items = self
+            .mempool
+            .protocol_queue
+            .take_items(|| self.relay.take_due_bundles(self.executor, self.now), admit_proof);
         if self.allows_requests {
             self.mempool.admission.verify_remainder(self.outbox, self.now);
         }

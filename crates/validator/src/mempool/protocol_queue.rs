@@ -8,7 +8,6 @@ use mojave_types::{
 };
 
 const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
-/// It also bounds the proofs in one vertex, so that status queries cannot displace payments.
 const MAX_QUEUED_PROOFS: usize = 512;
 
 /// Valid items other than requests and bundles that wait for the next proposal.
@@ -68,14 +67,19 @@ impl ProtocolQueue {
     }
 
     /// Returns the items to propose. Unless many are left from the last vertex, they include the result of
-    /// `take_bundles`, the plans and the proofs.
-    pub fn take_items(&mut self, take_bundles: impl FnOnce() -> Vec<VerifiedItem>) -> VecDeque<VerifiedItem> {
+    /// `take_bundles`, the plans, and the oldest proofs while `admit_proof` accepts them.
+    pub fn take_items(
+        &mut self,
+        take_bundles: impl FnOnce() -> Vec<VerifiedItem>,
+        admit_proof: impl FnMut(&Item) -> bool,
+    ) -> VecDeque<VerifiedItem> {
         if self.items.len() < MAX_QUEUED_PROOFS {
             self.items.extend(take_bundles());
             self.items.extend(self.plans.drain(..).map(|(.., item)| item));
-            self.items.extend(
-                self.proofs.drain(..).map(|(key, account)| create_unsigned(Item::Prove { key, account })),
-            );
+            let proofs = self.proofs.iter().map(|&(key, account)| Item::Prove { key, account });
+            let admitted: Vec<_> = proofs.take_while(admit_proof).map(create_unsigned).collect();
+            self.proofs.drain(..admitted.len());
+            self.items.extend(admitted);
         }
         std::mem::take(&mut self.items)
     }
