@@ -1,5 +1,7 @@
 # Copying buckets and snapshots
 
+This is the design of release 0.1.0. [bulk-pacing.md](bulk-pacing.md) and [state-sync.md](state-sync.md) replace its manifests, resumption and limits.
+
 ## Problem
 
 A 3 GB bucket must reach ten validators within 60 s despite corrupt sources and a crash, a plan can move 100 small buckets at once, and

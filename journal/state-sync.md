@@ -46,3 +46,9 @@ Staged copies lost their lease altogether. A validator that misses one syncs pas
 - Searching for a newer snapshot after every stall seemed harmless. In a test at 10 kB/s the download changed its snapshot although the
   sources still had it. It now searches only after a source has refused.
 - Doubling the request timeout during silence sent 39 chunks for 18 on a link that takes 20 s per chunk. It now quadruples.
+
+## Measurements
+
+`large-state-rejoin.toml` without its move, on one machine of 8 vCPUs, one run: the paused validator was back after 6.1 s and the wiped
+one after 23.7 s. Each installed one snapshot, in 4.8 and 4.3 s. The longest commit gap was 2.0 s. The 3 GB are in the genesis store, so
+neither downloaded them.

@@ -43,6 +43,8 @@ pub struct Chunk {
     pub bytes: Vec<u8>,
     /// The start of the next chunk, if there is one.
     pub end_key: Option<Vec<u8>>,
+    /// The key of the last row. It is empty if there is none.
+    pub last_key: Vec<u8>,
     /// The work of reading it, with its seeks.
     pub cost_bytes: usize,
 }
@@ -137,9 +139,9 @@ impl Selection {
     /// Encodes the first rows of `range`, until there are `target_bytes`.
     pub fn read_chunk(&self, reader: &dyn StateReader, range: &KeyRange, target_bytes: usize) -> Chunk {
         let capacity = target_bytes.min(MAX_RESERVED_BYTES) + LAST_ROW_RESERVE_BYTES;
-        let mut chunk = Chunk { bytes: Vec::with_capacity(capacity), end_key: None, cost_bytes: 0 };
+        let mut chunk =
+            Chunk { bytes: Vec::with_capacity(capacity), end_key: None, last_key: Vec::new(), cost_bytes: 0 };
         let (prefix_length, group) = (self.omitted_prefix.len(), self.get_group(&range.start));
-        let mut previous_key = Vec::new();
         for (index, (start, end)) in self.list_bounds(range).enumerate() {
             if index == MAX_CHUNK_RANGE_COUNT || self.get_group(&start[prefix_length..]) != group {
                 chunk.end_key = Some(start[prefix_length..].to_vec());
@@ -150,7 +152,7 @@ impl Selection {
                     chunk.end_key = Some(key[prefix_length..].to_vec());
                     return false;
                 }
-                encode_row(&key[prefix_length..], value, &mut previous_key, &mut chunk.bytes);
+                encode_row(&key[prefix_length..], value, &mut chunk.last_key, &mut chunk.bytes);
                 true
             });
             chunk.cost_bytes += seek_count * SEEK_COST_BYTES;

@@ -39,20 +39,28 @@ pub(crate) enum JobResult {
     Flushed(Snapshot),
     Installed { snapshot: Snapshot, move_partitions: Vec<Partition> },
     Scanned(ScanStep),
-    ChunkRead { requester: ValidatorId, cost_bytes: usize },
+    ChunkRead(Option<SnapshotRead>),
     Ingested(IngestionResult),
     Deleted,
+}
+
+/// Rows of a snapshot that a job has read, for which the budget of `requester` pays.
+pub(crate) struct SnapshotRead {
+    pub requester: ValidatorId,
+    pub is_scan: bool,
+    pub height: Height,
+    pub start_key: Vec<u8>,
+    pub last_key: Vec<u8>,
+    pub cost_bytes: usize,
 }
 
 /// The next entries of a manifest.
 pub(crate) struct ScanStep {
     pub subject: Subject,
-    /// The peer whose budget pays for the scan of a snapshot.
-    pub requester: Option<ValidatorId>,
+    pub snapshot_read: Option<SnapshotRead>,
     pub first_index: usize,
     /// Each entry with its chunk. There is none if the checkpoint is damaged.
     pub chunks: Vec<(ChunkInfo, Vec<u8>)>,
-    pub cost_bytes: usize,
 }
 
 #[derive(Default)]

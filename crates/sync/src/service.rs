@@ -172,9 +172,7 @@ impl SyncService {
                 self.handle_installed(snapshot, now)
             }
             JobResult::Scanned(step) => self.server.handle_scan_step(step, now, &mut self.outbox),
-            JobResult::ChunkRead { requester, cost_bytes } => {
-                self.server.charge_peer(requester, cost_bytes, now)
-            }
+            JobResult::ChunkRead(read) => self.server.handle_chunk_read(read, now),
             JobResult::Ingested(result) => self.handle_ingested(result, now),
             JobResult::Deleted => return,
         }

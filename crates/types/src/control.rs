@@ -239,7 +239,7 @@ pub enum ShardEvent {
     EventCancelled { event: EventId, entry_index: u32 },
 }
 
-/// Identifies the chunk list of an exported bucket.
+/// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros and ignore it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ManifestId {
     pub digest: Digest,

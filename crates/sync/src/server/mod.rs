@@ -1,5 +1,6 @@
 //! Serves snapshots and buckets to the peers that may have them, within a budget for each peer.
 
+mod budgets;
 mod cache;
 mod exports;
 mod leases;
@@ -8,8 +9,9 @@ mod uploader;
 
 use std::sync::Arc;
 
-use mojave_types::{Height, Micros, MoveId, MoveTask, RateLimiters, ValidatorId};
+use mojave_types::{Height, Micros, MoveId, MoveTask, ValidatorId};
 
+use self::budgets::Budgets;
 use self::exports::Exports;
 use self::leases::Leases;
 use self::scanner::Scanner;
@@ -19,11 +21,9 @@ use crate::checkpoint::ServedRows;
 use crate::chunk::Selection;
 use crate::config::Config;
 use crate::message::{Message, Offer, Subject};
-use crate::output::{Outbox, ScanStep};
+use crate::output::{Outbox, ScanStep, SnapshotRead};
 use crate::pacer::Pacer;
 use crate::sections::SectionSet;
-
-const BUDGET_BURST_MS: u64 = 50;
 
 pub struct Server {
     config: Arc<Config>,
@@ -31,19 +31,17 @@ pub struct Server {
     leases: Leases,
     scanner: Scanner,
     uploader: Uploader,
-    /// The bytes that are read for each peer.
-    budgets: RateLimiters<ValidatorId>,
+    budgets: Budgets,
 }
 
 impl Server {
     pub fn new(config: Arc<Config>) -> Self {
-        let bytes_per_s = config.tuning.max_served_bytes_per_s;
         Self {
             exports: Exports::default(),
             leases: Leases::new(config.tuning.lease_timeout),
             scanner: Scanner::default(),
             uploader: Uploader::new(config.tuning.clone()),
-            budgets: RateLimiters::new(bytes_per_s, bytes_per_s / 1000 * BUDGET_BURST_MS),
+            budgets: Budgets::new(config.tuning.max_served_bytes_per_s),
             config,
         }
     }
@@ -152,13 +150,13 @@ impl Server {
         }
     }
 
-    pub fn handle_scan_step(&mut self, step: ScanStep, now: Micros, outbox: &mut Outbox) {
-        step.requester.into_iter().for_each(|peer| self.charge_peer(peer, step.cost_bytes, now));
+    pub fn handle_scan_step(&mut self, mut step: ScanStep, now: Micros, outbox: &mut Outbox) {
+        step.snapshot_read.take().into_iter().for_each(|read| self.budgets.charge_read(read, 0, now));
         self.scanner.apply_step(step, &mut self.uploader.cache, outbox);
     }
 
-    pub fn charge_peer(&mut self, peer: ValidatorId, cost_bytes: usize, now: Micros) {
-        self.budgets.spend(peer, cost_bytes as u64, now);
+    pub fn handle_chunk_read(&mut self, read: Option<SnapshotRead>, now: Micros) {
+        read.into_iter().for_each(|read| self.budgets.charge_read(read, self.config.tuning.chunk_bytes, now));
     }
 
     /// `queued_height` is that of the newest flush that has started.
@@ -179,8 +177,8 @@ impl Server {
             self.scanner.open_move(id, &[]);
         }
         let chunk_bytes = self.config.tuning.chunk_bytes;
-        self.scanner.scan_snapshots(&self.budgets, chunk_bytes, now, outbox);
-        self.uploader.poll(&mut self.budgets, pacer, now, outbox);
+        self.scanner.scan_snapshots(&self.budgets.limiters, chunk_bytes, now, outbox);
+        self.uploader.poll(&mut self.budgets.limiters, pacer, now, outbox);
         self.scanner.scan_moves(|id| self.exports.find_rows(id, catalog), chunk_bytes, outbox);
     }
 }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Micros, MoveId, RateLimiters, ValidatorId};
+use mojave_types::{Height, Micros, MoveId, RateLimiters, ValidatorId};
 
 use super::cache::ChunkCache;
 use crate::checkpoint::ServedRows;
 use crate::chunk::is_manifest_complete;
 use crate::message::{ChunkInfo, MAX_PAGE_CHUNK_COUNT, Message, SnapshotId, Subject};
-use crate::output::{JobQueue, JobResult, Outbox, ScanStep};
+use crate::output::{JobQueue, JobResult, Outbox, ScanStep, SnapshotRead};
 
 /// A job does about this many chunks' worth of reading, so that no other job waits long on the bulk queue.
 const STEP_CHUNK_COUNT: usize = 8;
@@ -45,26 +45,36 @@ impl Scan {
     fn start_job(
         &mut self,
         subject: Subject,
-        requester: Option<ValidatorId>,
+        payer: Option<(ValidatorId, Height)>,
         chunk_bytes: usize,
         outbox: &mut Outbox,
     ) {
         let Some(rows) = self.rows.clone() else { return };
-        let (first_index, mut next_key) = (self.manifest.len(), Some(self.get_next_key()));
+        let (first_index, start_key) = (self.manifest.len(), self.get_next_key());
         self.is_running = true;
         outbox.run(JobQueue::Bulk, move || {
-            let mut step = ScanStep { subject, requester, first_index, chunks: Vec::new(), cost_bytes: 0 };
-            while step.cost_bytes <= STEP_CHUNK_COUNT * chunk_bytes
+            let (mut chunks, mut last_key, mut cost_bytes) = (Vec::new(), Vec::new(), 0);
+            let mut next_key = Some(start_key.clone());
+            while cost_bytes <= STEP_CHUNK_COUNT * chunk_bytes
                 && let Some(mut chunk) = next_key.take().and_then(|key| rows.read_chunk(key, chunk_bytes))
             {
                 next_key.clone_from(&chunk.end_key);
-                step.cost_bytes += chunk.cost_bytes;
+                last_key = last_key.max(std::mem::take(&mut chunk.last_key));
+                cost_bytes += chunk.cost_bytes;
                 if next_key.is_none() {
                     chunk.bytes.shrink_to_fit();
                 }
-                step.chunks.push((chunk.compute_info(), chunk.bytes));
+                chunks.push((chunk.compute_info(), chunk.bytes));
             }
-            JobResult::Scanned(step)
+            let snapshot_read = payer.map(|(requester, height)| SnapshotRead {
+                requester,
+                is_scan: true,
+                height,
+                start_key,
+                last_key,
+                cost_bytes,
+            });
+            JobResult::Scanned(ScanStep { subject, snapshot_read, first_index, chunks })
         });
     }
 
@@ -197,11 +207,11 @@ impl Scanner {
         let next = waiting
             .map(|(peer, subject)| (budgets.get_limiter(&peer).get_credit_time(), peer, subject))
             .min();
-        if let Some((credit_time, peer, subject)) = next
+        if let Some((credit_time, peer, subject @ Subject::Snapshot(id))) = next
             && outbox.poll_timer(credit_time, now)
             && let Some(scan) = self.scans.get_mut(&subject)
         {
-            scan.start_job(subject, Some(peer), chunk_bytes, outbox);
+            scan.start_job(subject, Some((peer, id.height)), chunk_bytes, outbox);
             self.has_snapshot_job = true;
         }
     }

@@ -6,9 +6,10 @@ use mojave_types::{Micros, RateLimiters, ValidatorId};
 
 use super::cache::{ChunkCache, ChunkSlot};
 use crate::checkpoint::ServedRows;
+use crate::chunk::Chunk;
 use crate::config::{Tuning, compute_deadline};
-use crate::message::{MAX_OPEN_REQUEST_COUNT, Message, Subject};
-use crate::output::{JobQueue, JobResult, Outbox};
+use crate::message::{MAX_OPEN_REQUEST_COUNT, Message, SnapshotId, Subject};
+use crate::output::{JobQueue, JobResult, Outbox, SnapshotRead};
 use crate::pacer::{Direction, Pacer};
 use crate::store::CheckpointId;
 
@@ -165,11 +166,24 @@ impl Uploader {
             cache_key.into_iter().for_each(|key| self.cache.insert_slot(key, slot.clone(), chunk_bytes));
             let job_slot = slot.clone();
             outbox.run(JobQueue::Bulk, move || {
-                let chunk = rows.read_chunk(start_key, chunk_bytes);
-                let cost_bytes =
-                    chunk.as_ref().map_or(0, |chunk| chunk.cost_bytes.saturating_sub(chunk_bytes));
-                job_slot.get_or_init(|| chunk.map(|chunk| chunk.bytes));
-                JobResult::ChunkRead { requester: peer, cost_bytes }
+                let mut read = None;
+                let bytes = rows.read_chunk(start_key.clone(), chunk_bytes).map(
+                    |Chunk { bytes, last_key, cost_bytes, .. }| {
+                        if let Subject::Snapshot(SnapshotId { height, .. }) = subject {
+                            read = Some(SnapshotRead {
+                                requester: peer,
+                                is_scan: false,
+                                height,
+                                start_key,
+                                last_key,
+                                cost_bytes,
+                            });
+                        }
+                        bytes
+                    },
+                );
+                job_slot.get_or_init(|| bytes);
+                JobResult::ChunkRead(read)
             });
             slot
         });

@@ -93,8 +93,28 @@ fn a_peer_that_requests_ever_new_scans_gets_only_its_budget() {
         );
         cluster.run_for(SECOND / 1000);
     }
-    // A job costs a seek and a chunk, which is 17 kB.
-    assert!((90..=105).contains(&cluster.get_node(server).job_count));
+    // A job costs 17 kB. Each repeated one takes the budget of 6.4 s.
+    assert_eq!(cluster.get_node(server).job_count, 5);
+}
+
+#[test]
+fn a_peer_that_requests_the_same_rows_again_gets_a_small_part_of_its_budget() {
+    let mut cluster = Cluster::new(4, Tuning::default(), 1);
+    let (server, peer) = (get_id(SOURCE, 0), get_id(SOURCE, 1));
+    cluster.flush_all(&[server], &Flush::new(Height(1), &[Partition(0)], 3000));
+    let subject = Subject::Snapshot(SnapshotId { height: Height(1), sections: Default::default() });
+    for index in 0..10_000 {
+        let sections = SectionSet::from_partitions(&[Partition(0)]);
+        deliver(
+            &mut cluster,
+            peer,
+            server,
+            Message::GetChunk { subject, index, start_key: Vec::new(), sections },
+        );
+        cluster.run_for(SECOND / 1000);
+    }
+    let sent_bytes: usize = cluster.sent_chunks.iter().map(|(.., size_bytes)| size_bytes).sum();
+    assert!((30_000_000..45_000_000).contains(&sent_bytes), "{sent_bytes} bytes in 10 s");
 }
 
 #[test]

@@ -1,0 +1,51 @@
+# Overlapping and pacing a move
+
+## Problem
+
+A 3 GB bucket took 58 s over links of 1 Gbit/s. The manifest alone took 15 to 45 s before the first byte, and other wallets' p99 rose
+fivefold, because the limits were per peer and chunks of 4 MiB filled the link's queue.
+
+## Overlap
+
+| Option | Verdict |
+|---|---|
+| Attest to each part of the manifest in the ledger | A commit and a hop for each part, and a protocol change |
+| Announce the copy outside the ledger | A late announcement could overwrite a partition that is already live. |
+| **Attest when the flush starts, and let each destination confirm the entries** | The messages in the ledger stay as they are, so a move of release 0.1.0 continues. Snapshots work the same way. |
+
+The price is that a download needs f+1 holders for its manifest where one sufficed, and f+1 connections. Both committees keep that
+many: a move is aborted once f+1 sources have lost it, and `Ready` needs 2f+1 copies.
+
+## Pacing
+
+The delay of the chunks themselves is no signal, since a lost packet delays all later ones on its connection. Probes on the lane of
+votes measure what consensus sees. They go to the own committee, where a third of the peers cannot move a quantile.
+
+Simulated time, links of 120 MB/s, a 50 ms round trip, chunks delayed as by 0.5% loss, and nearly free disk work. One run each:
+
+| Download | Jitter from first differences, steps of 10% | **Second differences, steps of 6%, backups above 8 MiB** |
+|---|---|---|
+| 1.1 GB, n = 4 | 109 MB/s; queue p50 1.5 ms, p90 9 | 109 MB/s; 1.5, 8 |
+| 0.8 GB, n = 10, two corrupt sources (at most 96 MB/s) | 79 MB/s; 1.9, 20 | 83 MB/s; 1.4, 9 |
+| 100 buckets of 2 MB, n = 10 | First after 0.4 s, last after 3.5; 1.2, 57 | 0.4 and 2.1 s; 8, 13 |
+
+Wrong guesses:
+
+- Probing only after 8 MiB took a full queue for the base round trip, and kept 385 ms of it on a 12 MB/s link. One round of probes now
+  precedes the first chunk.
+- A growing queue has large first differences, so it passed for jitter.
+- On a machine whose CPUs others saturated, a move ran at about the minimum rate. Below 30 MB/s only the lowest sample now counts. In the
+  next run there the rate stayed near 50 MB/s, and the starved ingestion was the limit.
+
+## Measurements
+
+`large-bucket.toml` with 2 shards of 4, 6,000 requests/s, no faults and an emulated 1 Gbit/s, on one machine of 8 vCPUs, of which the
+move kept 6 to 7 busy. One run each, in a build without LTO:
+
+| Version | Move, s | Unavailable, ms | Other wallets' p99 per 10 s, ms |
+|---|---|---|---|
+| An ingestion takes all of a buffer of 64 MiB | 36.5 | 208 | At most 736 |
+| **It takes 16 of 96 MiB** | 36.0 | 154 | 504 before; 621, 556, 557; 817 with the catch-up |
+
+We expected more of that change. The copy takes about 34 s, against 25 s for the link alone. The worst window has the catch-up, whose rows
+travel on the channel and are not paced.
