@@ -16,7 +16,8 @@ per round changed nothing in a run.
 
 Each count is one addition to a thread-local integer per hash or per batch of signatures. Its cost was not measured on
 its own. The first version had no cost per item, and one seed with batches of ticks took 23 real seconds within a
-budget of 6 simulated ones. Reads of the store and the coin are still free.
+budget of 6 simulated ones. The second charged items on arrival, and so blamed a validator for batches that it dropped
+undecoded. They are now counted where they are decoded. Reads of the store and the coin are still free.
 
 ## Memory
 

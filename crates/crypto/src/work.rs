@@ -1,4 +1,4 @@
-//! Counts the cryptographic operations of each thread. The simulator derives CPU time from the counts, which unlike
+//! Counts the expensive operations of each thread. The simulator derives CPU time from the counts, which unlike
 //! a clock are the same in every run. Counting is one addition to a thread-local integer.
 
 use std::cell::Cell;
@@ -13,6 +13,8 @@ pub enum Work {
     SmallHash,
     /// One byte of input to BLAKE3.
     BulkHashByte,
+    /// One item of a batch.
+    DecodedItem,
 }
 
 thread_local! {
@@ -20,16 +22,16 @@ thread_local! {
 }
 
 impl Work {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::SingleVerification,
         Self::BatchedVerification,
         Self::Signing,
         Self::SmallHash,
-        Self::BulkHashByte,
+        Self::BulkHashByte, Self::DecodedItem,
     ];
 
     #[inline]
-    pub(crate) fn add_count(self, count: usize) {
+    pub fn add_count(self, count: usize) {
         COUNTS.with(|counts| counts[self as usize].update(|total| total.wrapping_add(count as u64)));
     }
 

@@ -11,8 +11,6 @@ use mojave_validator::Completion;
 const FRAME_COST_PS: u64 = 300_000;
 /// Encryption and copies, per byte of a frame or of a log record.
 const BYTE_COST_PS: u64 = 700;
-/// Decoding one item of a batch and passing it to execution.
-const ITEM_COST_PS: u64 = 100_000;
 
 /// Returns the cost of one operation in picoseconds, on a 3 GHz core.
 fn get_cost_ps(work: Work) -> u64 {
@@ -23,6 +21,7 @@ fn get_cost_ps(work: Work) -> u64 {
         // It includes decoding or executing what is hashed.
         Work::SmallHash => 300_000,
         Work::BulkHashByte => 300,
+        Work::DecodedItem => 100_000,
     }
 }
 
@@ -39,10 +38,6 @@ impl CpuMeter {
 
     pub fn add_io(&mut self, frame_count: u64, byte_count: u64) {
         self.io_cost_ps += frame_count * FRAME_COST_PS + byte_count * BYTE_COST_PS;
-    }
-
-    pub fn add_items(&mut self, item_count: u64) {
-        self.io_cost_ps += item_count * ITEM_COST_PS;
     }
 
     pub fn get_elapsed(&self) -> Micros {

@@ -55,14 +55,6 @@ fn take_readable_inputs(inputs: &mut Vec<Input>) -> Vec<Input> {
     inputs.extract_if(.., is_readable).collect()
 }
 
-fn count_items(message: &PeerMessage) -> u64 {
-    let PeerMessage::Consensus(Message::Batch(batch) | Message::FetchedBatch { batch, .. }) = message else {
-        return 0;
-    };
-    let declared_count = batch.bytes().first_chunk().map_or(0, |count| u32::from_le_bytes(*count));
-    if declared_count as usize > batch.bytes().len() { 0 } else { declared_count.into() }
-}
-
 fn add_send_cost(effect: &Effect, meter: &mut CpuMeter, usage: &mut Usage) {
     if let Effect::SendPeer { message: PeerMessage::Consensus(Message::Batch(batch)), .. } = effect {
         let mut items: Vec<Item> = decode(batch.bytes()).unwrap_or_default();
@@ -116,7 +108,6 @@ impl Process {
                 if let Ok(message) = decode(&frame)
                     && adversary.is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
                 {
-                    meter.add_items(count_items(&message));
                     self.validator.handle_peer_message(from, message, local_time);
                 }
             }

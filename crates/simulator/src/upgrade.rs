@@ -32,7 +32,7 @@ pub fn complete_upgrade(world: &mut World) -> Result<(), String> {
         }
         if world.get_time() > deadline {
             return Err(
-                world.describe_stall(&format!("an activation, with reports {:?},", view.supported_versions))
+                world.describe_stall(&format!("an activation, with reports {:?} and verdict {:?},", view.supported_versions, view.verdicts.last()))
             );
         }
         let plan = world.workload.planning.sign_activation(&world.cluster.network, view);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES};
+use mojave_crypto::Work;
 use mojave_types::{Item, ItemVerifier, ProtocolVersion, UnverifiedItems, VerifiedItems, decode};
 use rand_chacha::ChaCha20Rng;
 
@@ -58,6 +59,7 @@ impl PreparedBatch {
     ) -> Self {
         let items = (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode::<Vec<Item>>(batch.bytes()));
         let Some(Ok(items)) = items else { return Self::Undecodable };
+        Work::DecodedItem.add_count(items.len());
         match preparation {
             Preparation::Decode => Self::Unverified(UnverifiedItems::new(items)),
             Preparation::Verify => {
