@@ -27,7 +27,8 @@ impl Work {
         Self::BatchedVerification,
         Self::Signing,
         Self::SmallHash,
-        Self::BulkHashByte, Self::DecodedItem,
+        Self::BulkHashByte,
+        Self::DecodedItem,
     ];
 
     #[inline]

@@ -64,8 +64,9 @@ impl Planning {
         let ignored_validators: Vec<_> = network.validators().filter(is_outdated).collect();
         self.ignored_validators.extend(&ignored_validators);
         let action = PlanAction::ActivateProtocol { version, ignored_validators };
-        Plan { number: view.next_plan_number, expires_at_ms: u64::MAX, action }
-            .sign(network, &derive_key("operator"))
+        // A copy of a rejected plan would keep its verdict, so each attempt has an expiry of its own.
+        let expires_at_ms = self.rng.random_range(u64::MAX / 2..u64::MAX);
+        Plan { number: view.next_plan_number, expires_at_ms, action }.sign(network, &derive_key("operator"))
     }
 
     pub fn draw_plan(&mut self, network: &Network, view: &ControlView) -> Option<SignedPlan> {

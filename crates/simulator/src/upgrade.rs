@@ -31,9 +31,11 @@ pub fn complete_upgrade(world: &mut World) -> Result<(), String> {
             break;
         }
         if world.get_time() > deadline {
-            return Err(
-                world.describe_stall(&format!("an activation, with reports {:?} and verdict {:?},", view.supported_versions, view.verdicts.last()))
-            );
+            return Err(world.describe_stall(&format!(
+                "an activation, with reports {:?} and verdict {:?},",
+                view.supported_versions,
+                view.verdicts.last()
+            )));
         }
         let plan = world.workload.planning.sign_activation(&world.cluster.network, view);
         world.submit_plan(plan);
