@@ -49,3 +49,8 @@ move kept 6 to 7 busy. One run each, in a build without LTO:
 
 We expected more of that change. The copy takes about 34 s, against 25 s for the link alone. The worst window has the catch-up, whose rows
 travel on the channel and are not paced.
+
+**Small buckets gained nothing on one machine.** With 4 shards of 4 at 12,000 requests/s on 8 vCPUs, the planner's 74 to 79 buckets of 1.3 MB
+took 5.6, 5.1 and 5.3 s, with a worst p99 of 1,285, 1,241 and 1,157 ms. Release 0.1.0 took 5.1 s for 80, at 992 ms, in one run; it also differs in
+its build and in other code. In a trace the pacer stayed near 100 MB/s and was not the limit. The scan took 1.7 s, and an ingestion of 2.5 MB
+took 100 to 400 ms, which points to the shared CPUs. Separate machines were not measured.
