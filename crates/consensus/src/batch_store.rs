@@ -1,24 +1,33 @@
 //! Batches in the log, behind a bounded cache.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
+use mojave_types::{ValidatorIndex, ValidatorSet};
 
 use crate::batch::Batch;
 use crate::record::{append_batch, read_batch};
 
 const MAX_CACHE_BYTES: usize = 32 << 20;
 
+struct LoggedBatch {
+    position: LogPosition,
+    /// What it costs in the payload budget.
+    weight: usize,
+    /// The peers that have fetched it.
+    recipients: Cell<ValidatorSet>,
+}
+
 #[derive(Default)]
 pub(crate) struct BatchStore {
-    /// With the weight of the batch in the payload budget.
-    positions: BTreeMap<Digest, (LogPosition, usize)>,
+    index: BTreeMap<Digest, LoggedBatch>,
     cache: BTreeMap<LogPosition, Batch>,
     cache_bytes: usize,
     /// The newest decision does not keep records before this position alive.
     horizon: LogPosition,
-    /// A vertex that names a batch from before this position gets a new copy. It follows the floor whatever vertices
+    /// A vertex that names a batch from before this position gets a new copy. It follows the decisions whatever vertices
     /// name, so one batch that is named again and again cannot hold back the horizon.
     reuse_start: LogPosition,
 }
@@ -29,19 +38,19 @@ impl BatchStore {
     }
 
     pub fn is_logged(&self, digest: &Digest) -> bool {
-        self.positions.contains_key(digest)
+        self.index.contains_key(digest)
     }
 
     pub fn get_weight(&self, digest: &Digest) -> Option<usize> {
-        Some(self.positions.get(digest)?.1)
+        Some(self.index.get(digest)?.weight)
     }
 
-    pub fn restore_position(&mut self, digest: Digest, position: LogPosition, weight: usize) {
-        self.positions.insert(digest, (position, weight));
+    pub fn insert_position(&mut self, digest: Digest, position: LogPosition, weight: usize) {
+        self.index.insert(digest, LoggedBatch { position, weight, recipients: Cell::default() });
     }
 
     fn find_reusable_position(&self, digest: &Digest) -> Option<LogPosition> {
-        Some(self.positions.get(digest)?.0).filter(|position| *position >= self.reuse_start)
+        Some(self.index.get(digest)?.position).filter(|position| *position >= self.reuse_start)
     }
 
     /// Logs `batch` unless the log has it at or after `reuse_start`, and returns its position.
@@ -50,7 +59,7 @@ impl BatchStore {
             return position;
         }
         let position = append_batch(log, batch);
-        self.positions.insert(batch.digest(), (position, weight));
+        self.insert_position(batch.digest(), position, weight);
         self.cache.insert(position, batch.clone());
         self.cache_bytes += batch.bytes().len();
         self.shrink_cache();
@@ -64,13 +73,21 @@ impl BatchStore {
     }
 
     pub fn read_batch(&self, digest: &Digest, log: &dyn Log) -> Option<Batch> {
-        let position = self.positions.get(digest)?.0;
+        let position = self.index.get(digest)?.position;
         self.cache.get(&position).cloned().or_else(|| read_batch(log, position, *digest))
     }
 
+    /// Returns whether `peer` has fetched the batch before, and notes that it has now.
+    pub fn record_fetch(&self, digest: &Digest, peer: ValidatorIndex) -> bool {
+        self.index.get(digest).is_some_and(|logged| {
+            let mut recipients = logged.recipients.get();
+            recipients.insert(peer);
+            logged.recipients.replace(recipients).contains(peer)
+        })
+    }
+
     pub fn evict_batch(&mut self, digest: &Digest) {
-        if let Some(batch) = self.positions.get(digest).and_then(|(position, _)| self.cache.remove(position))
-        {
+        if let Some(batch) = self.index.get(digest).and_then(|logged| self.cache.remove(&logged.position)) {
             self.cache_bytes -= batch.bytes().len();
         }
     }
@@ -96,6 +113,6 @@ impl BatchStore {
     }
 
     pub fn release_before(&mut self, before: LogPosition) {
-        self.positions.retain(|_, (position, _)| *position >= before);
+        self.index.retain(|_, logged| logged.position >= before);
     }
 }

@@ -17,6 +17,9 @@ use crate::vertex::VertexId;
 /// snapshots, so a Byzantine validator could otherwise fill the disk by keeping an idle committee running.
 const MAX_EMPTY_ROUNDS: u64 = 1024;
 
+/// A batch that is named again after this many rounds is logged again.
+const BATCH_REUSE_ROUNDS: u64 = 16;
+
 pub(crate) struct Decider {
     size: CommitteeSize,
     committer: Committer,
@@ -54,7 +57,9 @@ impl Decider {
         let position = self.position().clone();
         let batches = block.map(|block| block.batches.clone()).unwrap_or_default();
         store.log_index.set_floor(position.floor);
-        store.batches.raise_reuse_start(store.log_index.find_floor_position().unwrap_or_default());
+        let reuse_start =
+            store.log_index.find_proposal_position(position.round.saturating_sub(BATCH_REUSE_ROUNDS));
+        store.batches.raise_reuse_start(reuse_start.unwrap_or_default());
         let replay_from =
             store.batches.raise_horizon(store.log_index.find_first_position().unwrap_or(log.get_end()));
         let previous_round = self.commits.get_commit_round();

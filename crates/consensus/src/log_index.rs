@@ -73,9 +73,9 @@ impl LogIndex {
         self.rounds.range(self.floor..).map(|(_, records)| records.first_position).min()
     }
 
-    /// Returns the position of the first proposal of the lowest round at or above the floor.
-    pub fn find_floor_position(&self) -> Option<LogPosition> {
-        self.rounds.range(self.floor..).find_map(|(_, records)| Some(records.proposals.first()?.1))
+    /// Returns the position of the first proposal of the lowest round at or above `round`.
+    pub fn find_proposal_position(&self, round: Round) -> Option<LogPosition> {
+        self.rounds.range(round..).find_map(|(_, records)| Some(records.proposals.first()?.1))
     }
 
     /// Returns the proposals, votes and certificates at or above the floor, in log order.

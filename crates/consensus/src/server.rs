@@ -1,5 +1,6 @@
 //! Replies to the requests of peers, from memory or from the log, within a budget per peer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
@@ -18,6 +19,11 @@ const MAX_BURST_BYTES: u64 = 8 << 20;
 /// What a proposal or a ballot is charged, which includes the cost of its log read.
 const STATEMENT_COST_BYTES: usize = 2048;
 
+/// A peer that catches up fetches each batch and round about once, so a repetition is charged this many times.
+const REPETITION_FACTOR: usize = 8;
+/// For single vertices and fence replies, of which an honest peer needs few.
+const SMALL_REPLY_FACTOR: usize = 4;
+
 /// Everything that a reply may contain.
 #[derive(Clone, Copy)]
 pub(crate) struct ReplySource<'a> {
@@ -28,6 +34,8 @@ pub(crate) struct ReplySource<'a> {
 
 pub(crate) struct Server {
     budgets: RateLimiters<ValidatorIndex>,
+    /// Per peer, the highest round in a reply to `FetchRounds`.
+    served_rounds: BTreeMap<ValidatorIndex, Round>,
 }
 
 fn add_certificate(evidence: &mut Evidence, entry: &Entry) {
@@ -42,7 +50,10 @@ fn add_certificate(evidence: &mut Evidence, entry: &Entry) {
 
 impl Server {
     pub fn new() -> Self {
-        Self { budgets: RateLimiters::new(REPLY_BYTES_PER_S, MAX_BURST_BYTES) }
+        Self {
+            budgets: RateLimiters::new(REPLY_BYTES_PER_S, MAX_BURST_BYTES),
+            served_rounds: BTreeMap::new(),
+        }
     }
 
     fn charge_statements(&mut self, peer: ValidatorIndex, statement_count: usize, now: Micros) {
@@ -75,7 +86,11 @@ impl Server {
         if ids.iter().any(|id| id.round < store.log_index.oldest_round()) {
             context.send_progress(peer, progress);
         }
-        self.charge_statements(peer, evidence.proposals.len() + evidence.votes.len(), context.now);
+        self.charge_statements(
+            peer,
+            SMALL_REPLY_FACTOR * (evidence.proposals.len() + evidence.votes.len()),
+            context.now,
+        );
         if evidence != Evidence::default() {
             context.send_to(peer, Message::Vertices(evidence), store.signed_end);
         }
@@ -112,7 +127,12 @@ impl Server {
             }
         }
         evidence.proposals.truncate(MAX_PROPOSALS_PER_EVIDENCE);
-        self.charge_statements(peer, evidence.proposals.len() + evidence.votes.len(), context.now);
+        let rounds = evidence.proposals.iter().map(|proposal| proposal.vertex.id.round);
+        let served_round = self.served_rounds.entry(peer).or_default();
+        let proposal_count: usize =
+            rounds.clone().map(|round| if round <= *served_round { REPETITION_FACTOR } else { 1 }).sum();
+        *served_round = rounds.fold(*served_round, Round::max);
+        self.charge_statements(peer, proposal_count + evidence.votes.len(), context.now);
         context.send_to(peer, Message::Rounds { evidence, progress }, *signed_end);
     }
 
@@ -128,7 +148,13 @@ impl Server {
             if self.budgets.has_credit(&peer, context.now)
                 && let Some(batch) = source.store.batches.read_batch(digest, source.log)
             {
-                self.budgets.spend(peer, (STATEMENT_COST_BYTES + batch.bytes().len()) as u64, context.now);
+                let factor =
+                    if source.store.batches.record_fetch(digest, peer) { REPETITION_FACTOR } else { 1 };
+                self.budgets.spend(
+                    peer,
+                    (factor * (STATEMENT_COST_BYTES + batch.bytes().len())) as u64,
+                    context.now,
+                );
                 context.send_to(peer, Message::FetchedBatch { batch, is_bulk }, IMMEDIATELY);
             }
         }
@@ -147,7 +173,7 @@ impl Server {
         let ReplySource { store, progress, .. } = source;
         if self.budgets.has_credit(&peer, context.now) {
             let votes = store.fence.build_reply(peer);
-            self.charge_statements(peer, votes.len(), context.now);
+            self.charge_statements(peer, SMALL_REPLY_FACTOR * votes.len(), context.now);
             context.send_to(peer, Message::FenceReply { nonce, votes, progress }, store.signed_end);
         }
     }

@@ -110,7 +110,7 @@ impl Store {
                 Record::Votes(votes) | Record::OwnVotes(votes) => vec![votes],
                 Record::Certificate(_, certificate) => certificate,
                 Record::Batch(digest) => {
-                    return self.batches.restore_position(
+                    return self.batches.insert_position(
                         digest,
                         position,
                         self.payload_budget.compute_weight(&bytes[BATCH_HEADER_BYTES..]),

@@ -17,6 +17,9 @@ use crate::vertex::{Node, Proposal, Votes};
 /// A peer's unproven claim makes this validator propose at most this far beyond its newest quorum.
 const MAX_REQUIRED_LEAD_ROUNDS: u64 = 4;
 
+/// A logged proposal keeps the log from being released until the floor has passed it.
+const MAX_PROPOSAL_LEAD_ROUNDS: u64 = 50;
+
 impl Consensus {
     /// Takes a message whose sender the transport has authenticated. Call `poll` afterwards.
     pub fn handle_message(&mut self, from: ValidatorIndex, message: Message, log: &mut dyn Log, now: Micros) {
@@ -95,7 +98,10 @@ impl Consensus {
                 // A suspect's vertex costs signatures, fetches and perhaps a wait for its batches. It is taken
                 // only from a retransmission, and only if its round still lacks a quorum.
                 let is_needed = is_repeated && id.round > dag.quorum_round();
+                let is_near = id.round
+                    <= dag.quorum_round().max(self.claims.get_committee_round()) + MAX_PROPOSAL_LEAD_ROUNDS;
                 if dag.is_in_window(id.round)
+                    && is_near
                     && (is_needed || !self.context.reputation.list_suspects().contains(from))
                 {
                     self.inbox.insert_node(node, self.context.now);

@@ -133,7 +133,7 @@ fn flood_of_requests_gets_a_bounded_number_of_replies_and_reply_bytes() {
         cluster.run_for(SECOND);
         let (count, size_bytes) = totals.get();
         assert!(
-            (40..3500).contains(&count) && size_bytes < 26_000_000,
+            (5..3500).contains(&count) && size_bytes < 4_000_000,
             "{count} replies with {size_bytes} bytes to {request:?}"
         );
     }
