@@ -11,7 +11,7 @@ use crate::api::Output;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::store::Store;
-use crate::vertex::{MAX_BATCHES_PER_VERTEX, Node, VertexId};
+use crate::vertex::{MAX_BATCHES_PER_VERTEX, VertexId};
 
 /// Per author. The oldest is dropped, and fetched if it is needed after all.
 const MAX_QUEUED_BATCHES: usize = 2 * MAX_BATCHES_PER_VERTEX;
@@ -66,13 +66,19 @@ impl BatchIntake {
 
     /// Notes the batches of a vertex that has entered the DAG. If `is_charged`, it is an own vertex or one from the
     /// log, and its logged batches are retained at once.
-    pub fn insert_vertex(&mut self, node: &Node, is_charged: bool, store: &mut Store, log: &mut dyn Log) {
-        let mut digests = node.vertex().batches.clone();
-        digests.retain(|digest| !is_charged || !store.retain_batch(node.id().round, digest, log));
+    pub fn insert_vertex(
+        &mut self,
+        id: VertexId,
+        mut digests: Vec<Digest>,
+        is_charged: bool,
+        store: &mut Store,
+        log: &mut dyn Log,
+    ) {
+        digests.retain(|digest| !is_charged || !store.retain_batch(id.round, digest, log));
         if digests.is_empty() {
-            self.pending.remove(&node.id());
+            self.pending.remove(&id);
         } else {
-            self.pending.insert(node.id(), PendingVertex { digests, blocked_since: None });
+            self.pending.insert(id, PendingVertex { digests, blocked_since: None });
         }
     }
 

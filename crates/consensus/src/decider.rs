@@ -1,5 +1,6 @@
 //! Runs the commit rule, logs its decisions and hands them out as commits.
 
+use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{CommitteeSize, Round, ValidatorSet, encode};
 
@@ -11,7 +12,7 @@ use crate::committer::{Block, Committer};
 use crate::position::{GC_DEPTH, Position};
 use crate::record::{Decision, DecisionKind, Record};
 use crate::store::Store;
-use crate::vertex::VertexId;
+use crate::vertex::{Vertex, VertexId};
 
 /// After this many rounds without payload, a block becomes a commit anyway. The log is released only at
 /// snapshots, so a Byzantine validator could otherwise fill the disk by keeping an idle committee running.
@@ -37,6 +38,17 @@ impl Decider {
 
     pub fn eligible(&self) -> ValidatorSet {
         self.committer.eligible()
+    }
+
+    /// Returns the batches of `vertex`, each as often as a commit can contain it.
+    pub fn list_ordered_batches(&self, vertex: &Vertex) -> Vec<Digest> {
+        let config = self.position().version().find_config();
+        let keeps_duplicates = config.is_none_or(|config| config.max_author_batches_per_commit.is_none());
+        let digests = vertex.batches.iter().enumerate();
+        digests
+            .filter(|(index, digest)| keeps_duplicates || !vertex.batches[..*index].contains(digest))
+            .map(|(_, digest)| *digest)
+            .collect()
     }
 
     pub fn restart_at(&mut self, position: Position) {

@@ -228,7 +228,8 @@ impl Consensus {
 
     /// Follows up on a vertex that has entered the DAG and the log. `is_charged` is false for a new one of a peer.
     fn adopt_vertex(&mut self, node: &Arc<Node>, is_charged: bool, log: &mut dyn Log) {
-        self.intake.insert_vertex(node, is_charged, &mut self.store, log);
+        let digests = self.decider.list_ordered_batches(node.vertex());
+        self.intake.insert_vertex(node.id(), digests, is_charged, &mut self.store, log);
         self.insert_votes(&node.author_vote, true);
         if node.id().author != self.context.own_index {
             self.voter.insert_candidate(node.clone(), self.context.now);
