@@ -117,7 +117,8 @@ impl BatchIntake {
 
     /// Logs the held batches of pending vertices that are certified, within the budget, or exempt from it.
     pub fn admit_batches(&mut self, store: &mut Store, context: &mut Context, log: &mut dyn Log) {
-        self.pending.retain(|&id, vertex| {
+        // Newest first, because an old vertex may no longer get a link.
+        for (&id, vertex) in self.pending.iter_mut().rev() {
             let (is_certified, mut is_incomplete) = (store.dag.get_certified_digest(id).is_some(), false);
             vertex.digests.retain(|digest| {
                 // The rest of an uncertified vertex waits for its first missing batch, so invented digests cost little.
@@ -148,8 +149,8 @@ impl BatchIntake {
                 }
                 !store.retain_batch(id.round, digest, log)
             });
-            !vertex.digests.is_empty()
-        });
+        }
+        self.pending.retain(|_, vertex| !vertex.digests.is_empty());
     }
 }
 
