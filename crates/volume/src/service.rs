@@ -36,6 +36,8 @@ pub struct VolumeService {
     /// Whether the stored volumes must be compared with `volumes` again.
     needs_reconciliation: bool,
     has_built_volume: bool,
+    /// That of the last poll.
+    flushed_height: Height,
 }
 
 impl VolumeService {
@@ -54,6 +56,7 @@ impl VolumeService {
             pending_seal: None,
             needs_reconciliation: true,
             has_built_volume: false,
+            flushed_height: Height(0),
         }
     }
 
@@ -189,6 +192,12 @@ impl VolumeService {
     pub fn poll(&mut self, flushed_height: Height, is_current: bool, now: Micros) {
         if is_current && std::mem::take(&mut self.needs_reconciliation) {
             self.reconcile_volumes();
+        }
+        // Consensus may drop a proposal, as in a state sync, and the seal may need every honest attestation.
+        if std::mem::replace(&mut self.flushed_height, flushed_height) != flushed_height
+            && let Some((height, Some(root))) = self.pending_seal
+        {
+            self.outbox.0.push(Output::Sealed { height, root });
         }
         self.sealer.poll(flushed_height, &mut self.outbox, now);
         self.lookups.poll(&mut self.outbox, now);

@@ -121,6 +121,8 @@ const DAY_MS: u64 = 86_400_000;
 fn sealed_record_leaves_the_state_and_each_old_id_still_executes_once() {
     let mut network = SealingNetwork::new(DAY_MS);
     let [sent, unsent] = network.sign_transfers();
+    network.test.wait_for_snapshots();
+    assert!(network.list_expiring_tables(0).contains(&FIRST_EXPIRING_TABLE));
     (0..2).for_each(|shard| network.seal(shard));
     assert!(!network.list_expiring_tables(0).contains(&FIRST_EXPIRING_TABLE));
     for signed in [&sent, &unsent] {

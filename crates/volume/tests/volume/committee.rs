@@ -38,6 +38,7 @@ struct Cluster {
     network: Network,
     disks: Vec<MemoryDisk>,
     services: Vec<VolumeService>,
+    flushed_height: Height,
     now: Micros,
     delay: Micros,
     /// This validator alters every page that it sends.
@@ -63,8 +64,18 @@ impl Cluster {
             disks.iter().enumerate().map(|(index, disk)| open_service(&network, index, disk)).collect();
         let (messages, sealed_roots, lookup_results) = Default::default();
         let (now, delay, liar_index) = (0, 25_000, None);
-        let mut cluster =
-            Self { network, disks, services, now, delay, liar_index, messages, sealed_roots, lookup_results };
+        let mut cluster = Self {
+            network,
+            disks,
+            services,
+            flushed_height: Height(5),
+            now,
+            delay,
+            liar_index,
+            messages,
+            sealed_roots,
+            lookup_results,
+        };
         let sources = BUCKETS.map(|bucket| SealSource {
             bucket,
             partition: Partition::for_genesis(bucket),
@@ -101,7 +112,7 @@ impl Cluster {
                 self.services[to].handle_message(get_id(from), message, now);
             }
             for (index, service) in self.services.iter_mut().enumerate() {
-                service.poll(Height(5), true, now);
+                service.poll(self.flushed_height, true, now);
                 for output in service.take_outputs() {
                     match output {
                         Output::Run(job) | Output::ReadArchive(job) => service.handle_completion(job(), now),
@@ -194,4 +205,21 @@ fn volume_is_deleted_only_when_a_current_state_no_longer_lists_it() {
     assert!(cluster.services[0].take_outputs().is_empty());
     cluster.run_for(SECOND);
     assert_eq!([0, 1].map(|index| cluster.read_file(index).is_some()), [false, true]);
+}
+
+#[test]
+fn attestation_is_repeated_once_per_snapshot_until_the_seal_ends() {
+    let mut cluster = Cluster::start();
+    let task = Arc::new(SealTask { height: Height(6), end_ms: 35_000, sources: Vec::new() });
+    cluster.services[0].set_tasks(Some(&task), &Arc::default());
+    let count_attestations = |cluster: &mut Cluster, flushed_height| {
+        cluster.sealed_roots.clear();
+        cluster.flushed_height = Height(flushed_height);
+        cluster.run_for(SECOND);
+        cluster.sealed_roots.len()
+    };
+    // The jump to 900 is a state sync, which may drop the proposal with the first attestation.
+    assert_eq!([5, 6, 6, 900, 900].map(|height| count_attestations(&mut cluster, height)), [0, 1, 0, 1, 0]);
+    cluster.services[0].set_tasks(None, &Arc::default());
+    assert_eq!(count_attestations(&mut cluster, 901), 0);
 }
