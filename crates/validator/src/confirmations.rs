@@ -151,8 +151,9 @@ impl Confirmations {
             ReadBack::Volumes(confirmed) => {
                 self.volumes_due_at = Some(now.saturating_add(SLOW_POLL_INTERVAL));
                 for ConfirmedVolume { root, was_read_back, archiver } in confirmed {
-                    // A repair may have stored the volume since the job started.
-                    if (was_read_back || !volumes.is_stored(&root)) && is_authorized(&archiver, executor) {
+                    // A volume that was released earlier stays so after its archiver's key has become invalid. A repair
+                    // may have stored the volume since the job started.
+                    if !volumes.is_stored(&root) || was_read_back && is_authorized(&archiver, executor) {
                         volumes.set_archived(root);
                         self.volumes_due_at = Some(now);
                     }

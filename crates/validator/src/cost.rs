@@ -1,6 +1,6 @@
 //! What a sender is charged for each kind of work. Counting work keeps the validator free of clocks.
 
-use mojave_types::{Certificate, ServerMessage};
+use mojave_types::Certificate;
 
 /// Estimated nanoseconds of the protocol thread.
 pub(crate) type Cost = u64;
@@ -41,6 +41,6 @@ pub(crate) fn estimate_message(message: &impl borsh::BorshSerialize) -> Cost {
 
 /// Returns the charge for a reply to a client. It exceeds the CPU time, because replies share the link with consensus:
 /// half of the thread allows 100 MB/s.
-pub(crate) fn estimate_reply(reply: &ServerMessage) -> Cost {
+pub(crate) fn estimate_reply(reply: &impl borsh::BorshSerialize) -> Cost {
     MESSAGE + 5 * estimate_bytes(borsh::object_length(reply).unwrap_or(0))
 }

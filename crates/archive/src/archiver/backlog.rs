@@ -1,9 +1,9 @@
 //! Stores what validators report as unarchived: new volumes, and anything that they could not read back because it is
 //! missing, damaged or confirmed by a key that is no longer valid.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +28,8 @@ const PENALTY_FACTOR: u32 = 10;
 const MAX_REPAIR_DURATION: Duration = Duration::from_secs(10);
 /// Validators need time to read a new volume back, so this multiple of its upload time passes before a repair.
 const READ_BACK_FACTOR: u32 = 2;
+/// The download of a volume may be this many index nodes, of 540 kB each, ahead of its upload.
+const MAX_PREFETCHED_NODES: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
@@ -98,12 +100,13 @@ impl BacklogWorker {
     }
 
     fn copy_volume(&mut self, root: Digest) -> Result<()> {
-        let mut nodes = VecDeque::new();
-        store_volume(self.context.archive.get_volume(root), &self.context.credential, |key| {
-            if nodes.is_empty() {
-                nodes = self.committee.fetch_nodes(root, key)?;
-            }
-            nodes.pop_front().context("the reply has no pages")
+        let Self { context, committee, .. } = self;
+        std::thread::scope(|scope| {
+            let (sender, nodes) = mpsc::sync_channel(MAX_PREFETCHED_NODES);
+            scope.spawn(move || {
+                committee.fetch_volume(root, &sender).or_else(|error| sender.send(Err(error)))
+            });
+            store_volume(context.archive.get_volume(root), &context.credential, |_| nodes.recv()?)
         })?;
         tracing::info!(%root, "stored a volume");
         Ok(())

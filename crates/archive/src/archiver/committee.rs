@@ -1,6 +1,7 @@
 //! Blocking requests to single validators of one committee.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -25,7 +26,7 @@ pub struct Committee {
 }
 
 /// Returns the valid and consecutive `nodes` from the one that covers `key`.
-fn verify_nodes(root: &Digest, mut key: VolumeKey, nodes: Vec<ProvenPages>) -> VecDeque<ProvenPages> {
+fn verify_nodes(root: &Digest, mut key: VolumeKey, nodes: Vec<ProvenPages>) -> Vec<ProvenPages> {
     let verify_node = |node: ProvenPages| {
         key = node.iter_from(key).last().filter(|_| node.verify(root, key))?.end;
         Some(node)
@@ -97,8 +98,20 @@ impl Committee {
         Ok(reply.unwrap_or_default())
     }
 
+    /// Sends the verified pages of the volume, one index node at a time.
+    pub fn fetch_volume(&mut self, root: Digest, sender: &SyncSender<Result<ProvenPages>>) -> Result<()> {
+        let mut key = VolumeKey::MIN;
+        while key != VolumeKey::MAX {
+            for node in self.fetch_nodes(root, key)? {
+                key = node.iter_from(key).last().map_or(key, |page| page.end);
+                sender.send(Ok(node))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the verified pages of at least one index node, from the one that covers `key`.
-    pub fn fetch_nodes(&mut self, root: Digest, key: VolumeKey) -> Result<VecDeque<ProvenPages>> {
+    fn fetch_nodes(&mut self, root: Digest, key: VolumeKey) -> Result<Vec<ProvenPages>> {
         let frame = encode(&ClientMessage::Archive(ArchiveRequest::GetPages { root, key }));
         let mut sources: Vec<_> = self.page_times.keys().copied().collect();
         sources.sort_by_key(|source| self.page_times[source]);

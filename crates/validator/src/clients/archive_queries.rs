@@ -6,6 +6,7 @@ use mojave_types::archive::{ArchiveReader, ArchiveReply, ArchiveRequest, Backlog
 use mojave_types::{ClientId, Height, Micros, RateLimiter, ServerMessage, ShardId};
 use mojave_volume::VolumeService;
 
+use super::queries::{TARGET_BLOCKS_REPLY_BYTES, read_blocks};
 use crate::chain::Chain;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
@@ -18,12 +19,12 @@ const MAX_RUNNING: usize = 4;
 const REPLY_BYTES_PER_S: u64 = 40_000_000;
 /// Every query is charged this much besides its reply.
 const QUERY_BYTES: u64 = 200_000;
+const MAX_PAGES_PER_REPLY: usize = 4;
 
 pub(crate) enum ArchiveQuery {
     /// A `ClientMessage::GetBlocks` for a block that this validator lacks.
     Blocks {
         id: u64,
-        shard: ShardId,
         first_height: Height,
         next_local_height: Option<Height>,
     },
@@ -32,6 +33,7 @@ pub(crate) enum ArchiveQuery {
 
 pub(crate) struct ArchiveQueries {
     pub archive: Option<SharedArchive>,
+    shard: ShardId,
     waiting: VecDeque<(ClientId, ArchiveQuery)>,
     running_count: usize,
     limiter: RateLimiter,
@@ -55,9 +57,9 @@ fn read_archived_blocks(
 }
 
 impl ArchiveQueries {
-    pub fn new() -> Self {
+    pub fn new(shard: ShardId) -> Self {
         let limiter = RateLimiter::new(REPLY_BYTES_PER_S, QUERY_BYTES);
-        Self { archive: None, waiting: VecDeque::new(), running_count: 0, limiter }
+        Self { archive: None, shard, waiting: VecDeque::new(), running_count: 0, limiter }
     }
 
     pub fn push(&mut self, client: ClientId, query: ArchiveQuery) {
@@ -65,6 +67,46 @@ impl ArchiveQueries {
             && self.waiting.iter().filter(|(other, _)| *other == client).count() < MAX_WAITING_PER_CLIENT
         {
             self.waiting.push_back((client, query));
+        }
+    }
+
+    /// Returns the reply to a `GetBlocks` for a block that this validator lacks, unless the archive must answer it.
+    pub fn handle_missing_block(
+        &mut self,
+        client: ClientId,
+        id: u64,
+        first_height: Height,
+        next_local_height: Option<Height>,
+    ) -> Option<ServerMessage> {
+        if self.archive.is_none() {
+            return Some(ServerMessage::BlocksUnavailable { id, next_height: next_local_height });
+        }
+        self.push(client, ArchiveQuery::Blocks { id, first_height, next_local_height });
+        None
+    }
+
+    /// Adds further pages to a full one, while this rate has credit. One page per round trip would be too slow for the
+    /// distant archiver of a busy shard, and a larger charge to the budget of queries would delay other clients.
+    pub fn extend_page(
+        &mut self,
+        blocks: &mut Vec<Vec<u8>>,
+        first_height: Height,
+        chain: &Chain,
+        now: Micros,
+    ) {
+        let count_bytes = |blocks: &[Vec<u8>]| blocks.iter().map(Vec::len).sum::<usize>();
+        if self.archive.is_some()
+            && self.waiting.is_empty()
+            && self.limiter.has_credit(now)
+            && count_bytes(blocks) >= TARGET_BLOCKS_REPLY_BYTES
+        {
+            for _ in 1..MAX_PAGES_PER_REPLY {
+                if count_bytes(blocks) < MAX_PAGES_PER_REPLY * TARGET_BLOCKS_REPLY_BYTES {
+                    let page = read_blocks(chain, first_height + blocks.len() as u64);
+                    self.limiter.spend(count_bytes(&page) as u64, now);
+                    blocks.extend(page);
+                }
+            }
         }
     }
 
@@ -82,8 +124,8 @@ impl ArchiveQueries {
         {
             self.limiter.spend(QUERY_BYTES, now);
             match query {
-                ArchiveQuery::Blocks { id, shard, first_height, next_local_height } => {
-                    let archive = self.archive.clone();
+                ArchiveQuery::Blocks { id, first_height, next_local_height } => {
+                    let (archive, shard) = (self.archive.clone(), self.shard);
                     self.start_job(client, outbox, move || {
                         read_archived_blocks(&*archive?, id, (shard, first_height), next_local_height)
                     });

@@ -64,12 +64,13 @@ pub(crate) struct ClientService {
 
 impl ClientService {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
+        let shard = config.id.shard;
         Self {
             config,
             rng,
             watches: Watches::default(),
             queries: QueryQueue::new(),
-            archive_queries: ArchiveQueries::new(),
+            archive_queries: ArchiveQueries::new(shard),
             plan_limiters: RateLimiters::new(MAX_PLANS_PER_S, MAX_PLANS_PER_S / 2),
             proof_limiters: RateLimiters::new(MAX_PROOFS_PER_S, PROOF_BURST),
             overloaded_refusal_count: 0,
@@ -338,17 +339,18 @@ impl ClientService {
                 answers.map(|answers| ServerMessage::AnswersAt { id, height, answers })
             }
             ClientQuery::Blocks { id, height } => {
-                let (reply, read_cost) = context.chain.measure_reads(|chain| read_blocks(chain, id, height));
+                let (mut blocks, read_cost) = context.chain.measure_reads(|chain| read_blocks(chain, height));
                 *work += read_cost;
-                if let ServerMessage::BlocksUnavailable { next_height: next_local_height, .. } = reply
-                    && self.archive_queries.archive.is_some()
-                {
-                    let shard = self.config.id.shard;
-                    let query = ArchiveQuery::Blocks { id, shard, first_height: height, next_local_height };
-                    self.archive_queries.push(client, query);
-                    return None;
+                if blocks.is_empty() {
+                    let (next_height, read_cost) =
+                        context.chain.measure_reads(|chain| chain.find_next_block(height));
+                    *work += read_cost;
+                    return self.archive_queries.handle_missing_block(client, id, height, next_height);
                 }
-                Some(reply)
+                *work += cost::estimate_reply(&blocks);
+                self.archive_queries.extend_page(&mut blocks, height, context.chain, context.now);
+                context.outbox.reply(client, ServerMessage::Blocks { id, blocks });
+                None
             }
             ClientQuery::Status { id } => {
                 *work += cost::STATUS;

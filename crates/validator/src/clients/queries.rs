@@ -8,7 +8,7 @@ use crate::chain::{Chain, RecentBlock};
 use crate::cost::{self, Cost};
 
 /// A reply to `GetBlocks` takes no further block above this size.
-const TARGET_BLOCKS_REPLY_BYTES: usize = 1 << 20;
+pub(super) const TARGET_BLOCKS_REPLY_BYTES: usize = 1 << 20;
 const MAX_BLOCKS_PER_REPLY: usize = 256;
 
 /// Returns `None` if the state at `height` cannot be read.
@@ -21,7 +21,8 @@ pub(super) fn read_answers(
     queries.iter().map(|query| executor.read(height, query)).collect()
 }
 
-pub(super) fn read_blocks(chain: &Chain, id: u64, first_height: Height) -> ServerMessage {
+/// Returns the stored blocks from `first_height` that fit in one reply.
+pub(super) fn read_blocks(chain: &Chain, first_height: Height) -> Vec<Vec<u8>> {
     let mut blocks = Vec::new();
     let mut size_bytes = 0;
     for height in first_height.iter_through(chain.get_height()).take(MAX_BLOCKS_PER_REPLY) {
@@ -32,10 +33,7 @@ pub(super) fn read_blocks(chain: &Chain, id: u64, first_height: Height) -> Serve
             break;
         }
     }
-    if blocks.is_empty() {
-        return ServerMessage::BlocksUnavailable { id, next_height: chain.find_next_block(first_height) };
-    }
-    ServerMessage::Blocks { id, blocks }
+    blocks
 }
 
 /// Returns the proof of the entry of `block` that gave the request `key` its `status`, and the cost of the search.

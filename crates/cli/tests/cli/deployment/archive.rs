@@ -265,6 +265,10 @@ fn run_fault_sequence(uses_s3: bool) {
     wait_until("the revoked archiver exits", || {
         archiver.try_wait().unwrap().is_some_and(|status| !status.success())
     });
+    fixture.restart_hosts(true);
+    wait_until("the released volumes count as archived again", || {
+        fixture.list_statuses().iter().all(|status| status.missing_volume_count == 0)
+    });
 }
 
 #[test]
