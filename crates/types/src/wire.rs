@@ -89,7 +89,7 @@ pub enum ServerMessage {
         id: u64,
         answers: Vec<Answer>,
     },
-    /// The validator no longer has the version at the height of the read, or is too busy. Probe again.
+    /// The validator no longer has the version at the height of the read. Probe again.
     ReadUnavailable {
         id: u64,
     },
@@ -116,6 +116,10 @@ pub enum ServerMessage {
         height: Height,
     },
     Archive(ArchiveReply),
+    /// The queue of queries is full. The height may still be readable, so resend the read later.
+    ReadDropped {
+        id: u64,
+    },
 }
 
 /// One validator's unverifiable report on itself, for monitoring only. Counters start at 0 in each process.

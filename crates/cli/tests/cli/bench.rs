@@ -99,13 +99,13 @@ fn every_fault_kind_is_exercised_and_recovered_from() {
     assert_eq!(report["moves"][0]["initiator"], "operator");
 }
 
-/// Returns a running bench and its 8 validators, of which 2 are paused.
+/// Returns a running bench and its children, of which 2 validators are paused.
 fn start_with_paused_validators(directory: &Path) -> (Background, Vec<u32>) {
     write_workload(directory, 600, &[(0.0, 600.0, "all", "pause")]);
     let mut bench = Background::start(directory, &["bench", "workload.toml"]);
     bench.read_until("Running test");
     let children = bench.list_children();
-    assert_eq!(children.len(), 8);
+    assert_eq!(children.len(), 9, "8 validators and the archiver");
     wait_until("2 are paused", || {
         children.iter().filter(|pid| read_process_state(**pid) == Some('T')).count() == 2
     });

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use mojave_client::{Client, ClientConfig, KeyFile};
-use mojave_types::{Operation, Status};
+use mojave_types::{BUCKET_COUNT, BucketId, Operation, Query, Status};
 use rustix::process::Signal;
 
 use crate::support::*;
@@ -36,6 +36,18 @@ fn two_networks_run_at_once_and_one_resumes_after_ctrl_c() {
 
     let _resumed = Background::start_localnet(directory.path(), &[]);
     assert_eq!(client.get_account(to).wait().unwrap().unwrap().balance, 7);
+}
+
+#[test]
+fn more_scans_than_the_validators_can_queue_all_succeed_on_an_idle_shard() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let _localnet = Background::start_localnet(directory.path(), &["--shards", "1"]);
+    let client = connect_client(&directory.path().join("mojave-network"));
+    let start_read =
+        |bucket| client.read(Query::Accounts { bucket: BucketId(bucket), after: None, limit: 64 });
+    for read in (0..BUCKET_COUNT as u16).map(start_read).collect::<Vec<_>>() {
+        read.wait().unwrap();
+    }
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl ClientCore {
                     context.events.push_back(ClientEvent::ValidatorStatus { call, result: Ok(status) });
                 }
             }
+            ServerMessage::ReadDropped { id } => self.reads.handle_dropped(from, id),
             ServerMessage::Malformed | ServerMessage::Archive(_) => {}
         }
     }

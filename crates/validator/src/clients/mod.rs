@@ -198,7 +198,7 @@ impl ClientService {
 
     fn queue_read(&mut self, client: ClientId, id: u64, query: ClientQuery, context: &mut ClientContext<'_>) {
         if !self.queries.push(client, query, context.now) {
-            context.outbox.reply(client, ServerMessage::ReadUnavailable { id });
+            context.outbox.reply(client, ServerMessage::ReadDropped { id });
         }
     }
 

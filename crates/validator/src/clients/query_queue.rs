@@ -32,6 +32,8 @@ pub(super) enum ClientQuery {
 /// Reads and block requests are numbered independently.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum QueryId {
+    /// It sorts first, because a full queue evicts it.
+    ReadFrom(u64),
     Read(u64),
     Blocks(Height, u64),
 }
@@ -54,9 +56,8 @@ impl ClientQuery {
     /// Returns its id and the height that must be certified before it is served, if there is one.
     fn get_precondition(&self) -> Option<(QueryId, Height)> {
         match *self {
-            Self::Read { id, height, .. } | Self::ReadFrom { id, height, .. } => {
-                Some((QueryId::Read(id), height))
-            }
+            Self::Read { id, height, .. } => Some((QueryId::Read(id), height)),
+            Self::ReadFrom { id, height, .. } => Some((QueryId::ReadFrom(id), height)),
             Self::Blocks { id, height } => Some((QueryId::Blocks(height, id), height)),
             Self::Watch(..) | Self::Status { .. } => None,
         }
@@ -72,6 +73,8 @@ struct WaitingQuery {
 #[derive(Default)]
 struct ClientQueue {
     ready: VecDeque<ClientQuery>,
+    /// The ids in `ready`. A resend of one is ignored, so timeouts add no work to a backlog.
+    ready_ids: BTreeSet<QueryId>,
     /// Queries above the certified height.
     waiting: BTreeMap<QueryId, WaitingQuery>,
     weight: usize,
@@ -80,6 +83,11 @@ struct ClientQueue {
 }
 
 impl ClientQueue {
+    fn push_ready(&mut self, query: ClientQuery) {
+        self.ready_ids.extend(query.get_precondition().map(|(id, _)| id));
+        self.ready.push_back(query);
+    }
+
     /// Returns the weight of the queries that `waiting` replaces: one with its id, and old polls for the same block.
     fn insert_waiting(&mut self, id: QueryId, waiting: WaitingQuery) -> usize {
         let now = waiting.since;
@@ -126,6 +134,18 @@ impl QueryQueue {
     pub fn push(&mut self, client: ClientId, query: ClientQuery, now: Micros) -> bool {
         let now = ChainTime { time: now, ..self.swept_at };
         let queue = self.clients.entry(client).or_default();
+        if query.get_precondition().is_some_and(|(id, _)| queue.ready_ids.contains(&id)) {
+            return true;
+        }
+        // The first answer to a `ReadFrom` usually suffices, and an idle shard never reaches its further heights.
+        while !has_capacity(queue.weight, self.weight)
+            && let Some(entry) =
+                queue.waiting.first_entry().filter(|entry| matches!(entry.key(), QueryId::ReadFrom(_)))
+        {
+            let weight = entry.remove().query.get_weight();
+            queue.weight -= weight;
+            self.weight -= weight;
+        }
         if !has_capacity(queue.weight, self.weight) {
             // An idle shard certifies no block, so nothing else would drop its expired queries.
             if now.time >= self.swept_at.time.saturating_add(SWEEP_INTERVAL) {
@@ -141,7 +161,7 @@ impl QueryQueue {
                 queue.virtual_time = queue.virtual_time.max(self.virtual_time);
                 self.turns.insert((queue.virtual_time, client));
             }
-            queue.ready.push_back(query);
+            queue.push_ready(query);
         }
         queue.weight = queue.weight + weight - replaced_weight;
         self.weight = self.weight + weight - replaced_weight;
@@ -158,9 +178,10 @@ impl QueryQueue {
             let is_finished = |_: &QueryId, waiting: &mut WaitingQuery| {
                 waiting.height <= now.height || waiting.since.has_expired(now, is_full)
             };
-            for (_, WaitingQuery { query, height, .. }) in queue.waiting.extract_if(.., is_finished) {
+            let finished: Vec<_> = queue.waiting.extract_if(.., is_finished).collect();
+            for (_, WaitingQuery { query, height, .. }) in finished {
                 if height <= now.height {
-                    queue.ready.push_back(query);
+                    queue.push_ready(query);
                 } else {
                     queue.weight -= query.get_weight();
                     self.weight -= query.get_weight();
@@ -190,6 +211,9 @@ impl QueryQueue {
     pub fn pop(&mut self, client: ClientId) -> Option<ClientQuery> {
         let queue = self.clients.get_mut(&client)?;
         let query = queue.ready.pop_front()?;
+        if let Some((id, _)) = query.get_precondition() {
+            queue.ready_ids.remove(&id);
+        }
         queue.weight -= query.get_weight();
         self.weight -= query.get_weight();
         Some(query)

@@ -31,17 +31,17 @@ fn peer_that_exhausts_its_budget_does_not_affect_another_peer() {
     assert_eq!(count_replies(2), 1);
 }
 
-/// Floods validator 0 with `message` for a second, and asserts that a second client is served within 20 ms throughout.
-/// Returns the number and the size of the replies to the flood.
-fn send_flood(committee: &mut Committee, message: &ClientMessage) -> (usize, usize) {
+/// Floods validator 0 with messages of distinct ids for a second, and asserts that a second client is served within
+/// 20 ms throughout. Returns the number and the size of the replies to the flood.
+fn send_flood(committee: &mut Committee, create_message: impl Fn(u64) -> ClientMessage) -> (usize, usize) {
     let (mut reply_count, mut size_bytes) = (0, 0);
     for id in 0..50 {
-        (0..100).for_each(|_| committee.send_message(1, message.clone()));
+        (0..100).for_each(|offset| committee.send_message(1, create_message(100 * id + offset)));
         committee.send_message(2, ClientMessage::GetStatus { id });
         committee.run_for_ms(20);
         assert_eq!(committee.replies.extract_if(.., |(client, _)| *client == ClientId(2)).count(), 1);
         for (_, reply) in committee.replies.drain(..) {
-            reply_count += usize::from(!matches!(reply, ServerMessage::ReadUnavailable { .. }));
+            reply_count += usize::from(!matches!(reply, ServerMessage::ReadDropped { .. }));
             size_bytes += encode(&reply).len();
         }
     }
@@ -55,14 +55,28 @@ fn scans_are_charged_for_their_rows_and_blocks_for_their_bytes() {
     let height = committee.get_status(0).certified_height;
     let [short_count, long_count] = [10, 1000].map(|limit| {
         let queries = vec![Query::Accounts { bucket: ACCOUNT.bucket(), after: None, limit }];
-        send_flood(&mut committee, &ClientMessage::Read { id: 0, height, queries }).0
+        send_flood(&mut committee, |id| ClientMessage::Read { id, height, queries: queries.clone() }).0
     });
     assert_eq!(short_count, 5000);
     assert!((100..=510).contains(&long_count), "{long_count} scans of 1,000 rows were served in a second");
 
     let (_, size_bytes) =
-        send_flood(&mut committee, &ClientMessage::GetBlocks { id: 0, first_height: Height(1) });
+        send_flood(&mut committee, |id| ClientMessage::GetBlocks { id, first_height: Height(1) });
     assert!((20_000_000..100_000_000).contains(&size_bytes), "{size_bytes} bytes were sent in a second");
+}
+
+#[test]
+fn resends_and_answered_series_do_not_fill_the_queue_of_an_idle_shard() {
+    let mut committee = start_committee();
+    let queries = vec![Query::Accounts { bucket: ACCOUNT.bucket(), after: None, limit: 1 }; 8];
+    for id in 0..100 {
+        let message =
+            ClientMessage::ReadFrom { id, min_height: Height(0), height_count: 2, queries: queries.clone() };
+        (0..50).for_each(|_| committee.send_message(1, message.clone()));
+        committee.run_for_ms(1);
+        let replies = std::mem::take(&mut committee.replies);
+        assert!(matches!(replies[..], [(_, ServerMessage::AnswersAt { .. })]), "read {id} got {replies:?}");
+    }
 }
 
 #[test]

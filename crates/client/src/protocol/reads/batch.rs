@@ -27,10 +27,10 @@ pub struct Batch {
 pub struct Progress {
     pub due_at: Micros,
     has_timed_out: bool,
-    /// The validators that no longer have the height or are too busy.
+    /// The validators that no longer have the height.
     pub unavailable: ValidatorSet,
     sent_at: Micros,
-    asked: ValidatorSet,
+    pub asked: ValidatorSet,
     /// The validators that were asked and have neither replied nor failed.
     awaited: ValidatorSet,
     /// Each distinct list of answers, with the validators that sent it.
@@ -61,7 +61,7 @@ impl Batch {
         context.timers.schedule(self.progress.due_at, Timer::ReadBatch(self.id));
     }
 
-    fn send(&self, validators: ValidatorSet, context: &mut Context) {
+    pub fn send(&self, validators: ValidatorSet, context: &mut Context) {
         if validators.is_empty() {
             return;
         }

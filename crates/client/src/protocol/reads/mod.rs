@@ -30,6 +30,8 @@ pub struct Reads {
     /// The probes that lack a quorum of replies.
     unanswered_probes: BTreeSet<(ShardId, u64)>,
     batches: BTreeMap<u64, Batch>,
+    /// The batches for which a validator had no room.
+    dropped: BTreeSet<(ValidatorId, u64)>,
     last_message_id: u64,
 }
 
@@ -177,6 +179,9 @@ impl Reads {
 
     fn remove_batch(&mut self, id: u64) -> Option<Batch> {
         let batch = self.batches.remove(&id)?;
+        for index in batch.progress.asked.iter() {
+            self.dropped.remove(&(ValidatorId { shard: batch.shard, index }, id));
+        }
         if let Some(probe_id) = batch.probe
             && let Some(probe) = self.probes.get_mut(&probe_id)
         {
@@ -188,6 +193,25 @@ impl Reads {
         Some(batch)
     }
 
+    /// Handles `ReadDropped`. The batch stays, since the answers of other validators still count.
+    pub fn handle_dropped(&mut self, from: ValidatorId, id: u64) {
+        if self
+            .batches
+            .get(&id)
+            .is_some_and(|batch| batch.shard == from.shard && batch.progress.asked.contains(from.index))
+        {
+            self.dropped.insert((from, id));
+        }
+    }
+
+    /// Each answer frees room in the queue of `validator`, so a backlog drains at its speed and not by timeouts.
+    fn resend_dropped(&mut self, validator: ValidatorId, context: &mut Context) {
+        let mut dropped = self.dropped.extract_if((validator, 0)..=(validator, u64::MAX), |_| true);
+        if let Some(batch) = dropped.find_map(|(_, id)| self.batches.get(&id)) {
+            batch.send(ValidatorSet::from_iter([validator.index]), context);
+        }
+    }
+
     /// Handles `Answers`, or `ReadUnavailable` for `None`.
     pub fn handle_answers(
         &mut self,
@@ -196,6 +220,7 @@ impl Reads {
         answers: Option<Vec<Answer>>,
         context: &mut Context,
     ) {
+        self.resend_dropped(from, context);
         if answers.is_some() {
             context.shards[from.shard.index()].read_health.finish_test(from.index, [id], context.now);
         }
@@ -230,6 +255,7 @@ impl Reads {
         answers: Vec<Answer>,
         context: &mut Context,
     ) {
+        self.resend_dropped(from, context);
         let Some(batch) = self.batches.get_mut(&id).filter(|batch| batch.shard == from.shard) else { return };
         let is_valid = height >= batch.height && batch.is_answered_by(&answers);
         let Some(series) = batch.series.as_mut().filter(|_| is_valid) else {
