@@ -10,7 +10,8 @@ All request ids had the time of the first run, so a row added a day later was re
 | A required name | Exact, but it breaks every existing script |
 
 So a batch has an optional name, and the payer's journals are kept in one directory. Without a name the contents are compared with them, and a doubtful case is refused with both
-ways to resolve it. One case cannot be seen: a new batch that is written within 3 days over a file, and repeats all of its rows exactly plus new ones, looks like added rows.
+ways to resolve it. A next batch that repeats all paid rows looks exactly like added or corrected rows. We first guessed by age, with a limit of 3 days, which underpaid daily files with
+exit code 0. Paying the new rows and then failing is no better, since a new batch would pay them again. So every edit after a payment needs `--amend` or `--batch`.
 
 Each attempt now records the time of its id before it is sent, and each rejection is recorded. Version 1 recorded neither, and could make one more attempt per run. For its journals the ids of
 all those attempts are resent first, and a new one follows only their certified rejections.

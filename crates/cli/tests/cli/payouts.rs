@@ -39,6 +39,7 @@ fn batch_is_paid_once_under_any_path_and_a_new_batch_is_never_skipped_silently()
     let replacements = [
         ("to,amount,note\na,100,March\nc,300,March\n", "it lacks 1 of the rows"),
         (march, "it was written after"),
+        (&format!("{march}c,300,March\n"), "add --amend or --batch"),
         (&march.replace("March", "April"), "line 2 differs"),
     ];
     for (text, expected_message) in replacements {
@@ -60,6 +61,33 @@ fn batch_is_paid_once_under_any_path_and_a_new_batch_is_never_skipped_silently()
 }
 
 #[test]
+fn file_that_repeats_the_paid_rows_pays_nothing_until_its_batch_is_chosen() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network(&shell);
+    let command = format!("{PAY_FILE} pay.csv");
+    let with_missing_recipient = format!("to,amount\na,100\n{},5\n", "ab".repeat(16));
+    for expected_message in ["line 3: rejected", "it was written after"] {
+        shell.write("pay.csv", &with_missing_recipient);
+        shell.expect_error(&command, expected_message);
+    }
+    // A file that is moved over the old one keeps its earlier modification time.
+    shell.write("pay.csv", "to,amount\na,100\nb,5\n");
+    std::fs::File::open(shell.0.join("pay.csv")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    shell.expect_error(&command, "adds or changes others");
+    assert_eq!(get_balances(&shell), [100, 0, 0]);
+    shell.run(&format!("{command} --amend"));
+    assert_eq!(shell.run(&command)["earlier_count"], 2);
+
+    shell.write("pay.csv", "to,amount\na,100\nc,7\n");
+    shell.expect_error(&format!("{command} --amend"), "it lacks 1 of the rows");
+    shell.write("pay.csv", "to,amount\na,100\nb,5\nc,7\n");
+    shell.expect_error(&command, "adds or changes others");
+    shell.run(&format!("{command} --batch next"));
+    assert_eq!(get_balances(&shell), [200, 10, 7]);
+}
+
+#[test]
 fn rows_that_are_added_or_corrected_after_the_record_retention_are_paid() {
     const RETENTION_MS: u64 = 4000;
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
@@ -68,7 +96,7 @@ fn rows_that_are_added_or_corrected_after_the_record_retention_are_paid() {
     let _localnet = start_network(&shell);
     shell.run("transfer --from treasury --to a --amount 100");
     shell.write("pay.csv", "to,amount\nb,10\n");
-    let command = "transfer --from a --file pay.csv";
+    let command = "transfer --from a --file pay.csv --amend";
     shell.run(command);
     shell.write("pay.csv", "to,amount\nb,10\nc,2000\n");
     shell.expect_error(command, "line 3: rejected");

@@ -116,7 +116,7 @@ fn check_payouts(shell: &Shell) {
     assert_eq!(shell.get_balance("bob"), 2 * ROW_COUNT);
 
     // A rejected row is paid by a later run, and a changed amount is not paid again.
-    let command = "transfer --from bob --file more.csv";
+    let command = "transfer --from bob --file more.csv --amend";
     shell.write("more.csv", "to,amount\nalice,10\n");
     shell.run(command);
     shell.write("more.csv", "to,amount\npromoter,20000\nalice,10\n");

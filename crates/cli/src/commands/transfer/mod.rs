@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use batch::Batch;
-use identity::identify_batch;
+use identity::{BatchChoice, identify_batch};
 use journal::JournalDirectory;
 use mojave_types::{Operation, RequestId};
 use payout_file::{Payout, read_payouts};
@@ -44,6 +44,9 @@ pub struct Arguments {
     /// The batch that the file belongs to. A batch pays each row once, whatever the file is called [default: that of FILE.journal, or a new one]
     #[arg(long, value_name = "NAME", conflicts_with = "to", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     batch: Option<String>,
+    /// The file's added or corrected rows belong to the batch of FILE.journal, so skip the rows that it has paid
+    #[arg(long, conflicts_with_all = ["to", "batch"])]
+    amend: bool,
     /// Where the journals of all batches are kept [default: payouts/ in the network directory]
     #[arg(long, value_name = "DIR", env = "MOJAVE_JOURNAL_DIRECTORY")]
     journal_directory: Option<PathBuf>,
@@ -54,6 +57,12 @@ pub struct Arguments {
     signer: SignerArguments,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+impl Arguments {
+    fn get_batch_choice(&self) -> BatchChoice<'_> {
+        BatchChoice { name: self.batch.as_deref(), is_amendment: self.amend }
+    }
 }
 
 fn locate_journals(arguments: &Arguments) -> Result<JournalDirectory> {
@@ -72,7 +81,7 @@ fn locate_journals(arguments: &Arguments) -> Result<JournalDirectory> {
 fn preview_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Result<()> {
     let batch = match locate_journals(arguments) {
         Ok(journals) => {
-            identify_batch(&journals, (path, payouts), arguments.batch.as_deref(), RequestId::default())?
+            identify_batch(&journals, (path, payouts), arguments.get_batch_choice(), RequestId::default())?
                 .batch
         }
         Err(error) => {
@@ -89,7 +98,7 @@ fn pay_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Result<(
     let journals = locate_journals(arguments)?;
     let _lock = journals.lock()?;
     let stored =
-        identify_batch(&journals, (path, payouts), arguments.batch.as_deref(), client.create_request_id())?;
+        identify_batch(&journals, (path, payouts), arguments.get_batch_choice(), client.create_request_id())?;
     if stored.batch.payments.is_empty() {
         let account =
             client.get_account(sender).wait()?.with_context(|| format!("account {sender} does not exist"))?;
