@@ -59,7 +59,7 @@ impl Planner {
         round_trip_ms: u64,
     ) -> Option<PlanAction> {
         self.shards.resize(network.shard_count(), ShardHistory::default());
-        self.stalls.observe_view(view, now_ms);
+        self.stalls.observe_view(view, network.committee_size, now_ms);
         let action = match self.stalls.find_stalled_move(&self.config, view, now_ms, round_trip_ms) {
             Some(stalled) => {
                 self.shards[stalled.route.destination.index()].ignored_until_ms =

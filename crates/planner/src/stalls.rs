@@ -2,16 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mojave_types::{BucketId, ControlView, MoveId, MovePhase, MoveStatus, ShardId, ValidatorId};
+use mojave_types::{
+    BucketId, CommitteeSize, ControlView, MoveId, MovePhase, MoveStatus, ShardId, ValidatorId,
+};
 
 use crate::config::PlannerConfig;
 
 /// The steps of a move that copy nothing take about 25 round trips.
 const ROUND_TRIP_COUNT: u64 = 64;
 
+/// Progress that at most f validators of a shard report may be false, so it defers an abort by at most this many
+/// timeouts. A move that does wait for so few validators finishes in a later attempt, since each abort doubles the timeout.
+const MAX_UNCONFIRMED_TIMEOUTS: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    Unconfirmed,
+    /// The control state or f+1 validators of a shard show it.
+    Confirmed,
+}
+
 struct TrackedMove {
     status: MoveStatus,
     progressed_at_ms: u64,
+    confirmed_at_ms: u64,
 }
 
 #[derive(Default)]
@@ -21,23 +35,33 @@ pub struct StallDetector {
     moved_bytes: BTreeMap<ValidatorId, u64>,
     /// The shards that have worked on a move since the last view.
     progressing_shards: BTreeSet<ShardId>,
+    /// Each shard's validators that have reported progress since it was last confirmed.
+    reporters: BTreeMap<ShardId, BTreeSet<ValidatorId>>,
     /// The consecutive aborted moves of each bucket. Each doubles the timeout of the next.
     abort_counts: BTreeMap<BucketId, u32>,
 }
 
 impl StallDetector {
-    /// One validator's report counts, because a move may be waiting for that one only. A false report can only keep a
-    /// move from being aborted.
     pub fn record_moved_bytes(&mut self, validator: ValidatorId, byte_count: u64) {
         if self.moved_bytes.insert(validator, byte_count).unwrap_or(0) != byte_count {
             self.progressing_shards.insert(validator.shard);
+            self.reporters.entry(validator.shard).or_default().insert(validator);
         }
     }
 
+    fn take_shard_progress(&mut self, committee_size: CommitteeSize) -> BTreeMap<ShardId, Progress> {
+        let unconfirmed = std::mem::take(&mut self.progressing_shards).into_iter();
+        let mut progress: BTreeMap<_, _> = unconfirmed.map(|shard| (shard, Progress::Unconfirmed)).collect();
+        let confirmed =
+            self.reporters.extract_if(.., |_, reporters| reporters.len() >= committee_size.weak_quorum());
+        progress.extend(confirmed.map(|(shard, _)| (shard, Progress::Confirmed)));
+        progress
+    }
+
     /// A shard serves its moves one after another, so a move progresses with all others of its two shards.
-    pub fn observe_view(&mut self, view: &ControlView, now_ms: u64) {
+    pub fn observe_view(&mut self, view: &ControlView, committee_size: CommitteeSize, now_ms: u64) {
         let current: BTreeMap<_, _> = view.moves.iter().map(|status| (status.id, *status)).collect();
-        let mut progressing_shards = std::mem::take(&mut self.progressing_shards);
+        let mut shard_progress = self.take_shard_progress(committee_size);
         self.moves.retain(|id, tracked| {
             let route = tracked.status.route;
             let status = current.get(id);
@@ -49,16 +73,20 @@ impl StallDetector {
                 self.abort_counts.remove(&route.bucket);
             }
             let shards = [route.source, route.destination];
-            if status != Some(&tracked.status)
-                || shards.iter().any(|shard| progressing_shards.contains(shard))
-            {
-                progressing_shards.extend(shards);
+            let reported = shards.iter().filter_map(|shard| shard_progress.get(shard).copied()).max();
+            let has_new_status = status != Some(&tracked.status);
+            if let Some(progress) = has_new_status.then_some(Progress::Confirmed).or(reported) {
+                shard_progress.extend(shards.map(|shard| (shard, progress)));
                 tracked.progressed_at_ms = now_ms;
+                if progress == Progress::Confirmed {
+                    tracked.confirmed_at_ms = now_ms;
+                }
             }
             status.is_some()
         });
         for (id, status) in current {
-            self.moves.entry(id).or_insert(TrackedMove { status, progressed_at_ms: now_ms }).status = status;
+            let started = TrackedMove { status, progressed_at_ms: now_ms, confirmed_at_ms: now_ms };
+            self.moves.entry(id).or_insert(started).status = status;
         }
     }
 
@@ -78,9 +106,11 @@ impl StallDetector {
             .saturating_add(scan_ms);
         let is_stalled = |tracked: &&TrackedMove| {
             let abort_count = self.abort_counts.get(&tracked.status.route.bucket).copied().unwrap_or(0);
+            let timeout_ms = timeout_ms.saturating_mul(2_u64.saturating_pow(abort_count));
             tracked.status.phase == MovePhase::Copying
-                && now_ms.saturating_sub(tracked.progressed_at_ms)
-                    > timeout_ms.saturating_mul(2_u64.saturating_pow(abort_count))
+                && (now_ms.saturating_sub(tracked.progressed_at_ms) > timeout_ms
+                    || now_ms.saturating_sub(tracked.confirmed_at_ms)
+                        > timeout_ms.saturating_mul(MAX_UNCONFIRMED_TIMEOUTS))
         };
         self.moves.values().find(is_stalled).map(|tracked| tracked.status)
     }

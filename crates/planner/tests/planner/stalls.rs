@@ -5,20 +5,28 @@ use mojave_types::*;
 
 use crate::model::Model;
 
-const DESTINATION_VALIDATOR: ValidatorId = ValidatorId { shard: ShardId(2), index: ValidatorIndex(3) };
-
 struct Fixture {
     network: Network,
     view: ControlView,
     planner: Planner,
     now_ms: u64,
     round_trip_ms: u64,
+    /// How many validators of shard 2 report progress.
+    reporter_count: usize,
 }
 
 impl Fixture {
     fn new(round_trip_ms: u64) -> Self {
         let (model, planner) = (Model::new(4, 0.0), Planner::new(PlannerConfig::default()));
-        Self { view: model.build_view(), network: model.network, planner, now_ms: 0, round_trip_ms }
+        let reporter_count = model.network.committee_size.weak_quorum();
+        Self {
+            view: model.build_view(),
+            network: model.network,
+            planner,
+            now_ms: 0,
+            round_trip_ms,
+            reporter_count,
+        }
     }
 
     fn start_move(&mut self, id: u32, bucket: u16, destination: u16) {
@@ -35,7 +43,10 @@ impl Fixture {
     fn wait_for_action(&mut self, progress_s: u64) -> (u64, PlanAction) {
         let poll_planner = |elapsed_s: u64| {
             self.now_ms += 1000;
-            self.planner.record_moved_bytes(DESTINATION_VALIDATOR, elapsed_s.min(progress_s));
+            let validators = self.network.validators().filter(|validator| validator.shard == ShardId(2));
+            for validator in validators.take(self.reporter_count) {
+                self.planner.record_moved_bytes(validator, elapsed_s.min(progress_s));
+            }
             Some((
                 elapsed_s,
                 self.planner.propose_action(&self.network, &self.view, self.now_ms, self.round_trip_ms)?,
@@ -51,6 +62,17 @@ fn each_abort_of_a_bucket_doubles_the_timeout_of_its_next_move() {
     for (id, expected_s) in [(0, 21), (1, 41), (2, 81)] {
         fixture.start_move(id, 1, 2);
         assert_eq!(fixture.wait_for_action(0), (expected_s, PlanAction::Abort(MoveId(id))));
+        fixture.view.moves.clear();
+    }
+}
+
+#[test]
+fn progress_of_at_most_f_validators_defers_an_abort_by_a_time_that_doubles() {
+    let mut fixture = Fixture::new(50);
+    fixture.reporter_count = fixture.network.committee_size.max_faulty();
+    for (id, expected_s) in (0..).zip([81, 161, 321, 641, 1281, 2561, 5121]) {
+        fixture.start_move(id, 1, 2);
+        assert_eq!(fixture.wait_for_action(u64::MAX), (expected_s, PlanAction::Abort(MoveId(id))));
         fixture.view.moves.clear();
     }
 }
