@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use mojave_types::{Network, ShardId};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -70,6 +71,48 @@ fn restarted_validator_runs_the_program_of_its_host_and_a_halted_one_stays_down(
     fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
     send_signal(host.list_children()[0], Signal::KILL);
     shell.run("account open alice");
+}
+
+#[test]
+fn validator_with_a_wrong_balance_halts_and_stays_down_until_its_data_is_moved_away() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let (shell, root) = (Shell(directory.path()), directory.path().join("mojave-network"));
+    create_host(&shell, 1);
+    expect_success(shell.0, &INITIALIZE);
+    let network = mojave_node::load_network(root.join("genesis.json")).unwrap();
+    let mut altered = Network::new(network.genesis.clone()).unwrap();
+    altered.genesis.accounts.iter_mut().for_each(|account| account.balance = 0);
+    let (store, data_directory) = (shell.0.join("altered-store"), root.join("validators/0-3/data"));
+    mojave_node::build_genesis_store(&altered.into(), ShardId(0), &store).unwrap();
+    fs::remove_dir_all(&data_directory).unwrap();
+    mojave_node::initialize_data_directory(
+        &network,
+        network.validators().last().unwrap(),
+        &data_directory,
+        &store,
+    )
+    .unwrap();
+
+    let run_host = |check: &dyn Fn(&Background)| {
+        let mut host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "error"));
+        check(&host);
+        send_signal(host.child.id(), Signal::TERM);
+        host.wait().1
+    };
+    for expected_message in ["header", "records an earlier halt"] {
+        let log = run_host(&|host| {
+            wait_until("the shard has a quorum", || {
+                create_command(shell.0, &["status"]).output().unwrap().status.success()
+            });
+            shell.run("transfer --from treasury --to registrar --amount 1");
+            wait_until("the validator has halted", || {
+                data_directory.join("halted").exists() && host.list_children().len() == 3
+            });
+        });
+        assert!(log.contains(expected_message) && log.contains("will not be restarted"), "{log}");
+    }
+    fs::rename(&data_directory, shell.0.join("diverged-data")).unwrap();
+    run_host(&|_| wait_for_ready_counts(&shell, &[4]));
 }
 
 #[test]
