@@ -81,6 +81,14 @@ def test_request_of_a_replaced_key_ends(localnet: Localnet) -> None:
         ledger.submit(mojave.SignedRequest.sign(ledger.network.id, new_key, expiring.decode_body()))
 
 
+def test_stored_request_with_a_uuid4_is_rejected(localnet):
+    ledger, signer = localnet.ledger, localnet.treasury
+    for request_id in ("9b1deb4d3b7d4bad9bdd2b0d7b3dcb6d", "001deb4d3b7d4bad9bdd2b0d7b3dcb6d"):
+        body = mojave.Request(signer.account, request_id, None, mojave.Transfer(localnet.registrar.account, 1))
+        [result] = ledger.submit_batch([mojave.SignedRequest.sign(ledger.network.id, signer.key, body)])
+        assert (type(result), result.code, result.outcome) == (mojave.RejectedError, "malformed", None)
+
+
 def test_statement_of_a_seller_has_the_reason_of_each_failure(localnet: Localnet) -> None:
     ledger, [seller, buyer] = localnet.ledger, localnet.open_wallets(2, 100)
     event = mojave.EventId(seller.account, 1)

@@ -97,6 +97,14 @@ def test_id_without_a_current_time_is_refused_at_signing(ledger, request_id):
         ledger.sign(SIGNER, FREEZE, request_id=request_id)
 
 
+def test_stored_uuid4_is_rejected_only_if_its_time_is_outside_the_lifetime_of_the_network(gateway, ledger, monkeypatch):
+    monkeypatch.setattr(ledger.network, "created_at_ms", NETWORK.parameters.record_retention_ms + 1)
+    gateway.script = [[build_error("id_in_future"), *[build_error("outcome_unknown")] * 2]]
+    request_ids = [UUID4, *(f"{time_ms:012x}{UUID4[12:]}" for time_ms in (0, 1))]
+    results = ledger.submit_batch([sign_unchecked(FREEZE, request_id) for request_id in request_ids])
+    assert list(map(type, results)) == [mojave.RejectedError, mojave.RejectedError, mojave.UnresolvedError]
+
+
 def test_id_of_another_format_with_a_current_time_is_signed(ledger):
     request_id = mojave.create_request_id()[:12] + "0" * 20
     assert ledger.sign(SIGNER, FREEZE, request_id=request_id).request_id == request_id
@@ -106,7 +114,7 @@ def test_id_of_another_format_with_a_current_time_is_signed(ledger):
     ("code", "request_sent"),
     [
         ("expired", sign_unchecked(FREEZE, expires_at_ms=1)),
-        ("id_in_future", sign_unchecked(FREEZE, UUID4)),
+        ("id_in_future", sign_unchecked(FREEZE, UUID4[:12] + "7" + UUID4[13:])),
         ("outcome_unknown", sign_unchecked(FREEZE, "00" * 16)),
         ("bad_signature", sign_unchecked(FREEZE, network_id="00" * 32)),
         ("malformed", mojave.SignedRequest(TRANSFER.data[:-1])),

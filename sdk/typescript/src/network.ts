@@ -52,6 +52,7 @@ export class Network {
   readonly registrar: AccountId;
   readonly feeAccount: AccountId;
   readonly feeBps: number;
+  readonly createdAtMs: number;
   readonly recordRetentionMs: number;
   readonly maxIdLeadMs: number;
   readonly #genesis: wire.Genesis;
@@ -64,6 +65,7 @@ export class Network {
     this.registrar = this.#genesis.registrar;
     this.feeAccount = this.#genesis.fee_account;
     this.feeBps = this.#genesis.parameters.fee_bps;
+    this.createdAtMs = Number(this.#genesis.created_at_ms);
     this.recordRetentionMs = Number(this.#genesis.parameters.record_retention_ms);
     this.maxIdLeadMs = Number(this.#genesis.parameters.max_id_lead_ms);
   }

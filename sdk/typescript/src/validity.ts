@@ -6,6 +6,9 @@ import { MAX_SEATS_PER_PURCHASE, type Operation, type RequestId } from "./operat
 import type { SignedRequest } from "./signing.js";
 import type { Outcome } from "./views.js";
 
+/** An id of another format than UUIDv7 whose time is this far ahead counts as never executable. */
+const ID_HORIZON_MS = 10 * 365 * 24 * 3_600_000;
+
 /** Returns why validators never order `operation`, or null if they do. */
 export function describeMalformedOperation(operation: Operation): string | null {
   if (operation.type !== "purchase") return null;
@@ -18,8 +21,17 @@ export function describeMalformedOperation(operation: Operation): string | null 
   return `seats: numbers must be ${range} distinct seats in ascending order, got [${numbers.join(", ")}]`;
 }
 
+function getIdTimeMs(requestId: RequestId): number {
+  return Number.parseInt(requestId.slice(0, 12), 16);
+}
+
 function getIdAgeMs(requestId: RequestId): number {
-  return Date.now() - Number.parseInt(requestId.slice(0, 12), 16);
+  return Date.now() - getIdTimeMs(requestId);
+}
+
+function isOutsideNetworkLifetime(requestId: RequestId, network: Network): boolean {
+  const firstWatermarkMs = network.createdAtMs - network.recordRetentionMs;
+  return getIdTimeMs(requestId) < firstWatermarkMs || -getIdAgeMs(requestId) > ID_HORIZON_MS;
 }
 
 /** The ledger reads only the first 48 bits, so an id of another format is usable if they are a current time. */
@@ -47,7 +59,11 @@ export function interpretRefusal(
     const expiresAtMs = request.decodeBody().expires_at_ms ?? Number.POSITIVE_INFINITY;
     return new UnresolvedError(error, request, saved, expiresAtMs < Date.now());
   }
-  const isIdRefused = error.code === "outcome_unknown" || error.code === "id_in_future";
+  const isIdRefused = ["outcome_unknown", "id_in_future", "invalid_parameter"].includes(error.code);
+  if (isIdRefused && request.hasValidSignature(network.id) && isOutsideNetworkLifetime(request.requestId, network)) {
+    const reason = describeUnusableId(request.requestId, network);
+    if (reason) return new RejectedError("malformed", reason, request, undefined);
+  }
   const isFinal = isIdRefused && Math.abs(getIdAgeMs(request.requestId)) > network.recordRetentionMs;
   return new UnresolvedError(error, request, saved, isFinal);
 }

@@ -97,10 +97,25 @@ test("id is signed only if it is a UUIDv7 or starts with a current time", async 
   assert.equal(ledger.sign(signer, freeze, { requestId }).requestId, requestId);
 });
 
+test("stored UUIDv4 is rejected only if its time is outside the lifetime of the network", async (context) => {
+  const { ledger } = await startGateway(context, [
+    ["id_in_future", "outcome_unknown", "outcome_unknown"].map((code) => buildError(code)),
+  ]);
+  const { createdAtMs } = ledger.network;
+  context.after(() => Object.assign(ledger.network, { createdAtMs }));
+  ledger.network.createdAtMs = network.recordRetentionMs + 1;
+  const requestIds = [uuid4, ...["0", "1"].map((time) => time.padStart(12, "0") + uuid4.slice(12))];
+  const results = await ledger.submitBatch(requestIds.map((requestId) => signUnchecked(freeze, requestId)));
+  assert.deepEqual(
+    results.map((result) => result.name),
+    ["RejectedError", "RejectedError", "UnresolvedError"],
+  );
+});
+
 test("refusal is final only if the request confirms it", async (context) => {
   for (const [code, request] of [
     ["expired", SignedRequest.sign(network.id, signer.key, { ...transfer.decodeBody(), expires_at_ms: 1 })],
-    ["id_in_future", signUnchecked(freeze, uuid4)],
+    ["id_in_future", signUnchecked(freeze, `${uuid4.slice(0, 12)}7${uuid4.slice(13)}`)],
     ["outcome_unknown", signUnchecked(freeze, "00".repeat(16))],
     ["bad_signature", signUnchecked(freeze, createRequestId(), "00".repeat(32))],
     ["malformed", new SignedRequest(transfer.data.subarray(0, -1))],

@@ -8,6 +8,10 @@ from .network import Network
 from .operations import MAX_SEATS_PER_PURCHASE, AnySeats, Operation, Purchase, RequestId
 from .signing import SignedRequest
 
+# An id of another format than UUIDv7 whose time is this far ahead counts as never executable.
+_ID_HORIZON_MS = 10 * 365 * 24 * 3_600_000
+_ID_REFUSAL_CODES = ("outcome_unknown", "id_in_future", "invalid_parameter")
+
 
 def describe_malformed_operation(operation: Operation) -> str | None:
     """Returns why validators never order `operation`, or None if they do."""
@@ -21,8 +25,12 @@ def describe_malformed_operation(operation: Operation) -> str | None:
     return f"seats: numbers must be 1 to {limit} distinct seats in ascending order, got {seats.numbers}"
 
 
+def _get_id_time_ms(request_id: RequestId) -> int:
+    return int(request_id[:12], 16)
+
+
 def _get_id_age_ms(request_id: RequestId) -> int:
-    return time.time_ns() // 1_000_000 - int(request_id[:12], 16)
+    return time.time_ns() // 1_000_000 - _get_id_time_ms(request_id)
 
 
 def describe_unusable_id(request_id: RequestId, parameters: Parameters) -> str | None:
@@ -33,6 +41,11 @@ def describe_unusable_id(request_id: RequestId, parameters: Parameters) -> str |
     return f"request_id must be a UUIDv7, as create_request_id returns, got {request_id}"
 
 
+def _is_outside_network_lifetime(request_id: RequestId, network: Network) -> bool:
+    first_watermark_ms = network.created_at_ms - network.parameters.record_retention_ms
+    return _get_id_time_ms(request_id) < first_watermark_ms or -_get_id_age_ms(request_id) > _ID_HORIZON_MS
+
+
 def interpret_refusal(network: Network, request: SignedRequest, error: LedgerError) -> RejectedError | UnresolvedError:
     """A refusal has no proof, so it ends the request only if the request's own bytes confirm it."""
     if error.code in ("malformed", "bad_signature"):
@@ -41,7 +54,10 @@ def interpret_refusal(network: Network, request: SignedRequest, error: LedgerErr
             return UnresolvedError(error, request, is_final=True)
         if reason := describe_malformed_operation(request.decode_body().operation):
             return RejectedError("malformed", reason, request, None)
-    elif error.code in ("outcome_unknown", "id_in_future"):
+    elif error.code in _ID_REFUSAL_CODES and request.has_valid_signature(network.id):
+        reason = describe_unusable_id(request.request_id, network.parameters)
+        if reason and _is_outside_network_lifetime(request.request_id, network):
+            return RejectedError("malformed", reason, request, None)
         is_final = abs(_get_id_age_ms(request.request_id)) > network.parameters.record_retention_ms
         return UnresolvedError(error, request, is_final=is_final)
     elif error.code == "expired" and request.has_valid_signature(network.id):

@@ -45,6 +45,7 @@ class Network:
         self.registrar = self._genesis.registrar
         self.fee_account = self._genesis.fee_account
         self.fee_bps = self._genesis.parameters.fee_bps
+        self.created_at_ms = self._genesis.created_at_ms
         self.parameters = self._genesis.parameters
         self._get_certified_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
 
