@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use mojave_types::Amount;
 
 /// Separators of digit groups that are never a decimal mark.
-const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’', '_'];
+pub const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’', '_'];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Rounding {

@@ -11,7 +11,7 @@ mod tests;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use mojave_types::Amount;
 use structure::StructureCheck;
 use table::{Record, Table, decode_text};
@@ -77,6 +77,10 @@ fn parse_rows<T>(
         let other_cells = record.cells.iter().enumerate().filter(is_other).map(|(_, cell)| cell).collect();
         convert_row(Row { line: record.line, accounts, amount, other_cells })
     };
+    // Sorting a sheet together with its header moves rows above it.
+    if let Some(title) = table.titles.iter().find(|title| convert_record(title).is_ok()) {
+        bail!("{}: it is a valid row above the header; move it below, or delete it", describe_line(title));
+    }
     let (mut rows, mut errors) = (Vec::new(), Vec::new());
     for record in &table.records {
         match convert_record(record) {

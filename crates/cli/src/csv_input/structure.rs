@@ -3,6 +3,11 @@
 use anyhow::{Result, bail, ensure};
 
 use super::table::{Record, Table};
+use crate::amount_text::GROUP_SEPARATORS;
+
+/// A column with one of these words in its name is not expected to hold bare numbers.
+const TEXT_COLUMN_WORDS: [&str; 9] =
+    ["note", "memo", "comment", "description", "remark", "reason", "purpose", "name", "currency"];
 
 /// Fails unless each quoted cell is closed, and ends at its closing quote.
 pub fn check_quotes(source: &str, delimiter: char) -> Result<()> {
@@ -31,8 +36,17 @@ fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
+/// Also accepts signs, currency symbols, digit groups and exponents.
 fn is_number(text: &str) -> bool {
-    is_digits(&text.trim().replace(['.', ',', '-', '"'], ""))
+    is_digits(&text.replace(|character: char| !character.is_alphanumeric(), "").replacen(['e', 'E'], "", 1))
+}
+
+/// Returns whether `text` looks like the end of a grouped amount rather than a reference: `500.00` or `000`.
+fn is_last_group(text: &str) -> bool {
+    text == "000"
+        || text
+            .split_once('.')
+            .is_some_and(|(group, fraction)| group.len() == 3 && is_digits(group) && is_digits(fraction))
 }
 
 /// How a record's amount and the next cell could be one number that an unquoted comma has split.
@@ -40,7 +54,7 @@ fn is_number(text: &str) -> bool {
 enum Split {
     /// `2,500` or `2,50`, which could also be an amount and a reference.
     Possible,
-    /// `2,500.00` or `2,000`.
+    /// `2,500.00`, `2,000` or `1,250,000`.
     Likely,
 }
 
@@ -78,13 +92,16 @@ impl<'a> StructureCheck<'a> {
     fn find_split(&self, record: &Record) -> Option<Split> {
         let (amount, next) = (record.cells.get(self.amount_index)?, record.cells.get(self.amount_index + 1)?);
         let (group, fraction) = next.split_once('.').unwrap_or((next, "0"));
-        if !(is_digits(&amount.replace('.', "")) && is_digits(group) && is_digits(fraction)) {
+        let unsigned = amount.trim_start_matches('+').replace(GROUP_SEPARATORS, ".");
+        if !(is_digits(&unsigned.replace('.', "")) && is_digits(group) && is_digits(fraction)) {
             return None;
         }
-        let is_first_group = amount.len() <= 3 && is_digits(amount) && !amount.starts_with('0');
-        let is_whole = amount.split('.').skip(1).all(|group| group.len() == 3);
+        let is_first_group = unsigned.len() <= 3 && is_digits(&unsigned) && !unsigned.starts_with('0');
+        let is_whole = unsigned.split('.').skip(1).all(|group| group.len() == 3);
+        let has_third_group = record.cells.get(self.amount_index + 2).is_some_and(is_last_group);
         let split = match group.len() {
-            3 if is_first_group && (group != next || group == "000") => Split::Likely,
+            3 if is_first_group && is_last_group(next) => Split::Likely,
+            2 | 3 if is_first_group && group == next && has_third_group => Split::Likely,
             3 if is_first_group => Split::Possible,
             1 | 2 if self.has_decimals && is_whole && group == next => Split::Possible,
             _ => return None,
@@ -105,10 +122,13 @@ impl<'a> StructureCheck<'a> {
             "it has {cell_count} fields, but the header has {column_count}; quote values that contain {:?}",
             self.table.delimiter
         );
-        let is_next_column_unnamed = self.table.header.cells.get(self.amount_index + 1) == Some("");
+        let next_column =
+            self.table.header.cells.get(self.amount_index + 1).unwrap_or_default().to_lowercase();
         let is_ambiguous = split.is_some_and(|split| {
-            is_next_column_unnamed
-                || (!self.is_next_column_numeric && (split == Split::Likely || self.has_unsplit_record))
+            let expects_text =
+                self.has_unsplit_record || TEXT_COLUMN_WORDS.iter().any(|word| next_column.contains(word));
+            next_column.is_empty()
+                || (!self.is_next_column_numeric && (split == Split::Likely || expects_text))
         });
         ensure!(
             !is_ambiguous,

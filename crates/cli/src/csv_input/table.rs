@@ -19,6 +19,8 @@ pub struct Record<'a> {
 
 pub struct Table<'a> {
     pub delimiter: char,
+    /// The records above the header.
+    pub titles: Vec<Record<'a>>,
     pub header: Record<'a>,
     /// The index of each requested column.
     pub indexes: Vec<usize>,
@@ -86,7 +88,8 @@ impl<'a> Table<'a> {
     /// Column names match without regard to case.
     pub fn parse(text: &'a str, columns: &[&str]) -> Result<Self> {
         let (delimiter, header_index, _) = find_header(text, columns).context("it is empty")?;
-        let mut records = split_records(text, delimiter)?.into_iter().skip(header_index);
+        let mut records = split_records(text, delimiter)?.into_iter();
+        let titles = records.by_ref().take(header_index).collect();
         let header = records.next().context("it is empty")?;
         let find_column = |column: &&str| match list_matches(&header.cells, column)[..] {
             [index] => Ok(index),
@@ -100,6 +103,6 @@ impl<'a> Table<'a> {
         let has_data =
             |record: &Record| record.cells != header.cells && !record.cells.iter().all(str::is_empty);
         let records = records.filter(has_data).collect();
-        Ok(Self { delimiter: delimiter.into(), header, indexes, records })
+        Ok(Self { delimiter: delimiter.into(), titles, header, indexes, records })
     }
 }

@@ -64,6 +64,16 @@ fn errors_name_the_cause() {
         (b"to,amount,\na,2,500", "line 2: 2,500 may be one amount"),
         (b"to,amount,note\nb,7,rent\na,2,500", "line 3: 2,500 may be one amount"),
         (b"to,amount,note\nb,7\na,12,50", "line 3: 12,50 may be one amount"),
+        (b"to,amount,note\na,2,500", "line 2: 2,500 may be one amount"),
+        (b"to,amount,Memo\na,12,50", "line 2: 12,50 may be one amount"),
+        (b"to,amount,note\na,+2,500.00,", "line 2: it has 4 fields"),
+        (b"to,amount,note\na,1 200,50,", "line 2: it has 4 fields"),
+        (b"to,amount,x,y\na,1,250,000.00", "line 2: 1,250 may be one amount"),
+        (b"to,amount,x,y\na,1,00,000", "line 2: 1,00 may be one amount"),
+        (b"to,amount,note\na,1,\"x\nb,$200,y\"", "line 2: a quoted cell contains the row"),
+        (b"to,amount,note\na,1,\"x\nb,1 200,y\"", "line 2: a quoted cell contains the row"),
+        (b"to,amount,note\na,1,\"x\nb,+2e2,y\"", "line 2: a quoted cell contains the row"),
+        (b"a,5\nto,amount\nz,6", "line 1: it is a valid row above the header"),
     ];
     for (bytes, expected) in cases {
         let message = format!("{:#}", parse_payouts(bytes).expect_err(expected));
