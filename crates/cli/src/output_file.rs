@@ -1,14 +1,23 @@
 //! Writes output files whole or not at all, and checks a path before the work that fills it.
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
-/// Fails if `path` cannot be written. It leaves an existing file unchanged and creates no new one.
+/// Every kind of key file has its `secret_key` within this many bytes.
+const KEY_SEARCH_BYTES: u64 = 4096;
+
+fn is_key_file(path: &Path) -> bool {
+    let read_prefix = || io::read_to_string(File::open(path)?.take(KEY_SEARCH_BYTES));
+    path.is_file() && read_prefix().is_ok_and(|text| text.contains("\"secret_key\""))
+}
+
+/// Fails if `path` cannot be written or holds a key. It leaves an existing file unchanged and creates no new one.
 pub fn require_writable(path: &Path) -> Result<()> {
+    ensure!(!is_key_file(path), "{} is a key file, which is never overwritten", path.display());
     let result = match File::create_new(path) {
         Ok(_) => std::fs::remove_file(path),
         Err(_) if path.exists() => File::options().append(true).open(path).map(drop),

@@ -7,6 +7,8 @@ use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use mojave_testbed::{Console, Interrupt, Progress};
 
+use crate::logging::print_notice;
+
 const SPINNER_INTERVAL: Duration = Duration::from_millis(120);
 /// Without a terminal, a detail is printed at most this often.
 const PLAIN_DETAIL_INTERVAL: Duration = Duration::from_secs(5);
@@ -45,7 +47,7 @@ impl Drop for Terminal {
 impl Progress for Terminal {
     fn show_stage(&self, text: &str) {
         if self.spinner.is_hidden() {
-            eprintln!("{text}");
+            print_notice(text);
             *self.printed_at.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
             return;
         }
@@ -60,12 +62,12 @@ impl Progress for Terminal {
         if !self.spinner.is_hidden() {
             self.spinner.set_message(text.to_owned());
         } else if printed_at.elapsed() >= PLAIN_DETAIL_INTERVAL {
-            eprintln!("  {text}");
+            print_notice(format_args!("  {text}"));
             *printed_at = Instant::now();
         }
     }
 
     fn show_warning(&self, text: &str) {
-        self.spinner.suspend(|| eprintln!("warning: {text}"));
+        self.spinner.suspend(|| print_notice(format_args!("warning: {text}")));
     }
 }

@@ -10,6 +10,8 @@ use mojave_node::deployment::{
 use mojave_node::{load_network, save_genesis};
 use mojave_types::Network;
 
+use crate::logging::print_notice;
+
 /// Place validators on hosts and write genesis.json.
 ///
 /// The result depends on its inputs alone, so every operator runs it and compares the network id with the others.
@@ -49,10 +51,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let (max_per_site, max_faulty) = (placement.max_per_site, network.committee_size.max_faulty());
     if max_per_site > max_faulty {
-        eprintln!(
+        print_notice(format_args!(
             "warning: a site has {max_per_site} validators of one committee, but a committee tolerates \
              {max_faulty} faults; the loss of that site stops the shard"
-        );
+        ));
     }
     println!("wrote {}", directory.get_genesis_path().display());
     println!("network id: {}", network.id);

@@ -7,6 +7,8 @@ use mojave_client::KeyFile;
 use mojave_crypto::SecretKey;
 use mojave_types::{AccountId, EventId, TicketId};
 
+use crate::logging::print_notice;
+
 /// A key is named by the path of its file, or by NAME for `keys/NAME.key` in the network directory.
 pub struct Names {
     key_directory: PathBuf,
@@ -49,7 +51,7 @@ impl Names {
         }
         let secret_key = SecretKey::from_seed(&rand::random());
         KeyFile { account: Some(account), secret_key: secret_key.clone() }.save(&path)?;
-        eprintln!("saved a new key in {}", path.display());
+        print_notice(format_args!("saved a new key in {}", path.display()));
         Ok(secret_key)
     }
 

@@ -6,6 +6,8 @@ use anyhow::{Result, bail, ensure};
 use mojave_client::{Client, ClientError};
 use mojave_types::{CommitteeSize, ShardId, ValidatorId, ValidatorStatus};
 
+use crate::logging::print_notice;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A connection that fails later than this may have hit a handshake timeout, which grows for the next one.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
@@ -88,10 +90,10 @@ pub fn wait_for_first_answer(client: &Client, timeout: Duration) -> Result<()> {
             timeout.as_secs()
         );
         if started_at.elapsed() >= NOTICE_DELAY && !std::mem::replace(&mut has_given_notice, true) {
-            eprintln!(
+            print_notice(format_args!(
                 "no validator has answered yet{cause}; waiting up to {} s. Nothing was sent, so Ctrl-C is safe",
                 timeout.as_secs()
-            );
+            ));
         }
     }
 }

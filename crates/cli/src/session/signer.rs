@@ -1,5 +1,6 @@
 //! Signs one operation, waits for its final outcome and reports it.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -47,7 +48,8 @@ impl SignerArguments {
         let request =
             Request { key: RequestKey { account, id }, expires_at_ms: self.expires_at_ms, operation };
         // It is printed first, so that it survives an interruption.
-        eprintln!("sending with --id {id}");
+        writeln!(std::io::stderr(), "sending with --id {id}")
+            .context("cannot print the request id, so nothing was sent")?;
         let signed = request.clone().sign(session.client.network(), &secret_key);
         let outcome = session.client.submit(signed).wait().map_err(|error| match error {
             ClientError::IdConflict(_) | ClientError::Refused(Refusal::Malformed | Refusal::Expired | Refusal::OutcomeUnknown) | ClientError::InvalidArgument(_) => {

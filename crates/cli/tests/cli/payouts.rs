@@ -58,6 +58,17 @@ fn batch_is_paid_once_under_any_path_and_a_new_batch_is_never_skipped_silently()
     let output = create_command(shell.0, &command).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("settled"));
     assert_eq!(output.status.code(), Some(74));
+
+    let full_device = || std::fs::File::create("/dev/full").unwrap();
+    for command in ["transfer --from treasury --to c --amount 1", "account open d"] {
+        let status = create_command(shell.0, &split_words(command)).stderr(full_device()).status().unwrap();
+        assert_eq!(status.code(), Some(74));
+    }
+    shell.expect_error(
+        "transfer --from a --to c --amount 1 --proof mojave-network/keys/c.key",
+        "is a key file",
+    );
+    assert_eq!(get_balances(&shell), [200, 400, 2]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use mojave_planner::spread_buckets;
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, MoveId, PlanAction, ShardId};
 use serde_json::json;
 
+use crate::logging::print_notice;
 use crate::session::{CommitteeReports, DEFAULT_TIMEOUT, NetworkArguments, Session, submit_action};
 
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -105,7 +106,7 @@ fn partition_shards(session: &Session) -> (Vec<ShardId>, Vec<ShardId>) {
 
 /// Waits until `--timeout`, or without it for as long as the shards of the unfinished moves have a quorum.
 fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
-    eprintln!("moving {} buckets; Ctrl-C stops waiting, not the moves", routes.len());
+    print_notice(format_args!("moving {} buckets; Ctrl-C stops waiting, not the moves", routes.len()));
     let progress = indicatif::ProgressBar::new(routes.len() as u64);
     let (started_at, mut checked_at) = (Instant::now(), Instant::now());
     loop {
@@ -170,7 +171,9 @@ pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
             let (buckets, (ready_shards, stopped_shards)) =
                 (resolve_buckets(&session, &buckets)?, partition_shards(&session));
             for shard in stopped_shards {
-                eprintln!("warning: shard {shard} has no quorum, so no bucket moves to or from it");
+                print_notice(format_args!(
+                    "warning: shard {shard} has no quorum, so no bucket moves to or from it"
+                ));
             }
             let routes = spread_buckets(session.client.network(), &view, &buckets, &ready_shards);
             return if preview {

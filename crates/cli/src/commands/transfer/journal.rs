@@ -13,6 +13,7 @@ use mojave_crypto::Digest;
 use mojave_types::{AccountId, RequestId};
 
 use super::batch::{Batch, Line};
+use crate::logging::print_notice;
 use crate::output_file::write_file;
 
 const EXTENSION: &str = "journal";
@@ -82,7 +83,7 @@ impl JournalDirectory {
             }
             let directory = File::open(&self.path)?;
             if directory.try_lock().is_err() {
-                eprintln!("waiting for another payout of account {} to end", self.sender);
+                print_notice(format_args!("waiting for another payout of account {} to end", self.sender));
                 directory.lock()?;
             }
             io::Result::Ok(directory)

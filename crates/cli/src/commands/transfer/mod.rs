@@ -18,6 +18,7 @@ use payout_file::{Payout, read_payouts};
 use report::Summary;
 
 use crate::amount_text::AmountFormat;
+use crate::logging::print_notice;
 use crate::session::{NetworkArguments, SignerArguments};
 
 /// Pay one account, or every row of a CSV file
@@ -85,7 +86,7 @@ fn preview_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Resu
                 .batch
         }
         Err(error) => {
-            eprintln!("warning: the preview ignores earlier runs: {error:#}");
+            print_notice(format_args!("warning: the preview ignores earlier runs: {error:#}"));
             Batch::new(Default::default(), Default::default(), RequestId::default(), None)
         }
     };
