@@ -221,3 +221,21 @@ fn payment_does_not_wait_behind_the_admitted_backlog_of_another_connection() -> 
     assert_eq!(count_proven_entries(&script, PAYER), 1);
     script.finish()
 }
+
+#[test]
+fn answered_series_do_not_fill_the_queue_of_their_client_on_an_idle_shard() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    for id in 0..64 {
+        let queries = vec![Query::Accounts { bucket: get_account_id(1).bucket(), after: None, limit: 64 }; 8];
+        send(
+            &mut script,
+            PAYER,
+            &ClientMessage::ReadFrom { id, min_height: Height(0), height_count: 2, queries },
+        );
+        script.run_for(60 * MILLISECOND)?;
+    }
+    let answers =
+        script.list_raw_replies(PAYER).filter(|reply| matches!(reply, ServerMessage::AnswersAt { .. }));
+    assert_eq!(answers.count(), 64);
+    script.finish()
+}

@@ -83,6 +83,14 @@ struct ClientQueue {
 }
 
 impl ClientQueue {
+    /// Removes the oldest `ReadFrom` that waits for a block, and returns its weight. Its client has usually finished
+    /// that read, and on an idle shard it would occupy the queue until it expires.
+    fn remove_oldest_series(&mut self) -> Option<usize> {
+        let mut series =
+            self.waiting.extract_if(.., |_, old| matches!(old.query, ClientQuery::ReadFrom { .. }));
+        series.next().map(|(_, old)| old.query.get_weight())
+    }
+
     fn push_ready(&mut self, query: ClientQuery) {
         self.ready_ids.extend(query.get_precondition().map(|(id, _)| id));
         self.ready.push_back(query);
@@ -143,6 +151,12 @@ impl QueryQueue {
                 queue.waiting.first_entry().filter(|entry| matches!(entry.key(), QueryId::ReadFrom(_)))
         {
             let weight = entry.remove().query.get_weight();
+            queue.weight -= weight;
+            self.weight -= weight;
+        }
+        while queue.weight > MAX_WEIGHT_PER_CLIENT
+            && let Some(weight) = queue.remove_oldest_series()
+        {
             queue.weight -= weight;
             self.weight -= weight;
         }
