@@ -66,17 +66,18 @@ fn convert_directory(path: &std::path::Path) -> Result<Path> {
 pub(crate) struct Objects {
     pub network: Arc<Network>,
     store: Box<dyn ObjectStore>,
-    /// A directory has none, so its calls run on the calling thread.
-    runtime: Option<Runtime>,
+    /// A directory needs it too. The library would otherwise queue its file operations on the blocking pool of the
+    /// caller's runtime, all of whose threads may be waiting in `block_on`.
+    runtime: Runtime,
 }
 
 impl Objects {
     /// It sends no request, so it succeeds while the storage is down.
     pub fn open(location: &ArchiveLocation, network: Arc<Network>) -> Result<Self> {
-        let (store, prefix, runtime): (Box<dyn ObjectStore>, _, _) = match location {
+        let (store, prefix): (Box<dyn ObjectStore>, _) = match location {
             // By default the library syncs neither files nor directories.
             ArchiveLocation::Directory(path) => {
-                (Box::new(LocalFileSystem::new().with_fsync(true)), convert_directory(path)?, None)
+                (Box::new(LocalFileSystem::new().with_fsync(true)), convert_directory(path)?)
             }
             ArchiveLocation::S3 { bucket, prefix } => {
                 #[allow(deprecated, reason = "ring is the one TLS backend of this workspace")]
@@ -89,20 +90,18 @@ impl Objects {
                     ..RetryConfig::default()
                 };
                 let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
-                let mut builder = tokio::runtime::Builder::new_multi_thread();
-                let runtime = builder.worker_threads(1).thread_name("archive-io").enable_all().build()?;
-                (Box::new(store), Path::parse(prefix)?, Some(runtime))
+                (Box::new(store), Path::parse(prefix)?)
             }
         };
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).thread_name("archive-io").enable_all().build()?;
         let prefix: Path = prefix.parts().chain([network.id.to_string().into()]).collect();
         Ok(Self { network, store: Box::new(PrefixStore::new(store, prefix)), runtime })
     }
 
     fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        match &self.runtime {
-            Some(runtime) => runtime.block_on(future),
-            None => pollster::block_on(future),
-        }
+        let _context = self.runtime.enter();
+        pollster::block_on(future)
     }
 
     /// Returns the object or a `range` of it, or `None` if it does not exist.

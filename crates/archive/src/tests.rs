@@ -168,3 +168,15 @@ fn location_is_a_directory_or_a_bucket() {
         assert!(text.parse::<ArchiveLocation>().is_err(), "{text}");
     }
 }
+
+#[test]
+fn read_finishes_on_the_only_blocking_thread_of_another_runtime() {
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+    let (fixture, (sender, results)) = (Fixture::new(), std::sync::mpsc::channel());
+    fixture.store_blocks(1, &fixture.build_blocks(1..3));
+    runtime
+        .spawn_blocking(move || sender.send(fixture.archive.read_verified_blocks(SHARD, Height(1))).is_ok());
+    let result = results.recv_timeout(std::time::Duration::from_secs(30));
+    runtime.shutdown_background();
+    assert_eq!(result.expect("the read must not wait for its own pool").unwrap().len(), 2);
+}
