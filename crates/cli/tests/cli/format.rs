@@ -1,5 +1,7 @@
 //! The network directory of each format version, which every later release must open.
 
+mod killed_network;
+
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -115,6 +117,10 @@ fn check_archive(archive: &Path) {
     let audit = shell.run("audit --accounts");
     assert_eq!(audit["held"], audit["supply"]);
     stop_localnet(localnet);
+    assert_disks_were_intact(&shell);
+}
+
+fn assert_disks_were_intact(shell: &Shell) {
     for entry in shell.0.join("mojave-network/logs").read_dir().unwrap() {
         let log = std::fs::read_to_string(entry.unwrap().path()).unwrap();
         assert!(!log.contains("the disk is lost") && !log.contains("the log is incomplete"), "{log}");
