@@ -44,8 +44,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let network = load_network(directory.get_genesis_path())?;
     ensure!(
         network.genesis.is_test_network
-            || (arguments.behavior.is_none() && !arguments.settings.is_link_emulated()),
-        "--behavior and --emulate-link require a test network, but {:?} is a real one",
+            || (arguments.behavior.is_none() && !arguments.settings.requires_test_network()),
+        "--max-protocol-version, --behavior and --emulate-link require a test network, but {:?} is a real one",
         network.genesis.name
     );
     let validators = directory.list_validators()?;

@@ -12,6 +12,7 @@ use mojave_node::{
     Behavior, HALT_EXIT_CODE, Marker, ProcessOptions, StandardInput, StopReason, Tuning, load_network,
     run_validator,
 };
+use mojave_types::ProtocolVersion;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -98,6 +99,9 @@ pub struct Settings {
     // See journal/packet-loss.md.
     #[arg(long, env = "MOJAVE_NO_DATAGRAMS")]
     no_datagrams: bool,
+    /// Acts as a release that supports no higher protocol version, to rehearse an upgrade. Test networks only.
+    #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u16).range(1..=i64::from(ProtocolVersion::LATEST.0)))]
+    max_protocol_version: Option<u16>,
     /// Writes logs to standard error as JSON lines.
     #[arg(long)]
     log_json: bool,
@@ -116,13 +120,15 @@ impl Settings {
         arguments.extend(self.account_cache_mib.map(|size_mib| format!("--account-cache-mib={size_mib}")));
         arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
         arguments.extend(self.archive_certificates_only.then(|| "--archive-certificates-only".to_owned()));
+        arguments
+            .extend(self.max_protocol_version.map(|version| format!("--max-protocol-version={version}")));
         arguments.extend(self.no_datagrams.then(|| "--no-datagrams".to_owned()));
         arguments.extend(self.log_json.then(|| "--log-json".to_owned()));
         arguments
     }
 
-    pub fn is_link_emulated(&self) -> bool {
-        self.emulate_link.is_some()
+    pub fn requires_test_network(&self) -> bool {
+        self.emulate_link.is_some() || self.max_protocol_version.is_some()
     }
 
     pub fn initialize_logging(&self) {
@@ -169,6 +175,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tuning: Tuning {
             archive_retention_ms: settings.archive_retention_s.saturating_mul(1000),
             archives_entries: !settings.archive_certificates_only,
+            supported_protocol: settings
+                .max_protocol_version
+                .map_or(ProtocolVersion::LATEST, ProtocolVersion),
             ..Tuning::default()
         },
         account_cache_bytes: settings.account_cache_mib.map(|size_mib| (size_mib as usize) << 20),

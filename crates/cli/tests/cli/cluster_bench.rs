@@ -1,7 +1,10 @@
 //! `mojave cluster-bench`, with loopback addresses standing for machines.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::time::SystemTime;
+
+use rustix::process::Signal;
 
 use crate::support::*;
 
@@ -18,17 +21,11 @@ phases = [{ duration_s = 4, rate_start = 400, rate_end = 400, background_mix = {
 const CANDIDATE_PORTS: std::ops::Range<u16> = 7400..10_000;
 const START_DELAY_S: u64 = 8;
 
-fn split_words(text: &str) -> Vec<&str> {
-    text.split(' ').collect()
-}
-
-#[test]
-fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let directory = directory.path();
+/// Describes four hosts on free ports.
+fn write_hosts_file(directory: &Path, extra_line: &str) {
     let is_free = |port: &u16| (*port..*port + 8).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
     let first_port = CANDIDATE_PORTS.step_by(8).find(is_free).unwrap();
-    let mut hosts = "name = 'test'\nshards = 2\nvalidators_per_shard = 4\n".to_owned();
+    let mut hosts = format!("name = 'test'\nshards = 2\nvalidators_per_shard = 4\n{extra_line}\n");
     for index in 0..4 {
         let port = first_port + 2 * index;
         hosts += &format!(
@@ -36,6 +33,17 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
         );
     }
     std::fs::write(directory.join("hosts.toml"), hosts).unwrap();
+}
+
+fn get_unix_time_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+#[test]
+fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let directory = directory.path();
+    write_hosts_file(directory, "");
     std::fs::write(directory.join("w.toml"), WORKLOAD).unwrap();
 
     let prepare = "cluster-bench prepare w.toml --hosts hosts.toml --directory";
@@ -47,7 +55,7 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
     };
     let _hosts = [0, 1, 2, 3].map(start_host);
 
-    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_DELAY_S;
+    let start_at = get_unix_time_s() + START_DELAY_S;
     let start_part = |index| {
         let command = format!(
             "cluster-bench load w.toml --directory client --part {index} --part-count 3 --start-at {start_at} \
@@ -69,4 +77,51 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
     assert_eq!(report["requests"]["unresolved"], 0);
     assert_eq!(report["moves"].as_array().unwrap().len(), 1);
     assert!(report["validator_cpu_s"].is_null());
+}
+
+#[test]
+fn hosts_are_upgraded_one_at_a_time_and_the_protocol_is_activated_under_load() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    write_hosts_file(shell.0, "protocol_version = 1");
+    shell.write("w.toml", &WORKLOAD.replace("duration_s = 4", "duration_s = 20"));
+    let run_command = |command: &str| expect_success(shell.0, &split_words(command));
+    let start_command = |command: String| Background::start(shell.0, &split_words(&command));
+    let wait_until_ready = || {
+        wait_until("every validator is ready", || {
+            let output = create_command(shell.0, &["status", "--json"]).output().unwrap();
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            (0..2).all(|shard| status["shards"][shard]["ready_count"] == 4)
+        });
+    };
+    let prepare = "cluster-bench prepare w.toml --hosts hosts.toml --directory";
+    run_command(&format!("{prepare} mojave-network"));
+    let mut hosts = [0, 1, 2, 3].map(|index| {
+        run_command(&format!("{prepare} h{index} --host h{index}"));
+        start_command(format!("host --directory h{index} --max-protocol-version 1"))
+    });
+    wait_until_ready();
+    let start_at = get_unix_time_s() + START_DELAY_S;
+    let mut load = start_command(format!(
+        "cluster-bench load w.toml --directory mojave-network --start-at {start_at} --output part"
+    ));
+    wait_until("the load has started", || get_unix_time_s() > start_at);
+
+    for (index, host) in hosts.iter_mut().enumerate() {
+        shell.expect_error("protocol activate 2", "do not support protocol 2");
+        send_signal(host.child.id(), Signal::TERM);
+        assert!(host.wait().0);
+        *host = start_command(format!("host --directory h{index}"));
+        wait_until_ready();
+    }
+    assert_eq!(shell.run("protocol show")["active_protocol"], 1);
+    shell.run("protocol activate 2");
+    assert_eq!(shell.run("protocol show")["active_protocol"], 2);
+
+    let (has_succeeded, output) = load.wait();
+    assert!(has_succeeded, "{output}");
+    run_command("cluster-bench check w.toml --directory mojave-network --report r.json --parts part");
+    let report: serde_json::Value = serde_json::from_str(&shell.read("r.json")).unwrap();
+    assert!(report["requests"]["settled"].as_u64().unwrap() > 5000);
+    assert_eq!(report["requests"]["unresolved"], 0);
 }

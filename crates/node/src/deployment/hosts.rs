@@ -23,6 +23,8 @@ pub struct HostsFile {
     pub created_at_ms: u64,
     #[serde(default)]
     pub parameters: Parameters,
+    /// The initial version. The default is the latest.
+    pub protocol_version: Option<ProtocolVersion>,
     /// A real network needs these four and `accounts`. A test network derives them.
     pub planner_key: Option<PublicKey>,
     pub operator_key: Option<PublicKey>,
@@ -146,7 +148,7 @@ impl HostsFile {
         let describe = |key: &str| format!("the hosts file of a real network must set {key}");
         Ok(Genesis {
             format_version: DOCUMENT_VERSION,
-            protocol_version: ProtocolVersion::LATEST,
+            protocol_version: self.protocol_version.unwrap_or(ProtocolVersion::LATEST),
             name: self.name.clone(),
             is_test_network,
             created_at_ms: self.created_at_ms,

@@ -73,6 +73,12 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         "injected faults require a test network, but {:?} is a real one",
         network.genesis.name
     );
+    ensure!(
+        network.genesis.is_test_network
+            || options.tuning.supported_protocol == mojave_types::ProtocolVersion::LATEST,
+        "--max-protocol-version requires a test network, but {:?} is a real one",
+        network.genesis.name
+    );
     let (id, ValidatorKeys { secret_key, coin_secret }) =
         ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
