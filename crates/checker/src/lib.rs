@@ -21,14 +21,14 @@ mod system;
 mod totals;
 mod workers;
 
-use mojave_types::Network;
+use mojave_types::{Height, Network, ShardId};
 
 pub use block_log::BlockLog;
 pub use history::{History, RequestTag};
 pub use report::{CheckReport, Violation, ViolationKind};
 
 use causality::Causality;
-use logs::Logs;
+use logs::{BlockIndex, Logs};
 use model::GenesisState;
 use ownership::OwnershipLog;
 use report::Findings;
@@ -61,6 +61,19 @@ struct Context<'a> {
     causality: &'a Causality,
     findings: &'a Findings,
     workers: Workers,
+}
+
+impl Context<'_> {
+    /// Returns the block that a client saw, and reports it if the log lacks it.
+    fn find_observed_block(&self, shard: ShardId, height: Height) -> Option<BlockIndex> {
+        let block = self.logs.find_block(shard, height);
+        if block.is_none() {
+            let message =
+                format!("height {height:6} of shard {shard}: a client saw it, but the log ends earlier");
+            self.findings.add(ViolationKind::MissingBlock, message);
+        }
+        block
+    }
 }
 
 /// Checks every promise. `blocks` must hold each shard's log from height 1, taken after the network drained.

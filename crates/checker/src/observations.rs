@@ -1,6 +1,6 @@
 //! Decodes the history once: compares the headers that clients saw, and indexes the other events.
 
-use mojave_types::{Answer, BucketId, Epoch, Height, Micros, Query, ShardId};
+use mojave_types::{Answer, BucketId, Epoch, Height, Micros, Query};
 
 use crate::Context;
 use crate::history::{Event, EventAddress, ReadEvent};
@@ -26,17 +26,6 @@ pub struct Observations {
     pub reads: Vec<IndexedRead>,
 }
 
-/// Returns the block that a client saw, and reports it if the log lacks it.
-pub fn find_observed_block(context: &Context, shard: ShardId, height: Height) -> Option<BlockIndex> {
-    let block = context.logs.find_block(shard, height);
-    if block.is_none() {
-        let message =
-            format!("height {height:6} of shard {shard}: a client saw it, but the log ends earlier");
-        context.findings.add(ViolationKind::MissingBlock, message);
-    }
-    block
-}
-
 /// Returns whether a read that needs no bucket has the right answer. Of the control state, only the ownership map
 /// and the system configuration are modelled.
 fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> bool {
@@ -58,7 +47,7 @@ fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> b
 }
 
 fn index_read(context: &Context, address: EventAddress, read: &ReadEvent) -> Option<IndexedRead> {
-    let block = find_observed_block(context, read.shard, read.height)?;
+    let block = context.find_observed_block(read.shard, read.height)?;
     let report = |kind, problem: &str| {
         let location = context.logs.get_block(block).describe();
         context.findings.add(kind, format!("{location}: {:?} {problem}", read.query));

@@ -9,7 +9,7 @@ use mojave_types::{
 use crate::Context;
 use crate::history::Event;
 use crate::logs::{BlockIndex, Position};
-use crate::model::{Bucket, Conditions, Effect, GenesisState, Records};
+use crate::model::{Bucket, Conditions, Effect, GenesisState, Records, answer_query};
 use crate::observations::IndexedRead;
 use crate::ownership::{Activity, Switch};
 use crate::receipts::{HopEnd, HopRole};
@@ -308,7 +308,7 @@ impl<'a> Replay<'a> {
                     .map(|record| record.map_or_else(Answer::Refused, Answer::Record))
                     .collect()
             }
-            _ => Vec::from_iter(self.bucket.answer_query(&event.query)),
+            _ => Vec::from_iter(answer_query(&mut self.bucket, &event.query)),
         };
         if !candidates.contains(&event.answer) {
             let location = self.context.logs.get_block(read.block).describe();

@@ -5,7 +5,6 @@ use mojave_types::{Entry, Micros, RequestKey, SignedRequest, Status, Step};
 
 use crate::history::{Event, EventAddress, OutcomeEvent, hash_entry, shorten_digest};
 use crate::logs::{Position, create_verification_rng};
-use crate::observations::find_observed_block;
 use crate::report::ViolationKind;
 use crate::workers::split_between_groups;
 use crate::{CheckReport, Context};
@@ -142,7 +141,7 @@ impl Task<'_> {
     }
 
     fn check_outcome(&mut self, group: &Group, outcome: &OutcomeEvent) {
-        let Some(block) = find_observed_block(self.context, outcome.shard, outcome.height) else { return };
+        let Some(block) = self.context.find_observed_block(outcome.shard, outcome.height) else { return };
         self.context.causality.add_observation(block, outcome.received_at);
         let position = Position { block, index: outcome.entry_index };
         let entry = group.entries.binary_search_by_key(&position, |(position, _)| *position).ok();

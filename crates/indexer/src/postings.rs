@@ -73,7 +73,19 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
             entry.seats.iter().map(|seat| TicketId { event: *event, seat: *seat }).collect()
         }
         Step::Receipt(body) => body.list_tickets(),
-        Step::Request { .. } | Step::Replay => Vec::new(),
+        Step::Request {
+            operation:
+                Operation::OpenAccount { .. }
+                | Operation::Transfer { .. }
+                | Operation::IssueTickets { .. }
+                | Operation::Purchase { .. }
+                | Operation::CancelEvent { .. }
+                | Operation::RotateKey { .. }
+                | Operation::FreezeAccount
+                | Operation::UnfreezeAccount,
+            ..
+        }
+        | Step::Replay => Vec::new(),
     }
 }
 

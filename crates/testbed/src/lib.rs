@@ -6,12 +6,11 @@ mod console;
 mod load;
 mod local;
 mod replay;
-pub mod report;
 pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use bench::{Bench, BenchOptions, ClusterBench, LiveSecond, LoadPart, ObservedMove, Recording};
+pub use bench::{Bench, BenchOptions, ClusterBench, LiveSecond, LoadPart, ObservedMove, Recording, report};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
 pub use local::host::raise_file_limit;

@@ -14,12 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, Amount, BucketId, EventId, ProtocolConfig, ReceiptBody, RejectCode, Status, Ticket, TicketId,
-    Value,
+    Account, AccountId, Amount, BucketId, EventId, ProtocolConfig, ReceiptBody, RejectCode, Status, Ticket,
+    TicketId, Value,
 };
 
 use events::EventState;
 pub use genesis::GenesisState;
+pub use queries::answer_query;
 pub use records::Records;
 
 /// The result of one hop, apart from the change of the balance.
@@ -144,6 +145,19 @@ impl<'a> Bucket<'a> {
                 Some(entry.insert(AccountState { balance, key: None, recovery_key: None, is_frozen: false }))
             }
         }
+    }
+
+    /// Returns the account, deriving its key if needed.
+    fn load_account(&mut self, id: AccountId) -> Option<Account> {
+        let genesis = self.genesis;
+        let state = self.find_account(id)?;
+        let key = *state.key.get_or_insert_with(|| genesis.derive_key(id));
+        Some(Account {
+            balance: state.balance,
+            key,
+            recovery_key: state.recovery_key,
+            is_frozen: state.is_frozen,
+        })
     }
 
     fn is_frozen(&mut self, id: AccountId) -> bool {

@@ -13,51 +13,39 @@ fn get_page_size(limit: u16) -> usize {
     limit.min(MAX_PAGE_SIZE).into()
 }
 
-impl Bucket<'_> {
-    /// Returns the account, deriving its key if needed.
-    pub(super) fn load_account(&mut self, id: AccountId) -> Option<Account> {
-        let genesis = self.genesis;
-        let state = self.find_account(id)?;
-        let key = *state.key.get_or_insert_with(|| genesis.derive_key(id));
-        Some(Account {
-            balance: state.balance,
-            key,
-            recovery_key: state.recovery_key,
-            is_frozen: state.is_frozen,
-        })
-    }
+/// Returns `None` for records and for queries that need no bucket.
+pub fn answer_query(bucket: &mut Bucket, query: &Query) -> Option<Answer> {
+    Some(match *query {
+        Query::Account(id) => Answer::Account(bucket.load_account(id)),
+        Query::Ticket { holder, ticket } => Answer::Ticket(bucket.tickets.get(&(holder, ticket)).copied()),
+        Query::Tickets { holder, after, limit } => {
+            let start =
+                after.map_or(Bound::Included((holder, LOWEST_TICKET)), |id| Bound::Excluded((holder, id)));
+            let rows = bucket.tickets.range((start, Bound::Unbounded)).take_while(|(key, _)| key.0 == holder);
+            Answer::Tickets(rows.map(|(_, ticket)| *ticket).take(get_page_size(limit)).collect())
+        }
+        Query::Event(event) => Answer::Event(bucket.events.get(&event).map(|event| event.build_view())),
+        Query::UnsoldSeats { event, first_seat, limit } => {
+            let event = bucket.events.get(&event);
+            let seats = event.into_iter().flat_map(|event| event.list_unsold_seats(first_seat, u64::MAX));
+            Answer::UnsoldSeats(seats.map(|seat| seat.number).take(get_page_size(limit)).collect())
+        }
+        Query::Accounts { after, limit, .. } => Answer::Accounts {
+            accounts: list_accounts(bucket, after, get_page_size(limit)),
+            bucket_total: bucket.total,
+        },
+        Query::Record { .. } | Query::Header | Query::Ownership | Query::Control => return None,
+    })
+}
 
-    /// Returns `None` for records and for queries that need no bucket.
-    pub fn answer_query(&mut self, query: &Query) -> Option<Answer> {
-        Some(match *query {
-            Query::Account(id) => Answer::Account(self.load_account(id)),
-            Query::Ticket { holder, ticket } => Answer::Ticket(self.tickets.get(&(holder, ticket)).copied()),
-            Query::Tickets { holder, after, limit } => {
-                let start = after
-                    .map_or(Bound::Included((holder, LOWEST_TICKET)), |id| Bound::Excluded((holder, id)));
-                let rows =
-                    self.tickets.range((start, Bound::Unbounded)).take_while(|(key, _)| key.0 == holder);
-                Answer::Tickets(rows.map(|(_, ticket)| *ticket).take(get_page_size(limit)).collect())
-            }
-            Query::Event(event) => Answer::Event(self.events.get(&event).map(|event| event.build_view())),
-            Query::UnsoldSeats { event, first_seat, limit } => {
-                let event = self.events.get(&event);
-                let seats = event.into_iter().flat_map(|event| event.list_unsold_seats(first_seat, u64::MAX));
-                Answer::UnsoldSeats(seats.map(|seat| seat.number).take(get_page_size(limit)).collect())
-            }
-            Query::Accounts { after, limit, .. } => Answer::Accounts {
-                accounts: self.list_accounts(after, get_page_size(limit)),
-                bucket_total: self.total,
-            },
-            Query::Record { .. } | Query::Header | Query::Ownership | Query::Control => return None,
-        })
-    }
-
-    fn list_accounts(&mut self, after: Option<AccountId>, page_size: usize) -> Vec<(AccountId, Account)> {
-        let mut ids = self.genesis.list_derived_accounts(self.id, after, page_size);
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        ids.extend(self.explicit_accounts.range((start, Bound::Unbounded)).take(page_size));
-        ids.sort();
-        ids.into_iter().take(page_size).filter_map(|id| Some((id, self.load_account(id)?))).collect()
-    }
+fn list_accounts(
+    bucket: &mut Bucket,
+    after: Option<AccountId>,
+    page_size: usize,
+) -> Vec<(AccountId, Account)> {
+    let mut ids = bucket.genesis.list_derived_accounts(bucket.id, after, page_size);
+    let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+    ids.extend(bucket.explicit_accounts.range((start, Bound::Unbounded)).take(page_size));
+    ids.sort();
+    ids.into_iter().take(page_size).filter_map(|id| Some((id, bucket.load_account(id)?))).collect()
 }

@@ -107,7 +107,9 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
     let (counterparty, price) = match &entry.step {
         Step::Request { operation: Operation::ListTicket { price, .. }, .. } => (None, Some(*price)),
         Step::Request { operation, .. } => (operation.get_counterparty(), None),
-        _ => (Some(entry.key.account).filter(|sender| *sender != entry.account), None),
+        Step::Receipt(_) | Step::Replay => {
+            (Some(entry.key.account).filter(|sender| *sender != entry.account), None)
+        }
     };
     Some(Entry {
         sequence,

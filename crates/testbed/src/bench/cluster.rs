@@ -13,11 +13,12 @@ use mojave_node::deployment::HostsFile;
 use mojave_types::{DOCUMENT_VERSION, Micros, Network, ValidatorId};
 
 use super::recording::{Recording, check_files, list_files, read_file};
-use super::run::Run;
+use super::report::Report;
+use super::run::record_run;
+use super::run_options::RunOptions;
 use super::supervisor::LiveSecond;
 use crate::load::{DEFAULT_TURN_INTERVAL, LoadOptions};
 use crate::local::host::{self, CpuPlan};
-use crate::report::Report;
 use crate::workload::Workload;
 use crate::{Console, NetworkDirectory, NetworkSpec};
 
@@ -85,8 +86,10 @@ impl ClusterBench<'_> {
             shape.validators_per_shard
         );
         let host_index = host_name.map(|name| hosts.find_host(name)).transpose()?;
-        let spec =
-            self.workload.complete_spec(NetworkSpec { hosts, population: None, treasury_balance: None })?;
+        let spec = super::complete_spec(
+            self.workload,
+            NetworkSpec { hosts, population: None, treasury_balance: None },
+        )?;
         let (derived, placement) = spec.derive_network()?;
         let assignments = host_index.into_iter().flat_map(|index| placement.list_host_validators(index));
         let validators: Vec<ValidatorId> = assignments.map(|assignment| assignment.id).collect();
@@ -139,7 +142,7 @@ impl ClusterBench<'_> {
         let header =
             self.create_header(&network, part.start_at, part.index, part.count, part.has_dedicated_observer);
         let path = part.output_directory.join(format!("{}.recording", part.index));
-        let run = Run {
+        let run = RunOptions {
             workload: self.workload,
             network,
             operator_key: NetworkDirectory::new(self.directory)?.load_role_key("operator")?.secret_key,
@@ -157,7 +160,7 @@ impl ClusterBench<'_> {
             start_at: Some(part.start_at),
             console: self.console,
         };
-        let recording = run.record(None, on_second)?;
+        let recording = record_run(&run, None, on_second)?;
         let write = || {
             let mut writer = BufWriter::new(File::create(&path)?);
             (header, recording).serialize(&mut writer)?;

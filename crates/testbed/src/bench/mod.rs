@@ -1,16 +1,18 @@
 //! Runs a workload on a local network, and records everything that the report and the checker need.
 
 mod archived_blocks;
-pub(crate) mod chain;
+mod chain;
 mod client_flood;
 mod cluster;
-pub(crate) mod faults;
+mod faults;
 mod final_state;
 mod follower;
 mod monitor;
 mod operator;
-pub(crate) mod recording;
+mod recording;
+pub mod report;
 mod run;
+mod run_options;
 mod supervisor;
 mod tuning;
 
@@ -26,11 +28,12 @@ use self::archived_blocks::ArchivedBlocks;
 pub use self::chain::ObservedMove;
 pub use self::cluster::{ClusterBench, LoadPart};
 pub use self::recording::Recording;
-use self::run::Run;
+use self::report::Report;
+use self::run::record_run;
+use self::run_options::RunOptions;
 pub use self::supervisor::LiveSecond;
 use crate::load::LoadOptions;
 use crate::local::host;
-use crate::report::Report;
 use crate::workload::Workload;
 use crate::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 
@@ -61,23 +64,21 @@ pub struct Bench {
     genesis_s: f64,
 }
 
-impl Workload {
-    /// Adds the parameters and the population to `spec`.
-    pub(crate) fn complete_spec(&self, mut spec: NetworkSpec) -> Result<NetworkSpec> {
-        spec.hosts.parameters = self.build_parameters()?;
-        spec.population = Some(self.build_population());
-        Ok(spec)
-    }
+/// Adds the parameters and the population to `spec`.
+fn complete_spec(workload: &Workload, mut spec: NetworkSpec) -> Result<NetworkSpec> {
+    spec.hosts.parameters = workload.build_parameters()?;
+    spec.population = Some(workload.build_population());
+    Ok(spec)
+}
 
-    /// Returns a rough figure for what a run writes after genesis, if all requests are executed.
-    fn estimate_disk_bytes(&self) -> u64 {
-        let (request_count, replica_count) =
-            (self.estimate_request_count(), self.network.validators_per_shard as f64);
-        let stored_count = request_count * (STORED_TIME_S / self.get_duration_s()).min(1.0);
-        let extra_bytes: f64 = self.promoters.iter().map(|promoter| promoter.extra_state_bytes as f64).sum();
-        let replica_bytes = stored_count * STORED_BYTES_PER_REQUEST + extra_bytes;
-        (request_count * RECORDED_BYTES_PER_REQUEST + replica_count * replica_bytes) as u64
-    }
+/// Returns a rough figure for what a run writes after genesis, if all requests are executed.
+fn estimate_disk_bytes(workload: &Workload) -> u64 {
+    let (request_count, replica_count) =
+        (workload.estimate_request_count(), workload.network.validators_per_shard as f64);
+    let stored_count = request_count * (STORED_TIME_S / workload.get_duration_s()).min(1.0);
+    let extra_bytes: f64 = workload.promoters.iter().map(|promoter| promoter.extra_state_bytes as f64).sum();
+    let replica_bytes = stored_count * STORED_BYTES_PER_REQUEST + extra_bytes;
+    (request_count * RECORDED_BYTES_PER_REQUEST + replica_count * replica_bytes) as u64
 }
 
 impl Bench {
@@ -90,7 +91,7 @@ impl Bench {
                 .progress
                 .show_warning(&format!("{} is in memory, so fsync costs nothing", root.display()));
         }
-        let (needed_bytes, free_bytes) = (workload.estimate_disk_bytes(), host::get_free_bytes(root)?);
+        let (needed_bytes, free_bytes) = (estimate_disk_bytes(&workload), host::get_free_bytes(root)?);
         if needed_bytes > free_bytes {
             console.progress.show_warning(&format!(
                 "the run may need {}, but {} has only {} free; it stops if the disk fills",
@@ -103,7 +104,7 @@ impl Bench {
             executable: options.executable,
             emulation: workload.get_emulation(),
             cpus_per_shard: workload.resources.cpus_per_shard,
-            tuning: Some(workload.choose_tuning()),
+            tuning: Some(tuning::choose_tuning(&workload)),
         };
         let spec = NetworkSpec::for_loopback(
             &workload.name,
@@ -112,7 +113,7 @@ impl Bench {
         )?;
         let started = Instant::now();
         let mut local =
-            LocalNetwork::create(&workload.complete_spec(spec)?, directory, launch_options, console)?;
+            LocalNetwork::create(&complete_spec(&workload, spec)?, directory, launch_options, console)?;
         let genesis_s = started.elapsed().as_secs_f64();
         let result = local.start_validators(console);
         let mut bench =
@@ -134,7 +135,7 @@ impl Bench {
     /// Runs the load and the faults, drains, and reads the final state. The network keeps running.
     pub fn run(&mut self, console: Console, on_second: &mut dyn FnMut(&LiveSecond)) -> Result<Recording> {
         let cpus = self.local.get_cpus().clone();
-        let run = Run {
+        let run = RunOptions {
             workload: &self.workload,
             network: self.local.get_network().clone(),
             operator_key: self.local.directory.load_role_key("operator")?.secret_key,
@@ -156,7 +157,7 @@ impl Bench {
             start_at: None,
             console,
         };
-        let result = run.record(Some(&mut self.local), on_second);
+        let result = record_run(&run, Some(&mut self.local), on_second);
         let mut recording = self.keep_logs_on_error(result, console)?;
         if let Some(usage) = &mut recording.usage {
             usage.genesis_s = self.genesis_s;

@@ -12,8 +12,9 @@ use mojave_types::{
 };
 
 use super::follower::{open_observer_endpoint, receive_messages};
-use crate::report::WINDOW_S;
 
+/// The length of the windows over which latency percentiles are reported.
+pub const WINDOW_S: usize = 10;
 /// The least time between two requests to one validator.
 const MIN_REQUEST_INTERVAL: Micros = 50_000;
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
-use mojave_crypto::SecretKey;
 use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
 
@@ -15,95 +14,80 @@ use super::chain::Chain;
 use super::follower::Follower;
 use super::operator::Operator;
 use super::recording::Recording;
+use super::run_options::RunOptions;
 use super::supervisor::{LiveSecond, Supervisor};
 use super::{faults, final_state};
-use crate::load::{Load, LoadOptions, TrafficModel};
-use crate::workload::Workload;
-use crate::{Console, LocalNetwork};
+use crate::LocalNetwork;
+use crate::load::{Load, TrafficModel};
 
 /// The time from the last connection to the first arrival, in which every thread learns the start.
 const START_DELAY: Micros = 200_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-pub struct Run<'a> {
-    pub workload: &'a Workload,
-    pub network: Arc<Network>,
-    pub operator_key: SecretKey,
-    /// Part 0 also follows the blocks, makes the operator's moves and reads the final state.
-    pub load: LoadOptions,
-    /// The default is as soon as the clients are connected.
-    pub start_at: Option<Micros>,
-    pub console: Console<'a>,
+/// Without `local`, the validators run elsewhere: no fault is injected and no process is measured.
+pub fn record_run(
+    run: &RunOptions,
+    mut local: Option<&mut LocalNetwork>,
+    on_second: &mut dyn FnMut(&LiveSecond),
+) -> Result<Recording> {
+    let RunOptions { workload, network, console, .. } = run;
+    console.progress.show_stage("Connecting the clients");
+    let directory: &PathBuf = &run.load.output_directory;
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let model = TrafficModel::new(workload);
+    let (model, clock) = (Arc::new(model), Clock::new());
+    if let Some(local) = &mut local {
+        faults::back_up_disks(&workload.faults, local)?;
+    }
+    let mut load = Load::connect(network, &model, clock, &run.load)?;
+    if run.load.part_index > 0 {
+        let started_at = start_load(run, &mut load, clock)?;
+        wait_until(run, &mut load, |load| load.poll_finished())?;
+        return Ok(Recording::new(started_at, load.take_result(), Chain::new(network.shard_count())));
+    }
+    // A local network has an archive, from which the check reads the blocks.
+    let copy_path = local.is_none().then(|| directory.join("0.blocks"));
+    let follower = Follower::start(network, clock, copy_path.as_deref(), &run.load.cpus, local.is_none())?;
+    let client = connect_client(network, run.load.emulation)?;
+    let operator = Operator::new(client.clone(), run.operator_key.clone());
+    let started_at = start_load(run, &mut load, clock)?;
+    let mut supervisor = Supervisor::new(run, local, &model, follower, operator, clock, started_at)?;
+    supervisor.run_load(&mut load, on_second)?;
+    supervisor.drain()?;
+    let load = load.take_result();
+    let final_state = final_state::read_final_state(&client, &model, &load.ticket_holders, clock, *console);
+    let result = final_state.and_then(|(mut history, heights)| {
+        history.drain_to(&mut File::create(directory.join("final.history"))?)?;
+        supervisor.finish_following(&heights)
+    });
+    console.interrupt.require_unset()?;
+    // The figures of a run whose end could not be observed still help to find the cause.
+    let error = result.err().map(|error| format!("{error:#}"));
+    Ok(Recording { error, ..supervisor.into_recording(load)? })
 }
 
-impl Run<'_> {
-    /// Without `local`, the validators run elsewhere: no fault is injected and no process is measured.
-    pub fn record(
-        self,
-        mut local: Option<&mut LocalNetwork>,
-        on_second: &mut dyn FnMut(&LiveSecond),
-    ) -> Result<Recording> {
-        let Self { workload, network, console, .. } = &self;
-        console.progress.show_stage("Connecting the clients");
-        let directory: &PathBuf = &self.load.output_directory;
-        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let model = TrafficModel::new(workload);
-        let (model, clock) = (Arc::new(model), Clock::new());
-        if let Some(local) = &mut local {
-            faults::back_up_disks(&workload.faults, local)?;
-        }
-        let mut load = Load::connect(network, &model, clock, &self.load)?;
-        if self.load.part_index > 0 {
-            let started_at = self.start_load(&mut load, clock)?;
-            self.wait_until(&mut load, |load| load.poll_finished())?;
-            return Ok(Recording::new(started_at, load.take_result(), Chain::new(network.shard_count())));
-        }
-        // A local network has an archive, from which the check reads the blocks.
-        let copy_path = local.is_none().then(|| directory.join("0.blocks"));
-        let follower =
-            Follower::start(network, clock, copy_path.as_deref(), &self.load.cpus, local.is_none())?;
-        let client = connect_client(network, self.load.emulation)?;
-        let operator = Operator::new(client.clone(), self.operator_key.clone());
-        let started_at = self.start_load(&mut load, clock)?;
-        let mut supervisor = Supervisor::new(&self, local, &model, follower, operator, clock, started_at)?;
-        supervisor.run_load(&mut load, on_second)?;
-        supervisor.drain()?;
-        let load = load.take_result();
-        let final_state =
-            final_state::read_final_state(&client, &model, &load.ticket_holders, clock, *console);
-        let result = final_state.and_then(|(mut history, heights)| {
-            history.drain_to(&mut File::create(directory.join("final.history"))?)?;
-            supervisor.finish_following(&heights)
-        });
-        console.interrupt.require_unset()?;
-        // The figures of a run whose end could not be observed still help to find the cause.
-        let error = result.err().map(|error| format!("{error:#}"));
-        Ok(Recording { error, ..supervisor.into_recording(load)? })
+fn wait_until(run: &RunOptions, load: &mut Load, is_done: impl Fn(&mut Load) -> Result<bool>) -> Result<()> {
+    while !is_done(load)? {
+        run.console.interrupt.require_unset()?;
+        load.take_live_counts();
+        std::thread::sleep(POLL_INTERVAL);
     }
+    Ok(())
+}
 
-    fn wait_until(&self, load: &mut Load, is_done: impl Fn(&mut Load) -> Result<bool>) -> Result<()> {
-        while !is_done(load)? {
-            self.console.interrupt.require_unset()?;
-            load.take_live_counts();
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        Ok(())
-    }
-
-    fn start_load(&self, load: &mut Load, clock: Clock) -> Result<Micros> {
-        self.wait_until(load, |load| Ok(load.poll_finished()? || load.is_connected()))?;
-        let now = clock.now();
-        let started_at = self.start_at.unwrap_or(now + START_DELAY);
-        ensure!(
-            started_at > now,
-            "the clients were ready {:.1} s after the start time; choose a later one",
-            (now - started_at) as f64 / 1e6
-        );
-        load.start_at(started_at);
-        let (name, duration_s) = (&self.workload.name, self.workload.get_duration_s());
-        self.console.progress.show_stage(&format!("Running {name} for {duration_s} s"));
-        Ok(started_at)
-    }
+fn start_load(run: &RunOptions, load: &mut Load, clock: Clock) -> Result<Micros> {
+    wait_until(run, load, |load| Ok(load.poll_finished()? || load.is_connected()))?;
+    let now = clock.now();
+    let started_at = run.start_at.unwrap_or(now + START_DELAY);
+    ensure!(
+        started_at > now,
+        "the clients were ready {:.1} s after the start time; choose a later one",
+        (now - started_at) as f64 / 1e6
+    );
+    load.start_at(started_at);
+    let (name, duration_s) = (&run.workload.name, run.workload.get_duration_s());
+    run.console.progress.show_stage(&format!("Running {name} for {duration_s} s"));
+    Ok(started_at)
 }
 
 fn connect_client(network: &Arc<Network>, emulation: Option<LinkEmulation>) -> Result<Client> {

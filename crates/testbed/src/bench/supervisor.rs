@@ -14,11 +14,11 @@ use super::follower::Follower;
 use super::monitor::{Monitor, Writes};
 use super::operator::Operator;
 use super::recording::{Recording, ResourceUsage};
-use super::run::Run;
+use super::report::Percentiles;
+use super::run_options::RunOptions;
 use super::to_micros;
 use crate::load::{LiveCounts, Load, LoadResult, TrafficModel};
 use crate::local::host::{self, CpuTime};
-use crate::report::Percentiles;
 use crate::workload::{FaultKind, OperatorMove};
 use crate::{Console, LocalNetwork};
 
@@ -92,7 +92,7 @@ pub struct Supervisor<'a> {
 
 impl<'a> Supervisor<'a> {
     pub fn new(
-        run: &'a Run,
+        run: &'a RunOptions,
         local: Option<&'a mut LocalNetwork>,
         model: &'a TrafficModel,
         follower: Follower,

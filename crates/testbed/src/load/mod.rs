@@ -18,7 +18,9 @@ use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
 
 use self::generator::Generator;
-pub use self::sample::{INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample};
+pub use self::sample::{
+    INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample, get_variant_name,
+};
 pub use self::sampling::Arrival;
 pub use self::traffic::{Actor, TrafficModel};
 use self::wallets::Wallets;

@@ -7,6 +7,11 @@ use serde::Serialize;
 /// The latency of a request that has no answer.
 pub const INFINITE_LATENCY_US: u32 = u32::MAX;
 
+/// Returns the name of a unit variant, as it appears in JSON.
+pub fn get_variant_name(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(str::to_owned)).unwrap_or_default()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RequestKind {
     /// Including payments to and refunds from promoters.

@@ -14,7 +14,7 @@ use mojave_types::{AccountId, Micros, RejectCode, Request, SignedRequest};
 
 use self::old_requests::RequestReservoir;
 use self::requests::Purpose;
-use super::sample::LoadResult;
+use super::sample::{LoadResult, get_variant_name};
 use super::sampling::{Arrival, ArrivalProcess};
 use super::traffic::{Actor, TicketEffect, Traffic};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
@@ -155,7 +155,7 @@ impl<'a> Generator<'a> {
         result.counters.client_invalid_replies = client.invalid_replies;
         result.ticket_holders = self.traffic.list_holders().take(MAX_REPORTED_HOLDERS).collect();
         for (code, count) in self.rejection_counts {
-            result.reasons.insert(crate::report::get_variant_name(code), count);
+            result.reasons.insert(get_variant_name(code), count);
         }
         Ok(result)
     }

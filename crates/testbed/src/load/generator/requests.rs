@@ -154,7 +154,17 @@ impl Generator<'_> {
         let kind = match request.request.operation {
             Operation::Transfer { .. } => RequestKind::Transfer,
             Operation::Purchase { .. } => RequestKind::Purchase,
-            _ => RequestKind::TicketOperation,
+            Operation::OpenAccount { .. }
+            | Operation::IssueTickets { .. }
+            | Operation::ListTicket { .. }
+            | Operation::CancelListing { .. }
+            | Operation::TransferTicket { .. }
+            | Operation::RedeemTicket { .. }
+            | Operation::CancelEvent { .. }
+            | Operation::RefundTicket { .. }
+            | Operation::RotateKey { .. }
+            | Operation::FreezeAccount
+            | Operation::UnfreezeAccount => RequestKind::TicketOperation,
         };
         let tag = self.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());

@@ -6,8 +6,8 @@ use std::ops::Range;
 use mojave_node::Behavior;
 use mojave_types::{BUCKET_COUNT, BucketId, Micros, Network, Ownership, ShardId, ValidatorId};
 
-use crate::bench::Recording;
 use crate::bench::faults::FaultRecord;
+use crate::bench::recording::Recording;
 use crate::load::Sample;
 use crate::workload::FaultKind;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
 
-use super::WINDOW_S;
+use crate::bench::monitor::WINDOW_S;
 use crate::load::{INFINITE_LATENCY_US, Sample};
 
 /// A latency. It is infinite for a request without an answer, and then serializes as `null`.

@@ -14,20 +14,14 @@ use rayon::prelude::*;
 use self::disruption::Disruptions;
 pub use self::format::*;
 pub use self::latency::{Distribution, Latency, Percentiles};
-use crate::bench::Recording;
 use crate::bench::chain::{ObservedMove, ShardChain};
 use crate::bench::faults::FaultRecord;
-use crate::bench::recording::ResourceUsage;
-use crate::load::{RequestKind, Resolution, Sample};
+use crate::bench::monitor::WINDOW_S;
+use crate::bench::recording::{Recording, ResourceUsage};
+use crate::load::{RequestKind, Resolution, Sample, get_variant_name};
 use crate::workload::Workload;
 
-pub(crate) const WINDOW_S: usize = 10;
 const TARGET_P99: Latency = Latency { us: 1_000_000 };
-
-/// Returns the name of a unit variant, as it appears in JSON.
-pub(crate) fn get_variant_name(variant: impl serde::Serialize) -> String {
-    serde_json::to_value(variant).ok().and_then(|value| value.as_str().map(str::to_owned)).unwrap_or_default()
-}
 
 fn round_to_thousandths(value: f64) -> f64 {
     (value * 1000.0).round() / 1000.0

@@ -1,0 +1,21 @@
+//! The inputs of one run.
+
+use std::sync::Arc;
+
+use mojave_crypto::SecretKey;
+use mojave_types::{Micros, Network};
+
+use crate::Console;
+use crate::load::LoadOptions;
+use crate::workload::Workload;
+
+pub struct RunOptions<'a> {
+    pub workload: &'a Workload,
+    pub network: Arc<Network>,
+    pub operator_key: SecretKey,
+    /// Part 0 also follows the blocks, makes the operator's moves and reads the final state.
+    pub load: LoadOptions,
+    /// The default is as soon as the clients are connected.
+    pub start_at: Option<Micros>,
+    pub console: Console<'a>,
+}
