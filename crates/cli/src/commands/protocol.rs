@@ -156,7 +156,7 @@ fn activate_version(
     if session.client.get_control_view().wait()?.system_config.protocol_version != version {
         wait_until_empty(
             session,
-            "these validators have not yet recorded their support on the ledger",
+            "these validators have not yet recorded their support on the ledger (name faulty ones in --ignore)",
             || list_unrecorded_support(session, version, &ignored_validators),
         )?;
         submit_action(session, signer, PlanAction::ActivateProtocol { version, ignored_validators })?;
