@@ -1,4 +1,5 @@
-//! Keeps payload out of the rounds whose block may get a time from before an idle period, a stall or a restart.
+//! Keeps payload out of the rounds whose block may get a time from before an idle period, a stall, a restart
+//! or a clock jump.
 
 use mojave_types::{Micros, Round};
 
@@ -27,6 +28,8 @@ pub(crate) struct Freshness {
     peer_fresh_round: Round,
     /// The first round that could carry payload after the newest stall.
     stall_end_round: Round,
+    /// The timestamp of the last proposal since the start.
+    previous_timestamp_ms: Option<u64>,
 }
 
 impl Freshness {
@@ -51,12 +54,21 @@ impl Freshness {
     pub(super) fn observe_proposal(
         &mut self,
         round: Round,
+        timestamp_ms: u64,
         previous_time: Option<Micros>,
         context: &Context,
     ) -> bool {
         self.peer_fresh_round = self.get_peer_fresh_round(context);
         let round_duration = previous_time.map_or(0, |time| context.now.saturating_sub(time));
+        let previous_ms = self.previous_timestamp_ms.replace(timestamp_ms).unwrap_or(timestamp_ms);
+        let clock_jump =
+            timestamp_ms.saturating_sub(previous_ms).saturating_mul(1000).saturating_sub(round_duration);
         let fresh_round = match self.idle_period.take() {
+            // Peers learn the time from this vertex, and may have proposed the next round before it arrives.
+            _ if clock_jump > context.timeouts.get_stall_duration() && round > self.stall_end_round => {
+                self.stall_end_round = round + 3;
+                self.stall_end_round
+            }
             Some(IdlePeriod { start: None, .. }) => round + 1,
             Some(period) if period.has_lasted(context.timeouts.timing.max_timestamp_age, context.now) => {
                 period.fresh_round

@@ -131,3 +131,34 @@ fn network_that_was_stopped_for_hours_resumes_at_once_and_rejects_what_expired_m
     assert_eq!(script.wait_for_outcome(expired.request.key)?.status(), Status::Rejected(RejectCode::Expired));
     Ok(())
 }
+
+#[test]
+fn first_new_request_after_a_long_stop_is_not_refused_as_future_while_resends_keep_the_shard_busy()
+-> TestResult {
+    for resend_count in 100..112 {
+        let mut script = Script::start_quiet(1)?;
+        let old_request = script.sign_transfer(0, 5, 1);
+        script.settle(&old_request)?;
+        (0..4).try_for_each(|node| script.inject_fault(Fault::SetStopped(node, true)))?;
+        script.run_for(3600 * SECOND)?;
+        (0..4).try_for_each(|node| script.inject_fault(Fault::SetStopped(node, false)))?;
+        script.run_for(SECOND)?;
+        for index in 0..resend_count {
+            script.send_raw(0, get_validator_id(0, index % 4), &ClientMessage::Submit(old_request.clone()));
+            script.run_for(10 * MILLISECOND)?;
+        }
+        let new_request = script.sign_transfer(0, 5, 1);
+        script.send_raw(
+            0,
+            get_validator_id(0, resend_count % 4),
+            &ClientMessage::Submit(new_request.clone()),
+        );
+        script.run_for(2 * SECOND)?;
+        let mut entries = script.get_blocks(ShardId(0)).iter().flat_map(|block| &block.entries);
+        assert!(
+            entries.any(|entry| entry.key == new_request.request.key),
+            "the new request was not executed after {resend_count} resends"
+        );
+    }
+    Ok(())
+}
