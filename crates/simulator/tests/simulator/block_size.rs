@@ -25,6 +25,8 @@ fn every_certified_block_fits_in_a_reply_frame() -> TestResult {
         author.propose(&mut script, round, vec![batch.digest(); MAX_BATCHES_PER_VERTEX]);
     }
     script.run_for(5 * SECOND)?;
+    // If the payload budget has kept those vertices from being ordered, only this makes a block at `first_height`.
+    script.transfer(0, 5, 1)?;
     script.send_raw(0, get_validator_id(0, 1), &ClientMessage::GetBlocks { id: 1, first_height });
     script.run_for(SECOND)?;
     let frame_bytes = encode(script.list_raw_replies(0).next().unwrap()).len();
