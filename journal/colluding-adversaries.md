@@ -65,3 +65,11 @@ faults at hand. The first version found 1, 2, 3, 7 and 9. These changes added th
 | 26 | A batch of 4,096 ticks used 4 kB of its author's budget and 1 MB of memory: a heap of 625 MB | A batch is charged at least 128 bytes per item |
 | 4234 | A client that exceeded one validator's payload budget delayed its bundles and other clients by 2 s | The backlog stays in admission, where bundles and light clients pass it |
 | 379 | After those two fixes, 512 proofs per vertex used the whole budget, and no payment was proposed | Proofs take at most half, and a batch has each witness once |
+
+Two failures were the simulator's own. Its operator repeated a rejected activation byte for byte, which is ignored. And
+upgrades restarted validators under the leader scheduler, which drops every reply to a fetch; no fault model allows that.
+
+On real processes, the reads after the load never finished while three validators withheld. 512 concurrent scans
+overflowed the query queues of the other seven, the client retried them as series over several heights, and on the idle
+shard those kept the queues full. A full queue now drops its oldest waiting series, and the reads take 3 s. The simulator
+missed it because its clients have at most 40 calls open.

@@ -51,7 +51,8 @@ impl Scenario {
             max_clock_skew: choose_weighted(&[(0, 1), (50_000, 1), (3_000_000, 1)], rng),
             has_small_limits: !matches!(focus, Crashes | Moves) || rng.random_bool(0.7),
             has_short_retention: rng.random_bool(0.2),
-            has_upgrade: rng.random_bool(0.3),
+            // The leader scheduler drops every reply to a fetch, without which a restarted validator cannot recover.
+            has_upgrade: rng.random_bool(0.3) && focus.has_random_faults(),
             has_mutating_client: rng.random_bool(0.3),
             ..Self::create_quiet(shard_count, committee_size)
         };

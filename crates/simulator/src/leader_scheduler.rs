@@ -9,8 +9,7 @@
 //! the others have decided that slot through a fallback leader.
 //!
 //! It splits ballots and signs the parts with the voter's key, which is what a voter that does not batch would
-//! have sent. It loses replies to fetches, which would reveal certificates, until rounds stall, and delivers
-//! everything else in the end.
+//! have sent. It loses replies to fetches, which would reveal certificates, and delivers everything else in the end.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -261,10 +260,7 @@ impl LeaderScheduler {
         }
         let mut candidates = Vec::new();
         match message {
-            Message::Vertices(_) | Message::Rounds { .. } => {
-                // A restart loses votes, and only these replies can replace them.
-                return cluster.agenda.now < self.last_proposal_at + 4 * STALL_TIMEOUT;
-            }
+            Message::Vertices(_) | Message::Rounds { .. } => return true,
             Message::Proposal(proposal)
                 if proposal.vertex.id.round > self.proposed_rounds[from.index.index()] =>
             {
