@@ -9,7 +9,7 @@ use mojave_types::storage::{Job, SharedReader};
 use mojave_types::volume::{ProvenPages, SealTask, SealedRange, SharedVolumeStore, Volume, VolumeKey};
 use mojave_types::{BucketId, Height, Micros, Network, RequestKey, ValidatorId};
 
-use crate::file::{Extent, read_pages};
+use crate::file::{Extent, compute_empty_root, read_pages};
 use crate::lookups::Lookups;
 use crate::message::{Message, PageRequest};
 use crate::output::{Completion, JobResult, Outbox, Output};
@@ -205,14 +205,16 @@ impl VolumeService {
     }
 
     fn reconcile_volumes(&mut self) {
+        // New seals keep producing the empty volume, so a lifecycle rule could delete its object while it is in use.
+        let mut released_roots = self.server.archived_roots.clone();
+        released_roots.remove(&compute_empty_root());
         let is_missing = |volume: &&Volume| {
             !self.server.has_intact(&volume.root)
-                && !self.server.archived_roots.contains(&volume.root)
+                && !released_roots.contains(&volume.root)
                 && self.sealer.list_task_heights().all(|height| height != volume.height)
         };
         self.repair
             .set_missing(self.volumes.iter().rev().filter(is_missing).map(|volume| volume.root).collect());
-        let released_roots = &self.server.stored_roots & &self.server.archived_roots;
         self.server.delete_volumes(|root| released_roots.contains(root), &mut self.outbox);
         // Until its root is known, any stored volume may be the one that this validator attested to before a restart.
         let pending_root = match self.pending_seal {

@@ -15,6 +15,9 @@ use rustix::process::Signal;
 use super::{Deployment, HostProcess};
 use crate::support::*;
 
+/// Validators never release the volume without records.
+const EMPTY_VOLUME_BYTES: u64 = 147;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Slow,
@@ -155,12 +158,14 @@ impl Fixture {
             assert_eq!(self.client.submit(request.clone()).wait().unwrap().status(), Status::Settled);
             self.requests.push(request);
             self.list_statuses().iter().filter(|status| status.unarchived_volume_count > 0).count() >= 4
+                && self.count_local_volumes() >= 4
         });
     }
 
     fn count_local_volumes(&self) -> usize {
         let files = (1..=4).flat_map(|host| list_files(&self.get_path(&format!("h{host}"))));
-        files.filter(|path| path.parent().unwrap().ends_with("volumes")).count()
+        let has_records = |path: &PathBuf| path.metadata().is_ok_and(|file| file.len() != EMPTY_VOLUME_BYTES);
+        files.filter(|path| path.parent().unwrap().ends_with("volumes")).filter(has_records).count()
     }
 
     fn wait_until_archived(&self) {
