@@ -19,7 +19,8 @@ COMMITTEE_SIZE = 4
 HANG_TIMEOUT_S = 240
 VALIDATORS = [f"{shard}-{index}" for shard in range(SHARD_COUNT) for index in range(COMMITTEE_SIZE)]
 SERVERS = ["gateway", "indexer"]
-# Frequent snapshots make a short run flush, release its log and use state sync.
+ARCHIVER = "archiver"
+# Frequent snapshots make a short run flush, release its log, use state sync, and seal its records every 10 s.
 PARAMETERS = "[parameters]\nfee_bps = 250\nsnapshot_interval_ms = 2000\n"
 # One wallet shares its bucket with 10 MB of idle accounts, so a move or a state sync takes several chunks. They have
 # balances, so `mojave audit --accounts` fails if one is lost.
@@ -44,10 +45,12 @@ def find_free_ports(count: int) -> range:
 class Cluster:
     def __init__(self, executable: Path, directory: Path) -> None:
         self.directory = directory
+        self.archive_directory = directory / "archive"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._executable = executable
         self._environment = {**os.environ, "MOJAVE_NETWORK": str(directory), "NO_COLOR": "1"}
-        self._environment.pop("MOJAVE_DATABASE", None)
+        for variable in ("MOJAVE_DATABASE", "MOJAVE_ARCHIVE"):
+            self._environment.pop(variable, None)
         self._http = httpx.Client(trust_env=False)
         ports = find_free_ports(2 * len(VALIDATORS) + len(SERVERS))
         self._http_ports = dict(zip(VALIDATORS + SERVERS, ports[len(VALIDATORS) :], strict=True))
@@ -62,6 +65,7 @@ class Cluster:
         self.require_command("genesis", "--hosts", "hosts.toml", "--directory", ".", "--test-network")
         self.require_command("host", "--directory", ".", "--initialize")
         self.require_command("credential", "issue", "promises", "--output", "credential.key")
+        self.require_command("credential", "issue", ARCHIVER, "--archiver", "--output", "archiver.key")
         self._environment["MOJAVE_CREDENTIAL"] = str(directory / "credential.key")
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
@@ -91,18 +95,23 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "validators" / name / "data"
 
+    def _list_arguments(self, name: str) -> list[str]:
+        if name == ARCHIVER:
+            return [name, "--archive", str(self.archive_directory), "--credential", "archiver.key", "--supervised"]
+        address = f"127.0.0.1:{self._http_ports[name]}"
+        if name in SERVERS:
+            return [name, "--listen", address]
+        arguments = ["validator", "--genesis", "genesis.json", "--key", f"validators/{name}/validator.key"]
+        arguments += ["--data-directory", f"validators/{name}/data", "--metrics-listen", address]
+        arguments += ["--genesis-store", f"genesis-stores/{name.partition('-')[0]}", "--stop-at-eof"]
+        return [*arguments, "--archive", str(self.archive_directory)]
+
     def start_processes(self, names: Iterable[str], *options: str) -> None:
         for name in names:
-            address = f"127.0.0.1:{self._http_ports[name]}"
-            arguments = [name, "--listen", address]
-            if name in VALIDATORS:
-                arguments = ["validator", "--genesis", "genesis.json", "--key", f"validators/{name}/validator.key"]
-                arguments += ["--data-directory", f"validators/{name}/data", "--metrics-listen", address]
-                arguments += ["--genesis-store", f"genesis-stores/{name.partition('-')[0]}", "--stop-at-eof"]
             with (self.directory / "logs" / f"{name}.log").open("ab") as log:
                 # The child keeps Python's ignored SIGXFSZ, so a write beyond RLIMIT_FSIZE returns an error.
                 self.processes[name] = subprocess.Popen(
-                    [self._executable, *arguments, *options],
+                    [self._executable, *self._list_arguments(name), *options],
                     cwd=self.directory,
                     env=self._environment,
                     stdin=subprocess.PIPE,
@@ -146,6 +155,19 @@ class Cluster:
             return self._http.get(self.get_url(name) + ("/v1/network" if name in SERVERS else "/ready")).is_success
         except httpx.RequestError:
             return False
+
+    def read_metric(self, name: str, metric: str) -> float:
+        lines = self._http.get(self.get_url(name) + "/metrics", timeout=HANG_TIMEOUT_S).text.splitlines()
+        (line,) = (line for line in lines if line.startswith((f"{metric} ", f"{metric}{{")))
+        return float(line.rpartition(" ")[2])
+
+    def wait_until_zero(self, name: str, metric: str) -> None:
+        self.wait_until_ready([name])
+        self.wait_until(lambda: self.read_metric(name, metric) == 0, f"{metric} of {name} to be 0")
+
+    def list_volumes(self, name: str) -> set[str]:
+        """Returns the roots of the complete volumes on the disk of validator `name`."""
+        return {path.name for path in (self.get_data_directory(name) / "volumes").glob("[0-9a-f]" * 64)}
 
     def wait_until_ready(self, names: list[str]) -> None:
         self.wait_until(lambda: all(map(self.is_ready, names)), f"{names} to be ready")

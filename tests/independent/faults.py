@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable, Iterator
 
 from cluster import (
+    ARCHIVER,
     COMMITTEE_SIZE,
     HANG_TIMEOUT_S,
     LARGE_BUCKET,
@@ -50,6 +51,7 @@ class FaultInjector:
             self.kill_random_subsets,
             self.fail_disk_writes,
             self.empty_disks,
+            self.start_archiver,
             self.run_byzantine_validators,
             self.interrupt_large_moves,
         ):
@@ -180,6 +182,7 @@ class FaultInjector:
 
     def empty_disks(self) -> None:
         names = self._pick_one_per_committee()
+        self._cluster.wait_until(lambda: all(len(self._cluster.list_volumes(n)) >= 3 for n in names), "three volumes")
         self._cluster.kill_processes(names)
         for name in names:
             shutil.rmtree(self._cluster.get_data_directory(name))
@@ -189,6 +192,30 @@ class FaultInjector:
         self._cluster.kill_processes(names)
         self._cluster.start_processes(names)
         self._require_in_quorum(names)
+        for name in names:
+            self._cluster.wait_until_zero(name, "mojave_missing_volumes")
+
+    def start_archiver(self) -> None:
+        """From here on, the archive has the only copy of most volumes. It becomes unreadable once."""
+        cluster = self._cluster
+        old_roots = {root for name in VALIDATORS for root in cluster.list_volumes(name)}
+        cluster.start_processes([ARCHIVER])
+        for _ in range(3):
+            time.sleep(self._random.uniform(0.1, 0.8))
+            names = [ARCHIVER, *self._pick_one_per_committee()]
+            cluster.kill_processes(names)
+            cluster.start_processes(names)
+        cluster.wait_until(
+            lambda: all(old_roots.isdisjoint(cluster.list_volumes(name)) for name in VALIDATORS), "deleted volumes"
+        )
+        # The archiver would recreate its directory.
+        cluster.kill_processes([ARCHIVER])
+        renamed_directory = cluster.archive_directory.rename(cluster.directory / "renamed-archive")
+        self._wait_for_progress()
+        renamed_directory.rename(cluster.archive_directory)
+        cluster.kill_processes(VALIDATORS + SERVERS)
+        cluster.start_processes([ARCHIVER, *VALIDATORS, *SERVERS])
+        self._wait_for_progress()
 
     def fail_disk_writes(self) -> None:
         """A file size limit of 0 stands for a full disk, which would take privileges to mount."""

@@ -5,6 +5,9 @@ from typing import Literal
 
 import mojave_ledger as mojave
 
+# Under load, records are sealed 10 to 22 s after the time of their id.
+SEALED_AGE_MS = 30_000
+
 RequestKey = tuple[str, str]
 """The sender and the request id."""
 
@@ -28,6 +31,7 @@ class Submission:
     public_key: str
     kind: SubmissionKind
     created_at: float
+    id_age_ms: int
 
     @property
     def key(self) -> RequestKey:

@@ -1,5 +1,6 @@
 """A sequential ledger, written from docs/requests.md. It takes only the order of hops and their time from the feed."""
 
+import math
 import re
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -72,22 +73,29 @@ class Cancellations:
         self._informed_shards: set[tuple[mojave.EventId, int]] = set()
         # When a client first saw each cancellation settled.
         self._settled_at: dict[mojave.EventId, float] = {}
+        self._signed_at: dict[mojave.EventId, float] = {}
+        # When a client first saw each request rejected because of a cancellation.
+        self._rejected_at: dict[RequestKey, float] = {}
         for answer in history.answers:
-            if answer.outcome and answer.outcome.status == "settled":
-                body = history.submissions[answer.outcome.digest].body
-                if isinstance(body.operation, mojave.CancelEvent):
-                    self._settled_at.setdefault(
-                        mojave.EventId(body.sender, body.operation.event_number), answer.finished_at
-                    )
+            if answer.outcome and answer.outcome.rejection == "event_cancelled":
+                self._rejected_at.setdefault(get_key(answer.outcome), answer.finished_at)
+            elif answer.outcome and answer.outcome.status == "settled":
+                submission = history.submissions[answer.outcome.digest]
+                if isinstance(operation := submission.body.operation, mojave.CancelEvent):
+                    event = mojave.EventId(submission.body.sender, operation.event_number)
+                    self._settled_at.setdefault(event, answer.finished_at)
+                    self._signed_at[event] = submission.created_at
 
     def inform_shard(self, event: mojave.EventId, shard: int) -> None:
         self._informed_shards.add((event, shard))
 
     def is_known(self, event: mojave.EventId, entry: mojave.Entry, created_at: float) -> bool:
-        """A shard may know before the cancellation settles, must know afterwards, and never forgets."""
+        """A shard may know once the cancellation is signed, must know once it has settled, and never forgets."""
         if event not in self._settled_at:
             return False
-        if self._hops[get_key(entry)][-1].rejection == "event_cancelled" or self._settled_at[event] < created_at:
+        is_rejected = self._hops[get_key(entry)][-1].rejection == "event_cancelled"
+        may_know = self._rejected_at.get(get_key(entry), math.inf) > self._signed_at[event]
+        if (is_rejected and may_know) or self._settled_at[event] < created_at:
             self.inform_shard(event, entry.shard)
         return (event, entry.shard) in self._informed_shards
 

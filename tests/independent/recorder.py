@@ -117,8 +117,9 @@ class Recorder:
         with self._lock:
             batch = [self._send_queue.popleft() for _ in range(min(len(self._send_queue), 3 * REQUESTS_PER_BATCH))]
             batch += self._random.sample(self._created, 2) + self._random.sample(self._created[-200:], 2)
-            for _ in range(REQUESTS_PER_BATCH):
-                first, *conflicting = self._register_submissions(self._workload.create_requests())
+            groups = [self._workload.create_requests() for _ in range(REQUESTS_PER_BATCH)]
+            for group in (*groups, self._workload.create_late_requests(self._random.choice(self._created))):
+                first, *conflicting = self._register_submissions(group)
                 batch.append(first)
                 self._send_queue.extendleft(conflicting)
         wait_for: mojave.WaitFor = "saved" if self._random.random() < 0.3 else "settled"
@@ -128,7 +129,7 @@ class Recorder:
         time.sleep(max(0.0, started_at + MIN_BATCH_INTERVAL_S - time.monotonic()))
 
     def _read_once(self) -> None:
-        """Reads what the newest answer touched, which is where a stale read would show."""
+        """Reads what the newest answer touched, which is where a stale read would show, and some old records."""
         ledger, draw = self._random.choice(self._ledgers), self._random.random()
         submission = self.history.submissions[self._random.choice(self.history.answers[-20:]).digest]
         account = submission.body.sender
@@ -136,7 +137,9 @@ class Recorder:
         started_at = time.monotonic()
         with ignore_read_errors():
             if draw < 0.25:
-                self.history.lookups.append(Lookup(submission.key, ledger.get_request(*submission.key), started_at))
+                old_keys = [self._random.choice(self._created).key] if draw < 0.1 else []
+                for key in (submission.key, *old_keys):
+                    self.history.lookups.append(Lookup(key, ledger.get_request(*key), started_at))
                 return
             value = (
                 ledger.get_account(account) if draw < 0.9 else list(ledger.list_tickets(account, page_size=PAGE_SIZE))

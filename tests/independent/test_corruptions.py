@@ -52,6 +52,12 @@ def lose_a_fee(history: History) -> None:
     del history.feed[find_entry(history, "fee")]
 
 
+def reject_before_the_cancellation_is_signed(history: History) -> None:
+    for digest, submission in history.submissions.items():
+        if isinstance(submission.body.operation, mojave.CancelEvent):
+            history.submissions[digest] = replace(submission, created_at=history.answers[-1].finished_at)
+
+
 def mint_one_unit(history: History) -> None:
     account = history.accounts[history.fee_account]
     history.accounts[account.id] = replace(account, balance=account.balance + 1)
@@ -95,6 +101,7 @@ def read_a_future_balance(history: History) -> None:
         (fork_a_block, checks.check_saved_never_reverts),
         (repeat_a_credit, checks.check_execution),
         (lose_a_fee, checks.check_execution),
+        (reject_before_the_cancellation_is_signed, checks.check_execution),
         (mint_one_unit, checks.check_conservation),
         (mint_one_unit, checks.check_statements),
         (give_a_ticket_two_holders, checks.check_conservation),

@@ -9,9 +9,10 @@ import pytest
 
 from checks import CHECKS
 from cluster import Cluster
-from history import History
+from history import SEALED_AGE_MS, History
 
 PROOF_SAMPLE_COUNT = 20
+MIN_CASE_COUNT = 10
 
 
 @pytest.mark.parametrize("check", CHECKS)
@@ -46,3 +47,20 @@ def test_history_has_the_hard_cases(history: History) -> None:
     expected = {"move", "read", "lookup", "delivery", "return", "ticket", "royalty", "fee", "redeem_ticket"}
     expected |= {"id_conflict", "timeout", "outcome_unknown", "seat_unavailable", "ticket_not_held"}
     assert expected - set(+counts) == set()
+
+
+def test_history_has_sealed_ids(history: History, cluster: Cluster) -> None:
+    hops = history.group_feed_by_request()
+    counts = Counter(archived_volume=len(list(cluster.archive_directory.rglob("manifest"))))
+    for answer in history.answers:
+        submission = history.submissions[answer.digest]
+        if answer.outcome is None or submission.kind != "valid":
+            continue
+        if submission.id_age_ms > SEALED_AGE_MS:
+            counts["late_conflict" if answer.error_code == "id_conflict" else "late_submission"] += 1
+        elif 1000 * (answer.finished_at - submission.created_at) > SEALED_AGE_MS:
+            has_moved = all(hop.shard != answer.outcome.shard for hop in hops[submission.key])
+            counts["old_resend_after_move" if has_moved else "old_resend"] += 1
+    print(dict(counts))
+    cases = ("archived_volume", "late_conflict", "late_submission", "old_resend", "old_resend_after_move")
+    assert [case for case in cases if counts[case] < MIN_CASE_COUNT] == []

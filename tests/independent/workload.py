@@ -3,11 +3,12 @@
 import random
 import time
 from collections import deque
+from dataclasses import replace
 
 import mojave_ledger as mojave
 
 from cluster import LARGE_BUCKET_ACCOUNT
-from history import Submission, SubmissionKind
+from history import SEALED_AGE_MS, Submission, SubmissionKind
 
 WALLET_COUNT = 60
 GUARDED_WALLET_COUNT = 4
@@ -22,6 +23,10 @@ HINT_COUNT = 150
 
 def get_time_ms() -> int:
     return time.time_ns() // 1_000_000
+
+
+def create_old_id(age_ms: int) -> str:
+    return f"{get_time_ms() - age_ms:012x}{mojave.create_request_id()[12:]}"
 
 
 class Workload:
@@ -54,7 +59,8 @@ class Workload:
     ) -> Submission:
         body = mojave.Request(signer.account, request_id or mojave.create_request_id(), expires_at_ms, operation)
         signed = mojave.SignedRequest.sign(self._network_id, signer.key, body)
-        return Submission(signed, body, signer.key.public_key, kind, time.monotonic())
+        id_age_ms = get_time_ms() - int(body.request_id[:12], 16)
+        return Submission(signed, body, signer.key.public_key, kind, time.monotonic(), id_age_ms)
 
     def create_openings(self, registrar: mojave.Signer) -> list[Submission]:
         keys = {signer.account: signer.key.public_key for signer in self.recovery_signers}
@@ -84,14 +90,21 @@ class Workload:
         if draw < 0.07:
             return self._create_forgery(wallet)
         if draw < 0.10:
-            id_time_ms = get_time_ms() - RECORD_RETENTION_MS + self._random.randrange(8000)
-            request_id = f"{id_time_ms:012x}{mojave.create_request_id()[12:]}"
+            request_id = create_old_id(RECORD_RETENTION_MS - self._random.randrange(8000))
             return [self.sign_request(wallet, self._create_transfer(), request_id, "backdated")]
         if draw < 0.15 and self._holdings:
             holder, ticket = self._random.choice(self._holdings)
             return [self.sign_request(holder, self._create_ticket_operation(ticket)) for _ in range(2)]
         expires_at_ms = get_time_ms() + self._random.randrange(-200, 500) if draw > 0.95 else None
         return [self.sign_request(*self._create_operation(wallet), expires_at_ms=expires_at_ms)]
+
+    def create_late_requests(self, old: Submission) -> list[Submission]:
+        """Returns a first submission whose id is live, frozen or sealed, and another body for it or for `old`."""
+        request_id = create_old_id(self._random.randrange(2 * SEALED_AGE_MS))
+        late = self.sign_request(*self._create_operation(self._pick_wallet()), request_id)
+        is_reusable = old.kind == "valid" and old.body.sender in self._signers
+        sender, request_id = (old if is_reusable and self._random.random() < 0.5 else late).key
+        return [late, self.sign_request(self._signers[sender], self._create_transfer(), request_id)]
 
     def _create_forgery(self, wallet: mojave.Signer) -> list[Submission]:
         """Returns a forged request and a valid one, whose id it must not consume."""
@@ -101,9 +114,7 @@ class Workload:
         forged = self.sign_request(signer, theft, valid.body.request_id, "forged")
         if self._random.random() < 0.5:
             data = forged.signed.data[:-96] + bytes.fromhex(wallet.key.public_key) + forged.signed.data[-64:]
-            forged = Submission(
-                mojave.SignedRequest(data), forged.body, wallet.key.public_key, "forged", forged.created_at
-            )
+            forged = replace(forged, signed=mojave.SignedRequest(data), public_key=wallet.key.public_key)
         return [forged, valid]
 
     def _pick_wallet(self) -> mojave.Signer:
