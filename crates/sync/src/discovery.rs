@@ -24,25 +24,40 @@ pub struct Discovery {
     attempt_deadline: Option<Micros>,
     request_count: u32,
     next_request_at: Micros,
-    /// The highest offered height at the last two requests. If they are equal, the shard may never reach `min_height`.
-    observed_heights: [Height; 2],
+    /// The highest offered height at the last request. If it stays equal, the shard may never reach `min_height`.
+    observed_height: Height,
+    /// When the highest offered height or `min_height` last rose.
+    advanced_at: Micros,
+    is_shard_idle: bool,
+    /// f faulty peers can vouch for a snapshot that only one honest peer has leased, and then withhold its manifest. So
+    /// unless this is 0, the first attempt only measures the peers' heights, and the next has a margin of 2^count.
+    repeated_stall_count: u32,
     /// The newest reply of each peer. Its certificate is verified.
     replies: BTreeMap<ValidatorId, Option<Box<Offer>>>,
 }
 
 impl Discovery {
-    pub fn new(search_id: u64, base: Height, above: Height, started_at: Micros) -> Self {
+    pub fn new(
+        search_id: u64,
+        base: Height,
+        above: Height,
+        started_at: Micros,
+        repeated_stall_count: u32,
+    ) -> Self {
         Self {
             search_id,
             started_at,
             base,
             above,
             min_height: above + 1,
-            attempt_count: 0,
+            attempt_count: repeated_stall_count,
             attempt_deadline: None,
             request_count: 0,
             next_request_at: started_at,
-            observed_heights: [above; 2],
+            observed_height: above,
+            advanced_at: started_at,
+            is_shard_idle: false,
+            repeated_stall_count,
             replies: BTreeMap::new(),
         }
     }
@@ -62,7 +77,7 @@ impl Discovery {
             let margin = (1 << self.attempt_count.min(32)) - 1;
             self.min_height = highest.saturating_add(margin).max(self.min_height.saturating_add(1));
             self.attempt_count += 1;
-            (self.request_count, self.next_request_at) = (0, now);
+            (self.request_count, self.next_request_at, self.advanced_at) = (0, now, now);
         }
         if self.next_request_at <= now {
             let Self { search_id, base, above, min_height, .. } = *self;
@@ -71,7 +86,15 @@ impl Discovery {
             }
             self.next_request_at = compute_deadline(now, timeout, self.request_count);
             self.request_count = (self.request_count + 1).min(MAX_REPEAT_DOUBLING_COUNT);
-            self.observed_heights = [highest, self.observed_heights[0]];
+            let has_advanced = std::mem::replace(&mut self.observed_height, highest) != highest;
+            if has_advanced {
+                self.advanced_at = now;
+            }
+            let idle_at = match self.repeated_stall_count {
+                0 => now,
+                count => compute_deadline(self.advanced_at, config.tuning.stall_timeout, count),
+            };
+            self.is_shard_idle = !has_advanced && idle_at <= now;
         }
         outbox.schedule_poll(self.next_request_at);
     }
@@ -102,9 +125,11 @@ impl Discovery {
             let is_match = |other: &&Offer| other.scope == offer.scope && other.position == offer.position;
             self.list_offers().filter(is_match).collect()
         };
-        let is_shard_idle = self.observed_heights[0] == self.observed_heights[1];
+        if self.repeated_stall_count > 0 && self.attempt_count == self.repeated_stall_count {
+            return None;
+        }
         let usable =
-            self.list_offers().filter(|offer| is_shard_idle || offer.scope.height >= self.min_height);
+            self.list_offers().filter(|offer| self.is_shard_idle || offer.scope.height >= self.min_height);
         let offers = (usable.map(list_matches))
             .filter(|offers| offers.len() >= weak_quorum)
             .max_by_key(|offers| offers[0].scope.height)?;

@@ -101,7 +101,9 @@ impl StateSync {
         let earliest = compute_deadline(self.searched_at, self.config.tuning.request_timeout, 0);
         self.searched_at = if self.searched_at == 0 { now } else { earliest.max(now) };
         let base = catalog.get_flushed_height();
-        self.discovery = Some(Discovery::new(self.rng.random(), base, above, self.searched_at));
+        // Every other search takes the first vouched offer, which is faster if an expired lease caused the stall.
+        let stall_count = if self.stall_count.is_multiple_of(2) { self.stall_count } else { 0 };
+        self.discovery = Some(Discovery::new(self.rng.random(), base, above, self.searched_at, stall_count));
         self.has_leases = true;
     }
 

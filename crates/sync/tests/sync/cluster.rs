@@ -73,6 +73,8 @@ pub struct Cluster {
     /// They alter all their data and offers alike.
     pub corrupt_ids: BTreeSet<ValidatorId>,
     pub silent_ids: BTreeSet<ValidatorId>,
+    /// They send offers and no other message.
+    pub withholding_ids: BTreeSet<ValidatorId>,
     /// It is added to the delay of each message from or to the validator.
     pub extra_delays: BTreeMap<ValidatorId, Micros>,
     /// The capacity of each node's one queue for outgoing messages.
@@ -94,6 +96,7 @@ impl Cluster {
             loss_probability: 0.0,
             corrupt_ids: BTreeSet::new(),
             silent_ids: BTreeSet::new(),
+            withholding_ids: BTreeSet::new(),
             extra_delays: BTreeMap::new(),
             uplink_bytes_per_s: u64::MAX,
             sent_chunks: Vec::new(),
@@ -241,7 +244,8 @@ impl Cluster {
 
     fn send(&mut self, from: ValidatorId, to: ValidatorId, mut message: Message) {
         assert_ne!(from, to);
-        if self.silent_ids.contains(&from) || self.rng.random_bool(self.loss_probability) {
+        let is_withheld = self.withholding_ids.contains(&from) && !matches!(message, Message::Offer { .. });
+        if is_withheld || self.silent_ids.contains(&from) || self.rng.random_bool(self.loss_probability) {
             return;
         }
         let is_corrupt = self.corrupt_ids.contains(&from);

@@ -48,6 +48,16 @@ fn state_sync_converges_with_long_and_unequal_delays() {
 }
 
 #[test]
+fn state_sync_converges_while_a_faulty_peer_vouches_for_the_snapshots_of_one_near_peer() {
+    for tuning in [create_tuning(), create_uniform_tuning(100_000)] {
+        let (mut cluster, laggard) = create_cluster(4, tuning, 1);
+        cluster.extra_delays.insert(get_id(DESTINATION, 1), 30 * SECOND);
+        cluster.withholding_ids.insert(get_id(DESTINATION, 3));
+        sync_during_flushes(&mut cluster, laggard);
+    }
+}
+
+#[test]
 fn a_link_on_which_each_chunk_outlasts_the_timeouts_carries_few_duplicates() {
     let count_chunks = |uplink_bytes_per_s| {
         let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
