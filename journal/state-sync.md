@@ -46,6 +46,9 @@ Staged copies lost their lease altogether. A validator that misses one syncs pas
 - Searching for a newer snapshot after every stall seemed harmless. In a test at 10 kB/s the download changed its snapshot although the
   sources still had it. It now searches only after a source has refused.
 - Doubling the request timeout during silence sent 39 chunks for 18 on a link that takes 20 s per chunk. It now quadruples.
+- f+1 equal offers seemed enough, but a manifest needs f+1 holders that answer. A faulty peer that vouched for the snapshots of one near
+  peer, with the third 30 s away and a flush every second, kept a sync from ending for the whole test of 5,000 s. After every second stall, the search now names a
+  future height. Doing so after every stall broke the sync of a distant validator with short leases.
 
 ## Measurements
 
