@@ -73,3 +73,8 @@ On real processes, the reads after the load never finished while three validator
 overflowed the query queues of the other seven, the client retried them as series over several heights, and on the idle
 shard those kept the queues full. A full queue now drops its oldest waiting series, and the reads take 3 s. The simulator
 missed it because its clients have at most 40 calls open.
+
+Seed 9398 on `e40c06f` stopped a shard for good. After a restart of the whole committee, two correct validators of four
+chose a snapshot that the third and a faulty one offered, although their logs could reach it. The faulty one then served
+false manifests, and no later snapshot could be certified without the two. Delaying the search would have made liveness
+depend on a timer, so a refused download is now abandoned whenever the log continues from the executed state.

@@ -26,8 +26,11 @@ pub enum Output {
     /// Emitted once per process while a task needs it. The validator orders it.
     Attest(Attestation),
     /// The download of a snapshot starts, and consensus must continue from its `position` meanwhile. Execution is
-    /// blocked until this snapshot or a later one has replaced the state.
+    /// blocked until this snapshot or a later one has replaced the state, or the download is abandoned.
     SnapshotChosen { height: Height, position: Vec<u8> },
+    /// Peers refuse the chosen snapshot. Perhaps only one correct validator has it, and no later one can be certified
+    /// without this validator. So if its log continues from the executed state, it must abandon the download.
+    SnapshotStalled,
     /// State sync has finished. The validator must reopen its executor and set the move tasks.
     StateReplaced,
 }

@@ -123,6 +123,14 @@ impl SyncService {
         }
     }
 
+    /// Ends the download after [`Output::SnapshotStalled`], and unblocks execution. [`Self::set_move_tasks`] must follow.
+    pub fn abandon_snapshot(&mut self) {
+        self.downloader.cancel(|_| true);
+        self.state_sync.abandon_target();
+        self.tasks.clear();
+        self.stager.forget_incomplete();
+    }
+
     /// Reports that execution has reached the committee's newest commit, so the peers may release their logs.
     pub fn finish_catch_up(&mut self, now: Micros) {
         if !self.is_execution_blocked() {

@@ -58,6 +58,11 @@ impl Stager {
         self.stages.clear();
     }
 
+    /// Forgets the stages whose downloads were cancelled, so that the next tasks start them again.
+    pub fn forget_incomplete(&mut self) {
+        self.stages.retain(|_, stage| stage.is_complete);
+    }
+
     /// Brings the stages and their downloads in line with `tasks`.
     pub fn set_tasks(
         &mut self,

@@ -22,7 +22,7 @@ use crate::writes;
 const RENEWALS_PER_LEASE_TIMEOUT: u64 = 5;
 const MIN_RENEWAL_INTERVAL: Micros = 100_000;
 
-/// The chosen snapshot. Consensus has left the executor's position for it, so only a later one can supersede it.
+/// The chosen snapshot. Consensus has left the executor's position for it.
 struct Target {
     offer: Offer,
     base: Height,
@@ -118,6 +118,7 @@ impl StateSync {
         self.poll_discovery(downloader, now, outbox);
         // A correct source that has lost the subject says so, so silence alone is no reason to give it up.
         if self.discovery.is_none()
+            && !downloader.is_ingesting()
             && downloader.has_refusal()
             && let Some(stalled_at) = downloader.get_stall_start()
         {
@@ -129,6 +130,9 @@ impl StateSync {
                 self.stall_count += 1;
                 self.start_search(catalog, now);
                 self.poll_discovery(downloader, now, outbox);
+                if self.target.is_some() && !self.is_installing() {
+                    outbox.push(Output::SnapshotStalled);
+                }
             }
         }
         self.poll_leases(now, outbox);
@@ -227,6 +231,10 @@ impl StateSync {
             JobResult::Installed { snapshot, move_partitions: writes::list_move_partitions(&*store) }
         };
         flusher.submit_installation(height, Box::new(job), outbox);
+    }
+
+    pub fn abandon_target(&mut self) {
+        (self.target, self.discovery) = (None, None);
     }
 
     pub fn handle_installed(&mut self, height: Height, now: Micros) {

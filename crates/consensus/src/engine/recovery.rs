@@ -185,4 +185,17 @@ impl Consensus {
         self.fetcher.rounds.restart_request();
         self.context.request_poll();
     }
+
+    /// Undoes [`Self::install_position`] if the log has every commit after the earlier `position`, or after genesis for
+    /// `None`. Returns whether it has.
+    pub fn rewind_position(&mut self, position: Option<&[u8]>) -> bool {
+        let round = position
+            .map_or(Ok(Round(1)), |bytes| Position::decode_supported(bytes).map(|position| position.round));
+        let is_logged = round.is_ok_and(|round| self.decider.commits.seek_round(round));
+        if is_logged {
+            self.fetcher.batches.restart_commit_requests();
+            self.context.request_poll();
+        }
+        is_logged
+    }
 }

@@ -87,6 +87,10 @@ impl Downloader {
             .any(|transfer| transfer.is_urgent && transfer.refused_at >= transfer.progressed_at)
     }
 
+    pub fn is_ingesting(&self) -> bool {
+        self.ingesting_bytes.is_some()
+    }
+
     fn count_held_bytes(&self) -> usize {
         self.transfers.values().map(|transfer| transfer.chunks.count_received_bytes()).sum::<usize>()
             + self.ingesting_bytes.unwrap_or(0)

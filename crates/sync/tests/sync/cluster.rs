@@ -234,6 +234,7 @@ impl Cluster {
             Output::ReleaseLog { before } => node.released_before = before.0,
             Output::Attest(attestation) => node.attestations.push(attestation),
             Output::SnapshotChosen { position, .. } => assert_eq!(position, POSITION),
+            Output::SnapshotStalled => {}
             Output::StateReplaced => {
                 node.replacement_count += 1;
                 node.service.finish_catch_up(self.now);

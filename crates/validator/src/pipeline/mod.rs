@@ -75,10 +75,14 @@ impl Pipeline {
     /// Drops all work in progress, and resumes from the snapshot that has replaced the store.
     pub fn reopen(&mut self, now: Micros) {
         self.state.reopen();
+        self.discard_commit(now);
+        self.certification.restart(self.executor().get_height());
+    }
+
+    pub fn discard_commit(&mut self, now: Micros) {
         if let Some(commit) = self.commit.take() {
             self.verification.release_batches(&commit.batches, now);
         }
-        self.certification.restart(self.executor().get_height());
     }
 
     pub fn executor(&self) -> &Executor {

@@ -30,6 +30,17 @@ impl Validator {
         self.adopt_snapshot(now);
     }
 
+    /// Abandons the chosen snapshot if the log continues from the executed state.
+    pub(super) fn resume_from_log(&mut self, now: Micros) {
+        if self.consensus.rewind_position(self.pipeline.executor().get_position()) {
+            tracing::info!("peers refuse the chosen snapshot; executing the log instead");
+            self.sync.abandon_snapshot();
+            self.pipeline.discard_commit(now);
+            self.pipeline.certification.prefetcher.stop();
+            self.follow_execution(now);
+        }
+    }
+
     /// Tells the relay which segments are proposed, and loads the accounts of large batches ahead of their commit.
     pub(super) fn inspect_decoded_batches(&mut self) {
         for items in self.pipeline.verification.take_decoded() {

@@ -201,6 +201,7 @@ impl Validator {
                 self.pipeline.certification.prefetcher.start(height, now);
                 self.consensus.install_position(&position, &mut *self.log, now)
             }
+            mojave_sync::Output::SnapshotStalled => self.resume_from_log(now),
             mojave_sync::Output::StateReplaced => self.handle_state_replaced(now),
         }
     }
