@@ -12,7 +12,8 @@ if [ -z "$binary" ]; then
     (cd "$root" && cargo build --release --locked -p mojave --target-dir "$target_directory")
     binary=$target_directory/release/mojave
 fi
-version=$("$binary" --version | cut -d' ' -f2)
+# Debian sorts `0.2.0~dev` before `0.2.0`.
+version=$("$binary" --version | cut -d' ' -f2 | tr - '~')
 architecture=$(dpkg --print-architecture)
 
 work_directory=$(mktemp -d)
