@@ -70,16 +70,16 @@ pub struct Settings {
     // See journal/one-machine-on-sale.md.
     #[arg(long)]
     archive_certificates_only: bool,
-    /// Faults in this much heap at the start, so that the first burst of load does not stall on page faults. It is
-    /// off because an idle validator would hold the memory for ten minutes. Use it on virtual machines before a sale.
-    // See journal/one-machine-on-sale.md.
-    #[arg(long, value_name = "MIB", default_value_t = 0)]
-    prefault_heap_mib: u16,
-    /// Writes this much log space at the start, so that syncs are cheap before the first segments are recycled. It is
-    /// off because it delays every start. Use it on a new validator that will see full load at once.
-    // See journal/one-machine-on-sale.md.
-    #[arg(long, value_name = "MIB", default_value_t = 0)]
-    preallocate_log_mib: u16,
+    /// Faults in this much heap at the start, so that the first burst of load does not stall on page faults [default:
+    /// at the first start, 300 bytes per account of the shard, up to 512 MiB and this validator's share of a quarter
+    /// of the memory; later 0].
+    // See journal/automatic-tuning.md.
+    #[arg(long, value_name = "MIB")]
+    prefault_heap_mib: Option<u16>,
+    /// Writes this much log space at the start, so that syncs are cheap before the first segments are recycled
+    /// [default: a quarter of the default of --prefault-heap-mib].
+    #[arg(long, value_name = "MIB")]
+    preallocate_log_mib: Option<u16>,
     /// The most memory for cached accounts. An uncached one costs two reads of the store, so allow 100 MiB per
     /// million active accounts of the shard [default: a quarter of the memory, divided by the host's validators in
     /// genesis, from 256 to 4096].
@@ -89,11 +89,11 @@ pub struct Settings {
     /// The most client connections.
     #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
     max_clients: usize,
-    /// The shortest time between wake-ups for messages. It is off because it adds half its value to each hop.
-    /// Use 3000 when there are more validators than cores, where it saves CPU.
-    // See journal/one-machine-on-sale.md.
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
-    min_turn_interval_us: u32,
+    /// The shortest time between wake-ups for messages. It saves CPU, and adds half its value to each hop [default:
+    /// 3000 if genesis places more validators on this host than it has CPUs, otherwise 0].
+    // See journal/automatic-tuning.md.
+    #[arg(long, value_name = "MICROSECONDS")]
+    min_turn_interval_us: Option<u32>,
     /// Sends everything over TCP, which is much slower under packet loss. Validators fall back to TCP by themselves
     /// where UDP is blocked, so use it only if a network forbids UDP or treats it badly.
     // See journal/packet-loss.md.
@@ -111,13 +111,13 @@ impl Settings {
     pub fn to_arguments(&self) -> Vec<String> {
         let mut arguments = vec![
             format!("--archive-retention-s={}", self.archive_retention_s),
-            format!("--prefault-heap-mib={}", self.prefault_heap_mib),
-            format!("--preallocate-log-mib={}", self.preallocate_log_mib),
             format!("--max-clients={}", self.max_clients),
-            format!("--min-turn-interval-us={}", self.min_turn_interval_us),
         ];
         arguments.extend(self.archive.as_ref().map(|location| format!("--archive={location}")));
         arguments.extend(self.account_cache_mib.map(|size_mib| format!("--account-cache-mib={size_mib}")));
+        arguments.extend(self.prefault_heap_mib.map(|value| format!("--prefault-heap-mib={value}")));
+        arguments.extend(self.preallocate_log_mib.map(|value| format!("--preallocate-log-mib={value}")));
+        arguments.extend(self.min_turn_interval_us.map(|value| format!("--min-turn-interval-us={value}")));
         arguments.extend(self.emulate_link.map(|emulation| format!("--emulate-link={emulation}")));
         arguments.extend(self.archive_certificates_only.then(|| "--archive-certificates-only".to_owned()));
         arguments
@@ -181,11 +181,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ..Tuning::default()
         },
         account_cache_bytes: settings.account_cache_mib.map(|size_mib| (size_mib as usize) << 20),
-        preallocated_log_bytes: u64::from(settings.preallocate_log_mib) << 20,
-        prefaulted_heap_bytes: usize::from(settings.prefault_heap_mib) << 20,
+        preallocated_log_bytes: settings.preallocate_log_mib.map(|size_mib| u64::from(size_mib) << 20),
+        prefaulted_heap_bytes: settings.prefault_heap_mib.map(|size_mib| usize::from(size_mib) << 20),
+        min_turn_interval: settings
+            .min_turn_interval_us
+            .map(|interval_us| Duration::from_micros(interval_us.into())),
         limits: Limits {
             max_clients: settings.max_clients,
-            min_turn_interval: Duration::from_micros(settings.min_turn_interval_us.into()),
             uses_datagrams: !settings.no_datagrams,
             ..Limits::default()
         },

@@ -4,20 +4,22 @@ mod event_loop;
 mod faults;
 mod input;
 mod jobs;
-mod memory;
 mod metrics;
 mod monitor;
 mod protocol;
+mod resources;
 mod sockets;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_network::{Clock, Endpoint, EndpointConfig, Identity, Limits, LinkEmulation};
 use mojave_types::Network;
+use mojave_types::storage::{DiskCondition, Log};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 
 use self::event_loop::EventLoop;
@@ -27,6 +29,7 @@ use self::input::InputSender;
 use self::jobs::JobThreads;
 use self::monitor::Monitor;
 use self::protocol::Protocol;
+use self::resources::Resources;
 use self::sockets::{bind_listener, dial_regular_peers, fit_limits_to_descriptors};
 use crate::store::open_data_directory;
 use crate::{Behavior, ValidatorKeys};
@@ -49,9 +52,12 @@ pub struct ProcessOptions {
     pub tuning: Tuning,
     /// It replaces the value in `tuning`. The default is a share of the host's memory.
     pub account_cache_bytes: Option<usize>,
-    pub preallocated_log_bytes: u64,
+    /// The defaults of these three follow from the host and from genesis.
+    pub preallocated_log_bytes: Option<u64>,
     /// Beyond the memory of the loaded state.
-    pub prefaulted_heap_bytes: usize,
+    pub prefaulted_heap_bytes: Option<usize>,
+    /// It replaces the value in `limits`.
+    pub min_turn_interval: Option<Duration>,
     pub limits: Limits,
 }
 
@@ -83,12 +89,14 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
     let archive = options.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
+    let resources = Resources::detect(&network, id);
+    let min_turn_interval = options.min_turn_interval.unwrap_or_else(|| resources.choose_min_turn_interval());
     let mut endpoint = Endpoint::new(EndpointConfig {
         network: network.clone(),
         identity: Identity::Validator(id, secret_key.clone()),
         listener: None,
         emulation: options.emulation,
-        limits: fit_limits_to_descriptors(options.limits, &network),
+        limits: fit_limits_to_descriptors(Limits { min_turn_interval, ..options.limits }, &network),
     })?;
     let waker = endpoint.get_waker();
     let monitor =
@@ -98,7 +106,9 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let on_durable = move || waker.wake();
     let mut disk =
         open_data_directory(&network, id, &options.data_directory, &options.genesis_store, on_durable)?;
-    disk.log.preallocate(options.preallocated_log_bytes)?;
+    let is_first_start = disk.condition == DiskCondition::Intact && disk.log.get_end().0 == 0;
+    let (heap_bytes, log_bytes) = resources.choose_preallocation_bytes(is_first_start);
+    disk.log.preallocate(options.preallocated_log_bytes.unwrap_or(log_bytes))?;
     let condition = disk.condition;
     let storage = Storage {
         condition,
@@ -109,14 +119,14 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     };
     let mut tuning = options.tuning;
     tuning.cache.account_bytes =
-        options.account_cache_bytes.unwrap_or_else(|| memory::choose_account_cache_bytes(&network, id));
+        options.account_cache_bytes.unwrap_or_else(|| resources.choose_account_cache_bytes());
     let config = Config { network, id, secret_key, coin_secret, tuning, seed: rand::random() };
     let clock = Clock::new();
     let mut validator = Validator::open(config.clone(), storage, clock.now());
     if let Some(archive) = archive {
         validator.attach_archive(Arc::new(archive));
     }
-    prefault_heap(options.prefaulted_heap_bytes);
+    prefault_heap(options.prefaulted_heap_bytes.unwrap_or(heap_bytes));
 
     let genesis_address = config.network.get_validator(id).map_or("", |validator| &validator.address);
     let listener = bind_listener(genesis_address, options.listen_address)?;
@@ -131,6 +141,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     }
     let jobs = JobThreads::spawn(&inputs)?;
     tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition,
+        is_first_start, ?min_turn_interval,
         account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
     let protocol: Box<dyn Protocol> = if has_faults {

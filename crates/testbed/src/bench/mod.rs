@@ -14,7 +14,6 @@ pub mod report;
 mod run;
 mod run_options;
 mod supervisor;
-mod tuning;
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -104,7 +103,6 @@ impl Bench {
             executable: options.executable,
             emulation: workload.get_emulation(),
             cpus_per_shard: workload.resources.cpus_per_shard,
-            tuning: Some(tuning::choose_tuning(&workload)),
         };
         let spec = NetworkSpec::for_loopback(
             &workload.name,

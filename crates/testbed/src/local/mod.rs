@@ -39,29 +39,17 @@ pub struct LaunchOptions {
     pub executable: PathBuf,
     pub emulation: Option<LinkEmulation>,
     pub cpus_per_shard: Option<usize>,
-    /// `None` leaves the validators' defaults.
-    pub tuning: Option<ValidatorTuning>,
-}
-
-/// The values of the `mojave validator` options with the same names.
-#[derive(Clone, Copy, Debug, serde::Serialize)]
-pub struct ValidatorTuning {
-    pub min_turn_interval_us: u32,
-    /// These two apply to a validator's first start only.
-    pub prefault_heap_mib: u16,
-    pub preallocate_log_mib: u16,
 }
 
 impl LaunchOptions {
     pub fn for_current_executable() -> Result<Self> {
         let executable = std::env::current_exe().context("cannot find the running executable")?;
-        Ok(Self { executable, emulation: None, cpus_per_shard: None, tuning: None })
+        Ok(Self { executable, emulation: None, cpus_per_shard: None })
     }
 }
 
 #[derive(Default)]
 struct ValidatorSlot {
-    has_started: bool,
     process: Option<Process>,
     restart: Restart,
     /// The usage of the validator's earlier processes.
@@ -216,13 +204,6 @@ impl LocalNetwork {
         arguments.extend(["--data-directory".into(), self.directory.paths.get_data_directory(id).into()]);
         arguments.extend(["--genesis-store".into(), self.directory.paths.get_genesis_store(id.shard).into()]);
         arguments.extend(["--archive".into(), self.directory.get_archive_path().into()]);
-        if let Some(tuning) = self.options.tuning {
-            arguments.push(format!("--min-turn-interval-us={}", tuning.min_turn_interval_us).into());
-            if !std::mem::replace(&mut self.validators.entry(id).or_default().has_started, true) {
-                arguments.push(format!("--prefault-heap-mib={}", tuning.prefault_heap_mib).into());
-                arguments.push(format!("--preallocate-log-mib={}", tuning.preallocate_log_mib).into());
-            }
-        }
         let cpus = self.cpus.get_shard_cpus(id.shard);
         let process = self.start_process(format!("validator-{id}"), &arguments, cpus)?;
         self.validators.entry(id).or_default().process = Some(process);
