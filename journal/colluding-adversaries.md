@@ -78,3 +78,7 @@ Seed 9398 on `e40c06f` stopped a shard for good. After a restart of the whole co
 chose a snapshot that the third and a faulty one offered, although their logs could reach it. The faulty one then served
 false manifests, and no later snapshot could be certified without the two. Delaying the search would have made liveness
 depend on a timer, so a refused download is now abandoned whenever the log continues from the executed state.
+
+Seed 12925 on `ef123ee` stopped a shard too. A laggard that the committee needed for its certificates lacked a staged bucket. With
+timers of zero, its search for a snapshot used up its whole budget at each peer, so they dropped its requests for the bucket's one
+chunk. Requests for offers, offers and transfers now have a budget each.

@@ -127,6 +127,14 @@ pub enum Message {
     },
 }
 
+/// Each kind has its own budget per peer, so that a repeated search for a snapshot cannot starve a download.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum BudgetKind {
+    GetOffer,
+    Offer,
+    Transfer,
+}
+
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
@@ -166,6 +174,14 @@ impl Message {
             | Self::Chunk { subject, .. }
             | Self::Unavailable { subject, .. } => subject.get_move_id().is_some(),
             _ => false,
+        }
+    }
+
+    pub(crate) fn get_budget_kind(&self) -> BudgetKind {
+        match self {
+            Self::GetOffer { .. } => BudgetKind::GetOffer,
+            Self::Offer { .. } => BudgetKind::Offer,
+            _ => BudgetKind::Transfer,
         }
     }
 

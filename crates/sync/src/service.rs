@@ -10,7 +10,7 @@ use crate::config::Config;
 use crate::download::Downloader;
 use crate::flusher::{FlushRequest, Flusher};
 use crate::ingestion::IngestionResult;
-use crate::message::{Message, Subject};
+use crate::message::{BudgetKind, Message, Subject};
 use crate::output::{Completion, JobResult, Outbox, Output};
 use crate::pacer::Pacer;
 use crate::server::Server;
@@ -18,14 +18,15 @@ use crate::staging::Stager;
 use crate::state_sync::StateSync;
 use crate::store::StateStore;
 
-/// The estimated time per second that one peer's messages may take on the protocol thread. Further ones are dropped.
+/// The estimated time per second that one peer's messages of one kind may take on the protocol thread. Further ones are
+/// dropped.
 const MESSAGE_BUDGET_PER_S: Micros = 50_000;
 
 /// Inputs only record what has happened. [`Self::poll`] acts on them, once for all inputs of a turn.
 pub struct SyncService {
     config: Arc<Config>,
     outbox: Outbox,
-    message_budgets: RateLimiters<ValidatorId>,
+    message_budgets: RateLimiters<(ValidatorId, BudgetKind)>,
     catalog: Catalog,
     flusher: Flusher,
     pacer: Pacer,
@@ -142,7 +143,11 @@ impl SyncService {
         let is_allowed =
             from != self.config.id && (from.shard == self.config.id.shard || message.concerns_move());
         if !is_allowed
-            || !self.message_budgets.try_spend(from, message.estimate_cost(), now)
+            || !self.message_budgets.try_spend(
+                (from, message.get_budget_kind()),
+                message.estimate_cost(),
+                now,
+            )
             || !message.is_well_formed()
         {
             return;
