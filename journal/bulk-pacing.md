@@ -53,4 +53,7 @@ travel on the channel and are not paced.
 **Small buckets gained nothing on one machine.** With 4 shards of 4 at 12,000 requests/s on 8 vCPUs, the planner's 74 to 79 buckets of 1.3 MB
 took 5.6, 5.1 and 5.3 s, with a worst p99 of 1,285, 1,241 and 1,157 ms. Release 0.1.0 took 5.1 s for 80, at 992 ms, in one run; it also differs in
 its build and in other code. In a trace the pacer stayed near 100 MB/s and was not the limit. The scan took 1.7 s, and an ingestion of 2.5 MB
-took 100 to 400 ms, which points to the shared CPUs. Separate machines were not measured.
+took 100 to 400 ms, which points to the shared CPUs.
+
+On 30 machines with real links of 1 Gbit/s, pacing kept other wallets within 1.26x during the copy, but the move took 53 s. Three destinations finished 6 to 18 s after
+the other seven, and were not executing meanwhile. A grace period proportional to the time of the copy would avoid that stall, at the price of a longer move. It was not built.

@@ -43,6 +43,12 @@ Late records are not sealed again: at 60 late first submissions per second they 
 **Execution does no scan for a witness.** The witness names its range, so the check is one point read. A scan costs a seek in each of up to 56
 sorted runs, and a faulty author could have ordered thousands per batch.
 
+## Measurements
+
+In `aged-on-sale.toml` no move exceeded 252 KiB, and 16 wiped validators were back in 8 s. Over 25 minutes on separate machines the snapshot stayed under
+200 MiB. `docs/performance.md` and `docs/scaling.md` have both runs. We had not expected 510 moves: cheap moves pass the planner's cost test, so it kept
+refining the layout for 25 s.
+
 ## Mistakes
 
 - Protocol 2 executes equal `Prove` items once per commit. A faulty author could have ordered one without its witness ahead of each honest one.
