@@ -125,13 +125,17 @@ impl Context {
 
     /// Returns when to resend a message to `shard` whose answer takes `round_trip_count` round trips.
     pub fn compute_resend_time(&self, shard: ShardId, timeout: Micros, round_trip_count: u64) -> Micros {
+        self.add_to_now(timeout.max(self.compute_min_timeout(shard, round_trip_count)))
+    }
+
+    /// Returns the time before which such an answer is not late, by the current estimate of the round trip.
+    pub fn compute_min_timeout(&self, shard: ShardId, round_trip_count: u64) -> Micros {
         let round_trips = &self.shards[shard.index()].round_trips;
-        let min_timeout = if round_trips.is_slow() {
+        if round_trips.is_slow() {
             round_trips.get_estimate().saturating_mul(round_trip_count + 1)
         } else {
             0
-        };
-        self.add_to_now(timeout.max(min_timeout))
+        }
     }
 
     /// Finds out whether a timeout was caused by a long round trip to `shard`.

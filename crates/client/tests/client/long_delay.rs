@@ -76,3 +76,17 @@ fn gap_in_the_blocks_is_reported() {
         ClientEvent::Blocks { result: Err(ClientError::BlocksUnavailable { .. }), .. }
     ));
 }
+
+#[test]
+fn lost_submission_is_resent_soon_after_the_round_trip_falls() {
+    let mut world = create_slow_world(ClientConfig::default());
+    assert!(try_read(&mut world));
+    world.run_for(8 * LONG_DELAY);
+    world.one_way_delay = ONE_WAY_DELAY;
+    world.behaviors = world.network.validators().map(|id| (id, Behavior::Silent)).collect();
+    let (call, started_at) = (world.submit_transfer(), world.now);
+    world.run_for(4 * ONE_WAY_DELAY);
+    world.behaviors.clear();
+    world.wait_for_outcome(call).unwrap();
+    assert!(world.now - started_at < 20_000_000, "{} us", world.now - started_at);
+}

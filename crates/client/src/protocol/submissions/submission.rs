@@ -15,6 +15,8 @@ use crate::protocol::timers::Timer;
 /// From a `Submit` to its first entry, and from there to the last entry of any operation.
 const SAVE_ROUND_TRIP_COUNT: u64 = 4;
 const COMPLETION_ROUND_TRIP_COUNT: u64 = 7;
+/// How often a leg that waits because of a long round trip checks whether it is still long.
+const ESTIMATE_POLL_INTERVAL: Micros = 2_000_000;
 const MIN_RECONNECT_DELAY: Micros = 5000;
 const MAX_RECONNECT_DELAY: Micros = 2_000_000;
 
@@ -187,7 +189,7 @@ impl Submission {
             context.send(ValidatorId { shard, index }, &message);
         }
         let delay = compute_backoff(expected, leg.timeout_count, MAX_RETRY_TIMEOUT);
-        self.set_due_time(role, context.compute_resend_time(shard, delay, SAVE_ROUND_TRIP_COUNT), context);
+        self.set_due_time(role, context.add_to_now(delay), context);
     }
 
     pub(super) fn send_after(&mut self, role: Role, delay: Micros, context: &mut Context) {
@@ -205,7 +207,7 @@ impl Submission {
             let leg = &self.legs[role as usize];
             let remaining = leg.current.sent_at.saturating_add(MAX_RETRY_TIMEOUT).saturating_sub(context.now);
             let timeout = latency.get_timeout(&context.config, leg.timeout_count).min(remaining);
-            context.compute_resend_time(leg.current.validator.shard, timeout, COMPLETION_ROUND_TRIP_COUNT)
+            context.add_to_now(timeout)
         } else {
             Micros::MAX
         };
@@ -229,10 +231,20 @@ impl Submission {
         self.timer_at = Micros::MAX;
         for role in ROLES {
             let leg = &self.legs[role as usize];
+            let shard = leg.current.validator.shard;
+            let round_trip_count =
+                if self.is_submit(role) { SAVE_ROUND_TRIP_COUNT } else { COMPLETION_ROUND_TRIP_COUNT };
+            let late_at =
+                leg.current.sent_at.saturating_add(context.compute_min_timeout(shard, round_trip_count));
             match leg.state {
                 _ if leg.due_at > context.now => self.set_due_time(role, leg.due_at, context),
                 LegState::Idle | LegState::Queued => {}
                 LegState::Delayed => self.send(role, context),
+                // Overload inflates the round trip only for a while, so the wait follows each new estimate.
+                LegState::Sent if late_at > context.now => {
+                    context.measure_round_trip(shard);
+                    self.set_due_time(role, late_at.min(context.add_to_now(ESTIMATE_POLL_INTERVAL)), context);
+                }
                 LegState::Sent if self.is_submit(role) => self.check_late_submit(context),
                 LegState::Sent => self.resend_after_timeout(role, context),
                 LegState::Overtaken => {
