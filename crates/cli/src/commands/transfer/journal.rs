@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use mojave_crypto::Digest;
@@ -17,6 +17,8 @@ use crate::logging::print_notice;
 use crate::output_file::write_file;
 
 const EXTENSION: &str = "journal";
+/// Twice the longest kernel tick, by which modification times advance.
+const FILE_TIME_MARGIN: Duration = Duration::from_millis(20);
 
 /// A journal as it was read.
 pub struct StoredBatch {
@@ -180,5 +182,12 @@ impl Journal {
             let result = file.write_all(text.as_bytes()).and_then(|()| file.sync_data());
             result.with_context(|| format!("cannot write {}", path.display()))
         })
+    }
+}
+
+impl Drop for Journal {
+    /// Ensures that a payout file which is written right after this run has a later modification time than the journal.
+    fn drop(&mut self) {
+        std::thread::sleep(FILE_TIME_MARGIN);
     }
 }
