@@ -13,7 +13,7 @@ pub const DOCUMENT_VERSION: u16 = 1;
 /// The layout of a validator's data directory. An older directory is migrated on start.
 pub const DISK_VERSION: u16 = 2;
 /// The message formats that this release speaks. A connection uses the highest that both ends support.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 2..=2;
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 2..=3;
 
 /// Selects every rule that decides the contents or the order of blocks. It is replicated state.
 #[derive(
@@ -36,6 +36,7 @@ impl ProtocolVersion {
     /// The rules of release 0.1.0.
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// The highest version that this release supports. New networks start with it.
     pub const LATEST: Self = Self(PROTOCOL_CONFIGS.len() as u16);
 
@@ -97,36 +98,39 @@ pub struct ProtocolConfig {
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
-const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[
-    ProtocolConfig {
-        version: ProtocolVersion::V1,
-        orders_commit_by_author: false,
-        takes_block_time_from_leaders: false,
-        max_author_batches_per_commit: None,
-        seals_records: false,
-        voids_invalid_batches: false,
-        block_limit_bytes: usize::MAX,
-        deduplicates_proofs: false,
-        has_global_cancellation: false,
-        has_paged_events: false,
-        has_final_expiry: false,
-        halts_on_undecodable_message: false,
-    },
-    ProtocolConfig {
-        version: ProtocolVersion::V2,
-        orders_commit_by_author: true,
-        takes_block_time_from_leaders: true,
-        max_author_batches_per_commit: Some(32),
-        seals_records: true,
-        voids_invalid_batches: true,
-        block_limit_bytes: 8 << 20,
-        deduplicates_proofs: true,
-        has_global_cancellation: true,
-        has_paged_events: true,
-        has_final_expiry: true,
-        halts_on_undecodable_message: true,
-    },
-];
+const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[PROTOCOL_1, PROTOCOL_2, PROTOCOL_3];
+
+const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V1,
+    orders_commit_by_author: false,
+    takes_block_time_from_leaders: false,
+    max_author_batches_per_commit: None,
+    seals_records: false,
+    voids_invalid_batches: false,
+    block_limit_bytes: usize::MAX,
+    deduplicates_proofs: false,
+    has_global_cancellation: false,
+    has_paged_events: false,
+    has_final_expiry: false,
+    halts_on_undecodable_message: false,
+};
+
+const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V2,
+    orders_commit_by_author: true,
+    takes_block_time_from_leaders: true,
+    max_author_batches_per_commit: Some(32),
+    seals_records: true,
+    voids_invalid_batches: true,
+    block_limit_bytes: 8 << 20,
+    deduplicates_proofs: true,
+    has_global_cancellation: true,
+    has_paged_events: true,
+    has_final_expiry: true,
+    halts_on_undecodable_message: true,
+};
+
+const PROTOCOL_3: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V3, ..PROTOCOL_2 };
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
