@@ -10,6 +10,7 @@ mod counters;
 mod credential;
 mod encoding;
 mod entry;
+mod fair_queue;
 #[cfg(any(test, feature = "fuzzing"))]
 mod fuzz_proofs;
 pub mod fuzzing;
@@ -36,6 +37,7 @@ pub use counters::*;
 pub use credential::*;
 pub use encoding::*;
 pub use entry::*;
+pub use fair_queue::*;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use fuzz_proofs::PROOFS;
 pub use genesis::*;
