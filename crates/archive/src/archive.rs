@@ -131,7 +131,7 @@ impl ArchiveReader for Archive {
         self.report_error(self.get_volume(*root).check(reads_contents))
     }
 
-    fn read_page(&self, root: &Digest, key: VolumeKey) -> Result<Option<ProvenPages>, ArchiveError> {
-        self.report_error(self.get_volume(*root).read_page(key))
+    fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {
+        self.report_error(self.get_volume(*root).read_nodes(key))
     }
 }

@@ -146,14 +146,20 @@ fn archived_volume_has_the_pages_of_its_file_and_shows_damage() {
         let fetch_pages = |key| Ok(read_pages(&*store, &root, key, Extent::Node).unwrap());
         store_volume(archive.get_volume(root), &credential, fetch_pages).unwrap();
         assert!(archive.check_volume(&root, true).unwrap().is_some());
-        for key in (0..=row_count).step_by(20).map(create_key) {
-            assert_eq!(archive.read_page(&root, key).unwrap(), read_pages(&*store, &root, key, Extent::Page));
+        for mut key in (0..=row_count).step_by(7000).map(create_key) {
+            let nodes = archive.read_nodes(&root, key).unwrap();
+            let node_count = nodes.len();
+            for node in nodes {
+                assert_eq!(node, read_pages(&*store, &root, key, Extent::Node).unwrap());
+                key = node.iter_from(key).last().unwrap().end;
+            }
+            assert!(key == VolumeKey::MAX || node_count == 16);
         }
         if row_count > 10 {
             std::fs::write(fixture.get_path(&format!("volumes/{root}/000000")), vec![0; 4 << 20]).unwrap();
             assert!(
                 archive.check_volume(&root, true).is_err()
-                    && archive.read_page(&root, create_key(0)).is_err()
+                    && archive.read_nodes(&root, create_key(0)).is_err()
             );
         }
     }

@@ -1,5 +1,6 @@
 //! Sealed volumes in the archive: the volume's file in parts of equal size, and a confirmed manifest.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
@@ -15,10 +16,12 @@ use crate::confirmation::{DamagedObject, read_confirmed, write_confirmed};
 use crate::objects::Objects;
 
 const PART_BYTES: usize = 4 << 20;
-/// It covers the root node, which saves a look-up two requests.
+/// It covers the root node.
 const TAIL_BYTES: usize = 24 << 10;
 /// It limits a read-back to 40 MB/s, since a validator's link also carries consensus.
 const PART_READ_INTERVAL: Duration = Duration::from_millis(100);
+/// About two parts.
+const NODES_PER_READ: usize = 16;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Manifest {
@@ -57,15 +60,26 @@ impl ArchivedVolume<'_> {
         Ok(Some(archiver))
     }
 
-    fn read_range(self, manifest: &Manifest, mut offset: u64, length: usize) -> Result<Vec<u8>> {
+    /// Reads whole parts into `parts`, since some stores ignore ranges.
+    fn read_range(
+        self,
+        manifest: &Manifest,
+        parts: &mut BTreeMap<u64, Vec<u8>>,
+        mut offset: u64,
+        length: usize,
+    ) -> Result<Vec<u8>> {
         let (end, part_bytes) = (offset.saturating_add(length as u64), PART_BYTES as u64);
         let mut bytes = Vec::new();
         while offset < end.min(manifest.tail_offset) {
-            let start = offset % part_bytes;
+            let (index, start) = (offset / part_bytes, offset % part_bytes);
             let count = (end.min(manifest.tail_offset) - offset).min(part_bytes - start);
-            let piece =
-                self.objects.read(&self.get_part_name(offset / part_bytes), Some(start..start + count))?;
-            bytes.extend_from_slice(&piece.unwrap_or_default());
+            let part = match parts.entry(index) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(
+                    self.objects.read(&self.get_part_name(index), None)?.unwrap_or_default().to_vec(),
+                ),
+            };
+            bytes.extend_from_slice(part.get(start as usize..(start + count) as usize).unwrap_or_default());
             offset += count;
         }
         let [start, end] = [offset, end].map(|offset| offset.saturating_sub(manifest.tail_offset) as usize);
@@ -73,19 +87,29 @@ impl ArchivedVolume<'_> {
         Ok(bytes)
     }
 
-    pub fn read_page(self, key: VolumeKey) -> Result<Option<ProvenPages>> {
+    /// Fails only if the first node is unreadable.
+    pub fn read_nodes(self, mut key: VolumeKey) -> Result<Vec<ProvenPages>> {
         let Some((manifest, _)) = read_confirmed::<Manifest>(self.objects, &self.get_manifest_name())? else {
-            return Ok(None);
+            return Ok(Vec::new());
         };
         let size_bytes = manifest.tail_offset.saturating_add(manifest.tail.len() as u64);
-        let mut read_error = None;
-        let read_range = |offset, length| {
-            self.read_range(&manifest, offset, length).map_err(|error| read_error = Some(error)).ok()
+        let (mut parts, mut nodes, mut read_error) = (BTreeMap::new(), Vec::new(), None);
+        let mut read_range = |offset, length| {
+            self.read_range(&manifest, &mut parts, offset, length)
+                .map_err(|error| read_error = Some(error))
+                .ok()
         };
-        match read_pages_with(read_range, size_bytes, &self.root, key, Extent::Page) {
-            None => Err(read_error.unwrap_or_else(|| DamagedObject(format!("volumes/{}", self.root)).into())),
-            proof => Ok(proof),
+        while nodes.len() < NODES_PER_READ
+            && key != VolumeKey::MAX
+            && let Some(node) = read_pages_with(&mut read_range, size_bytes, &self.root, key, Extent::Node)
+        {
+            key = node.iter_from(key).last().map_or(VolumeKey::MAX, |page| page.end);
+            nodes.push(node);
         }
+        if nodes.is_empty() {
+            return Err(read_error.unwrap_or_else(|| DamagedObject(format!("volumes/{}", self.root)).into()));
+        }
+        Ok(nodes)
     }
 }
 

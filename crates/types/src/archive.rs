@@ -73,8 +73,9 @@ pub trait ArchiveReader: Send + Sync {
         root: &Digest,
         reads_contents: bool,
     ) -> Result<Option<AuthenticatedClient>, ArchiveError>;
-    /// Returns the verified page that covers `key`.
-    fn read_page(&self, root: &Digest, key: VolumeKey) -> Result<Option<ProvenPages>, ArchiveError>;
+    /// Returns verified index nodes of a volume, consecutive from the one that covers `key`, or none if the volume is not
+    /// stored. Only a repair calls it.
+    fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError>;
 }
 
 pub type SharedArchive = Arc<dyn ArchiveReader>;

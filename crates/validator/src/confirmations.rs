@@ -1,4 +1,5 @@
-//! Reads blocks and volumes back from the archive, and releases those that an authorized archiver has confirmed.
+//! Reads blocks and volumes back from the archive, and releases the blocks that an authorized archiver has
+//! confirmed. A confirmed volume only leaves the archiver's backlog.
 
 use borsh::BorshDeserialize;
 use mojave_crypto::Digest;
@@ -8,7 +9,7 @@ use mojave_types::{AuthenticatedClient, BlockHeader, Height, Micros, ShardId};
 use mojave_volume::VolumeService;
 
 use crate::chain::Chain;
-use crate::effect::{ConfirmedVolume, JobQueue, JobResult, ReadBack};
+use crate::effect::{JobQueue, JobResult, ReadBack};
 use crate::outbox::Outbox;
 
 const BLOCK_POLL_INTERVAL: Micros = 250_000;
@@ -116,14 +117,11 @@ impl Confirmations {
         self.volume_offset = (self.volume_offset + MAX_VOLUMES_PER_JOB) % roots.len();
         let selected =
             roots.iter().cycle().skip(self.volume_offset).take(MAX_VOLUMES_PER_JOB.min(roots.len()));
-        let tasks: Vec<_> = selected.map(|root| (*root, volumes.is_stored(root))).collect();
+        let tasks: Vec<_> = selected.map(|root| (*root, volumes.is_new(root))).collect();
         let archive = self.archive.clone();
         self.volumes_due_at = None;
         outbox.run(JobQueue::Archive, move || {
-            let check_volume = |(root, was_read_back)| {
-                let archiver = archive.check_volume(&root, was_read_back).ok()??;
-                Some(ConfirmedVolume { root, was_read_back, archiver })
-            };
+            let check_volume = |(root, is_new)| Some((root, archive.check_volume(&root, is_new).ok()??));
             JobResult::ReadBack(ReadBack::Volumes(tasks.into_iter().filter_map(check_volume).collect()))
         });
     }
@@ -150,10 +148,8 @@ impl Confirmations {
             }
             ReadBack::Volumes(confirmed) => {
                 self.volumes_due_at = Some(now.saturating_add(SLOW_POLL_INTERVAL));
-                for ConfirmedVolume { root, was_read_back, archiver } in confirmed {
-                    // A volume that was released earlier stays so after its archiver's key has become invalid. A repair
-                    // may have stored the volume since the job started.
-                    if !volumes.is_stored(&root) || was_read_back && is_authorized(&archiver, executor) {
+                for (root, archiver) in confirmed {
+                    if is_authorized(&archiver, executor) {
                         volumes.set_archived(root);
                         self.volumes_due_at = Some(now);
                     }

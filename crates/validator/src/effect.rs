@@ -81,16 +81,7 @@ pub(crate) enum JobResult {
 /// What a job has found in the archive.
 pub(crate) enum ReadBack {
     /// `segment` has the header hashes from `first_height` on, and the archiver that confirmed them.
-    Blocks {
-        first_height: Height,
-        segment: Option<(Vec<Digest>, AuthenticatedClient)>,
-    },
-    Volumes(Vec<ConfirmedVolume>),
-}
-
-pub(crate) struct ConfirmedVolume {
-    pub root: Digest,
-    /// Whether the job checked the contents as well as the confirmation.
-    pub was_read_back: bool,
-    pub archiver: AuthenticatedClient,
+    Blocks { first_height: Height, segment: Option<(Vec<Digest>, AuthenticatedClient)> },
+    /// The roots that the archive has, each with the archiver that confirmed it.
+    Volumes(Vec<(Digest, AuthenticatedClient)>),
 }

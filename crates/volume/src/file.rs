@@ -111,11 +111,6 @@ impl VolumeWriter {
     }
 }
 
-/// Returns the root of every volume without rows.
-pub(crate) fn compute_empty_root() -> Digest {
-    hash_leaf([VolumeKey::MIN.0, VolumeKey::MAX.0].as_flattened())
-}
-
 fn build_tree(children: &[Pointer]) -> MerkleTree {
     MerkleTree::new(children.iter().map(|child| child.digest).collect())
 }

@@ -1,4 +1,4 @@
-//! Fetches the witnesses of sealed records: from the disk, the archive or one validator of the sealing shard, and then
+//! Fetches the witnesses of sealed records: from the disk or one validator of the sealing shard, and then
 //! from all of its validators.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,8 +12,6 @@ use crate::output::{Outbox, Output};
 use crate::server::Server;
 
 const FIRST_SOURCE_TIMEOUT: Micros = 200_000;
-/// A read of the archive takes up to four requests in a row.
-const ARCHIVE_TIMEOUT: Micros = 600_000;
 const COMMITTEE_TIMEOUT: Micros = 1_000_000;
 /// This many look-ups that timed out still accept a reply, so they succeed under any delay.
 const MAX_TIMED_OUT_LOOKUPS: usize = 4096;
@@ -63,16 +61,14 @@ impl Lookups {
             return;
         }
         let mut source = self.id;
-        let is_stored = server.start_read(self.id, request, outbox);
-        let reads_archive = !is_stored && server.start_archive_read(self.id, request, outbox);
-        if !is_stored && !reads_archive {
+        if !server.start_read(self.id, request, outbox) {
             self.started_count += 1;
             let offset = 1 + self.started_count % (self.committee_size.0 - 1);
             let index = ValidatorIndex(((self.id.index.index() + offset) % self.committee_size.0) as u8);
             source = ValidatorId { shard: range.shard, index };
             outbox.send(source, Message::GetPages(request));
         }
-        let deadline = now.saturating_add(if reads_archive { ARCHIVE_TIMEOUT } else { FIRST_SOURCE_TIMEOUT });
+        let deadline = now.saturating_add(FIRST_SOURCE_TIMEOUT);
         self.deadlines.insert((deadline, request.key));
         self.lookups
             .insert(request.key, Lookup { bucket, key, range, phase: Phase::AskedOne(source), deadline });

@@ -49,9 +49,9 @@ pub(crate) struct SealCursor {
 
 pub(crate) enum JobResult {
     Sealed(Progress<SealCursor>),
-    Repaired(Progress<()>),
+    Repaired(Progress<usize>),
     Read { requester: ValidatorId, request: PageRequest, proof: Option<ProvenPages> },
-    ReadFromArchive { requester: ValidatorId, request: PageRequest, proof: Option<ProvenPages> },
+    ReadForRepair { request: PageRequest, nodes: Vec<ProvenPages> },
     Deleted,
 }
 

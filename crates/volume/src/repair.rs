@@ -1,16 +1,18 @@
-//! Downloads the volumes of its shard that a validator lacks, one at a time, and one index node per request.
+//! Downloads the volumes of its shard that a validator lacks, one at a time and in key order. The sources take turns.
+//! The validator's own index stands for what is left of its own copy, and for the archive.
 
 use mojave_crypto::Digest;
+use mojave_types::archive::SharedArchive;
 use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
 use mojave_types::{CommitteeSize, Micros, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff};
 
-use crate::file::{Extent, FANOUT, VolumeWriter};
+use crate::file::{Extent, FANOUT, VolumeWriter, read_pages};
 use crate::message::{Message, PageRequest};
-use crate::output::{JobResult, Outbox, Progress};
+use crate::output::{Completion, JobResult, Outbox, Output, Progress};
 
 /// With nodes of 540 kB, a repair takes at most 18 MB/s.
-const REQUEST_INTERVAL: Micros = 30_000;
-/// The next peer is asked after this time, which doubles once all were. A reply counts however late it is.
+const NODE_INTERVAL: Micros = 30_000;
+/// The next source is asked after this time, which doubles once all were. A reply counts however late it is.
 const MIN_TIMEOUT: Micros = 500_000;
 const MAX_TIMEOUT: Micros = 16_000_000;
 
@@ -23,24 +25,38 @@ struct Download {
     next_request_at: Option<Micros>,
     /// The following three fields describe the requests for `cursor`.
     request_count: usize,
-    awaited_peers: ValidatorSet,
-    refusing_peers: ValidatorSet,
+    awaited_sources: ValidatorSet,
+    refusing_sources: ValidatorSet,
 }
 
 pub(crate) struct Repair {
     id: ValidatorId,
     committee_size: CommitteeSize,
     store: SharedVolumeStore,
+    pub archive: Option<SharedArchive>,
     /// The roots to download. The first is that of `download`.
     missing_roots: Vec<Digest>,
     download: Option<Download>,
-    /// Selects the peer that is asked first: the last one that sent a whole node.
-    peer_offset: usize,
+    /// The index of the source that is asked first: the last one that sent a whole node.
+    first_source: usize,
+    /// How often no source had a volume, since the last one was stored.
+    failure_count: usize,
+    is_reading_archive: bool,
 }
 
 impl Repair {
     pub fn new(id: ValidatorId, committee_size: CommitteeSize, store: SharedVolumeStore) -> Self {
-        Self { id, committee_size, store, missing_roots: Vec::new(), download: None, peer_offset: 0 }
+        Self {
+            id,
+            committee_size,
+            store,
+            archive: None,
+            missing_roots: Vec::new(),
+            download: None,
+            first_source: id.index.index() + 1,
+            failure_count: 0,
+            is_reading_archive: false,
+        }
     }
 
     pub fn set_missing(&mut self, mut roots: Vec<Digest>) {
@@ -55,79 +71,110 @@ impl Repair {
     }
 
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        let peer_count = self.committee_size.0 - 1;
-        let mut request_count = 0;
+        let source_count = self.committee_size.0;
         if let Some(download) = &self.download {
             if download.next_request_at.is_none_or(|due_at| due_at > now) {
                 return;
             }
-            request_count = download.request_count;
-            // A volume that nobody has must not block the others.
-            let is_lost = download.refusing_peers.len() >= 2 * self.committee_size.max_faulty()
-                && ValidatorSet(download.refusing_peers.0 | download.awaited_peers.0).len() == peer_count;
+            // A volume that nobody has must not block the others. Of a sealed one, at most 2f sources refuse.
+            let is_lost = download.request_count % source_count == 0
+                && download.refusing_sources.len() > 2 * self.committee_size.max_faulty()
+                && !download.awaited_sources.contains(self.id.index);
             if is_lost && self.missing_roots.first() == Some(&download.root) {
                 self.missing_roots.rotate_left(1);
+                self.failure_count += 1;
             }
         }
         self.download.take_if(|download| self.missing_roots.first() != Some(&download.root));
         let Some(&root) = self.missing_roots.first() else { return };
-        let download =
-            self.download.get_or_insert(Download { request_count, ..Download::new(root, VolumeKey::MIN) });
-        let offset = 1 + (self.peer_offset + download.request_count) % peer_count;
-        let index = ValidatorIndex(((self.id.index.index() + offset) % self.committee_size.0) as u8);
-        let timeout = compute_backoff(MIN_TIMEOUT, (download.request_count / peer_count) as u32, MAX_TIMEOUT);
+        let download = self.download.get_or_insert(Download::new(root, VolumeKey::MIN));
+        let index = ValidatorIndex(((self.first_source + download.request_count) % source_count) as u8);
+        let pass_count =
+            (download.request_count / source_count).max(self.failure_count / self.missing_roots.len());
         download.request_count += 1;
-        download.awaited_peers.insert(index);
-        download.next_request_at = Some(now.saturating_add(timeout));
+        download.next_request_at =
+            Some(now.saturating_add(compute_backoff(MIN_TIMEOUT, pass_count as u32, MAX_TIMEOUT)));
         let request = PageRequest { root, key: download.cursor, extent: Extent::Node };
-        outbox.send(ValidatorId { index, ..self.id }, Message::GetPages(request));
+        if index != self.id.index {
+            download.awaited_sources.insert(index);
+            outbox.send(ValidatorId { index, ..self.id }, Message::GetPages(request));
+        } else if !std::mem::replace(&mut self.is_reading_archive, true) {
+            download.awaited_sources.insert(index);
+            let (store, archive) = (self.store.clone(), self.archive.clone());
+            outbox.0.push(Output::ReadArchive(Box::new(move || {
+                let nodes = read_pages(&*store, &root, request.key, Extent::Node)
+                    .map(|node| vec![node])
+                    .or_else(|| archive?.read_nodes(&root, request.key).ok());
+                Completion(JobResult::ReadForRepair { request, nodes: nodes.unwrap_or_default() })
+            })));
+        }
     }
 
-    /// `from` must be a member of the committee.
+    /// `from` must be a member of the committee. No `nodes` are a refusal.
     pub fn handle_reply(
         &mut self,
         from: ValidatorIndex,
         request: PageRequest,
-        proof: Option<ProvenPages>,
+        nodes: Vec<ProvenPages>,
         outbox: &mut Outbox,
+        now: Micros,
     ) {
+        self.is_reading_archive &= from != self.id.index;
         let Some(download) = &mut self.download else { return };
         let (root, cursor) = (download.root, download.cursor);
-        if (request.root, request.key) != (root, cursor) || !download.awaited_peers.contains(from) {
+        if (request.root, request.key) != (root, cursor) || !download.awaited_sources.contains(from) {
             return;
         }
-        download.awaited_peers.remove(from);
-        let Some(proof) = proof.filter(|proof| proof.pages.len() <= FANOUT && proof.verify(&root, cursor))
-        else {
-            download.refusing_peers.insert(from);
-            return;
+        download.awaited_sources.remove(from);
+        // Own reads are verified by their job.
+        let is_valid = |node: &ProvenPages| {
+            from == self.id.index || node.pages.len() <= FANOUT && node.verify(&root, cursor)
         };
-        let size = self.committee_size.0;
-        self.peer_offset = (from.index() + size - self.id.index.index() - 1) % size
-            + usize::from(proof.pages.len() < FANOUT);
-        let end = proof.iter_from(cursor).last().map_or(cursor, |page| page.end);
+        if !nodes.first().is_some_and(is_valid) {
+            download.refusing_sources.insert(from);
+            // Only the last request of a pass waits for its timeout.
+            let source_count = self.committee_size.0;
+            if (self.first_source + download.request_count - 1) % source_count == from.index()
+                && download.request_count % source_count != 0
+            {
+                download.next_request_at = Some(now);
+            }
+            return;
+        }
+        let end =
+            nodes.iter().fold(cursor, |key, node| node.iter_from(key).last().map_or(key, |page| page.end));
+        self.first_source =
+            from.index() + usize::from(nodes[0].pages.len() < FANOUT && end != VolumeKey::MAX);
         let (writer, store) =
             (std::mem::replace(download, Download::new(root, end)).writer, self.store.clone());
         outbox.run(move || {
             let mut writer = writer.unwrap_or_else(|| Box::new(VolumeWriter::new(&*store)));
-            for (key, value) in proof.iter_from(cursor).flat_map(|page| page.iter_rows()) {
-                writer.append_row(key, value);
+            let mut key = cursor;
+            for node in &nodes {
+                for page in node.iter_from(key) {
+                    page.iter_rows().for_each(|(key, value)| writer.append_row(key, value));
+                    key = page.end;
+                }
             }
             JobResult::Repaired(match end {
                 VolumeKey::MAX => Progress::Committed(writer.commit()),
-                _ => Progress::Partial(writer, ()),
+                _ => Progress::Partial(writer, nodes.len()),
             })
         });
     }
 
-    /// Returns the root of the volume after its last page.
-    pub fn handle_written(&mut self, progress: Progress<()>, now: Micros) -> Option<Digest> {
+    /// Returns the root of the volume after its last page. A partial `progress` has the number of written nodes.
+    pub fn handle_written(&mut self, progress: Progress<usize>, now: Micros) -> Option<Digest> {
         match progress {
-            Progress::Committed(root) => self.download.take().map(|_| root),
-            Progress::Partial(writer, ()) => {
+            Progress::Committed(root) => {
+                self.failure_count = 0;
+                self.missing_roots.retain(|missing_root| *missing_root != root);
+                self.download.take().map(|_| root)
+            }
+            Progress::Partial(writer, node_count) => {
                 let download = self.download.as_mut()?;
                 download.writer = Some(writer);
-                download.next_request_at = Some(now.saturating_add(REQUEST_INTERVAL));
+                download.next_request_at = Some(now.saturating_add(NODE_INTERVAL * node_count as u64));
                 None
             }
         }
@@ -136,15 +183,15 @@ impl Repair {
 
 impl Download {
     fn new(root: Digest, cursor: VolumeKey) -> Self {
-        let (awaited_peers, refusing_peers) = Default::default();
+        let (awaited_sources, refusing_sources) = Default::default();
         Self {
             root,
             cursor,
             writer: None,
             next_request_at: None,
             request_count: 0,
-            awaited_peers,
-            refusing_peers,
+            awaited_sources,
+            refusing_sources,
         }
     }
 }

@@ -1,30 +1,24 @@
-//! The volumes on this validator's disk, and reads of pages from them or from the archive, within a budget per requester.
+//! The volumes on this validator's disk, and reads of pages from them, within a budget per requester.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_crypto::Digest;
-use mojave_types::archive::SharedArchive;
 use mojave_types::volume::{SharedVolumeStore, VolumeKey};
 use mojave_types::{Micros, RateLimiters, ValidatorId};
 
 use crate::file::{Extent, read_pages};
 use crate::message::{Message, PageRequest};
-use crate::output::{Completion, JobResult, Outbox, Output};
+use crate::output::{JobResult, Outbox};
 
 /// A peer may cause this many reads of a page per second. A read of a node counts as `NODE_COST` of them.
 const PEER_READS_PER_S: u64 = 500;
 const PEER_BURST_READS: u64 = 100;
 const NODE_COST: u64 = 10;
 const MAX_PENDING_READS_PER_PEER: usize = 32;
-const MAX_PENDING_ARCHIVE_READS: usize = 256;
 
 pub(crate) struct Server {
     id: ValidatorId,
     pub store: SharedVolumeStore,
-    pub archive: Option<SharedArchive>,
-    /// The volumes of this shard that the archive is known to have.
-    pub archived_roots: BTreeSet<Digest>,
-    pub pending_archive_read_count: usize,
     pub stored_roots: BTreeSet<Digest>,
     /// The stored volumes in which a read has failed.
     pub damaged_roots: BTreeSet<Digest>,
@@ -38,9 +32,6 @@ impl Server {
             id,
             stored_roots: store.list_roots().into_iter().collect(),
             store,
-            archive: None,
-            archived_roots: BTreeSet::new(),
-            pending_archive_read_count: 0,
             damaged_roots: BTreeSet::new(),
             budgets: RateLimiters::new(PEER_READS_PER_S, PEER_BURST_READS),
             pending_read_counts: BTreeMap::new(),
@@ -70,10 +61,7 @@ impl Server {
         {
             return;
         }
-        let is_archived = request.extent == Extent::Page && self.archived_roots.contains(&request.root);
-        let has_started = self.start_read(from, request, outbox)
-            || is_archived && self.start_archive_read(from, request, outbox);
-        if !has_started {
+        if !self.start_read(from, request, outbox) {
             outbox.send(from, Message::Pages { request, proof: None });
         }
     }
@@ -90,23 +78,6 @@ impl Server {
             });
         }
         is_stored
-    }
-
-    /// Returns false if there is no archive, or too many reads wait for it.
-    pub fn start_archive_read(
-        &mut self,
-        requester: ValidatorId,
-        request: PageRequest,
-        outbox: &mut Outbox,
-    ) -> bool {
-        let has_capacity = self.pending_archive_read_count < MAX_PENDING_ARCHIVE_READS;
-        let Some(archive) = self.archive.clone().filter(|_| has_capacity) else { return false };
-        self.pending_archive_read_count += 1;
-        outbox.0.push(Output::ReadArchive(Box::new(move || {
-            let proof = archive.read_page(&request.root, request.key).ok().flatten();
-            Completion(JobResult::ReadFromArchive { requester, request, proof })
-        })));
-        true
     }
 
     pub fn finish_read(&mut self, requester: ValidatorId) {

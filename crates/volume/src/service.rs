@@ -9,7 +9,7 @@ use mojave_types::storage::{Job, SharedReader};
 use mojave_types::volume::{ProvenPages, SealTask, SealedRange, SharedVolumeStore, Volume, VolumeKey};
 use mojave_types::{BucketId, Height, Micros, Network, RequestKey, ValidatorId};
 
-use crate::file::{Extent, compute_empty_root, read_pages};
+use crate::file::{Extent, read_pages};
 use crate::lookups::Lookups;
 use crate::message::{Message, PageRequest};
 use crate::output::{Completion, JobResult, Outbox, Output};
@@ -31,6 +31,9 @@ pub struct VolumeService {
     volumes: Arc<Vec<Volume>>,
     /// The roots of those that the archive is not known to have, oldest first.
     unarchived_roots: Vec<Digest>,
+    archived_roots: BTreeSet<Digest>,
+    /// The volumes that were on the disk when this process started.
+    initial_roots: BTreeSet<Digest>,
     /// The height of the seal that is pending in the executed state, and the root of its volume once that is durable.
     pending_seal: Option<(Height, Option<Digest>)>,
     /// Whether the stored volumes must be compared with `volumes` again.
@@ -44,11 +47,14 @@ impl VolumeService {
     /// Lists the stored volumes, so it blocks. `state` is the flushed state.
     pub fn open(network: &Network, id: ValidatorId, state: SharedReader, store: SharedVolumeStore) -> Self {
         let seal_duration = network.genesis.parameters.snapshot_interval_ms.saturating_mul(800);
+        let server = Server::open(id, store.clone());
         Self {
             id,
+            archived_roots: BTreeSet::new(),
+            initial_roots: server.stored_roots.clone(),
             outbox: Outbox::default(),
             sealer: Sealer::new(state, store.clone(), seal_duration),
-            server: Server::open(id, store.clone()),
+            server,
             lookups: Lookups::new(id, network.committee_size),
             repair: Repair::new(id, network.committee_size, store),
             volumes: Arc::default(),
@@ -65,6 +71,7 @@ impl VolumeService {
         if !Arc::ptr_eq(volumes, &self.volumes) {
             self.volumes = volumes.clone();
             self.classify_volumes();
+            self.needs_reconciliation = true;
         }
         if seal.map(|task| task.height) != self.pending_seal.map(|(height, _)| height) {
             self.pending_seal = seal.map(|task| (task.height, None));
@@ -74,28 +81,27 @@ impl VolumeService {
 
     fn classify_volumes(&mut self) {
         let roots = self.volumes.iter().map(|volume| volume.root);
-        let (archived, unarchived): (Vec<_>, _) =
-            roots.partition(|root| self.server.archived_roots.contains(root));
-        (self.server.archived_roots, self.unarchived_roots) = (archived.into_iter().collect(), unarchived);
-        self.needs_reconciliation = true;
+        let (archived, unarchived): (Vec<_>, _) = roots.partition(|root| self.archived_roots.contains(root));
+        (self.archived_roots, self.unarchived_roots) = (archived.into_iter().collect(), unarchived);
     }
 
-    /// Reads from `archive` the pages of volumes that are not stored here.
+    /// Adds `archive` to the sources of repairs.
     pub fn attach_archive(&mut self, archive: SharedArchive) {
-        self.server.archive = Some(archive);
+        self.repair.archive = Some(archive);
     }
 
     pub fn get_unarchived_roots(&self) -> &[Digest] {
         &self.unarchived_roots
     }
 
-    pub fn is_stored(&self, root: &Digest) -> bool {
-        self.server.stored_roots.contains(root)
+    /// Returns false for a volume that an earlier process has stored, and has had time to read back.
+    pub fn is_new(&self, root: &Digest) -> bool {
+        !self.initial_roots.contains(root)
     }
 
-    /// Deletes the volume and ends its repair, because the archive has it.
+    /// Removes the volume from the archiver's backlog. This validator keeps its copy.
     pub fn set_archived(&mut self, root: Digest) {
-        self.server.archived_roots.insert(root);
+        self.archived_roots.insert(root);
         self.classify_volumes();
     }
 
@@ -116,10 +122,10 @@ impl VolumeService {
         self.lookups.start((bucket, key), range, &mut self.server, &mut self.outbox, now);
     }
 
-    /// Returns the number of the shard's unarchived volumes that this validator lacks. Until it has built one, that of the pending
+    /// Returns the number of the shard's volumes that this validator lacks. Until it has built one, that of the pending
     /// seal counts too, since it may have attested to it with a disk that is lost.
     pub fn count_missing_volumes(&self) -> usize {
-        self.unarchived_roots.iter().filter(|root| !self.server.has_intact(root)).count()
+        self.volumes.iter().filter(|volume| !self.server.has_intact(&volume.root)).count()
             + usize::from(self.pending_seal.is_some() && !self.has_built_volume)
     }
 
@@ -129,8 +135,8 @@ impl VolumeService {
             Message::Pages { request, proof } if request.extent == Extent::Page => {
                 self.lookups.handle_reply(from, request.key, proof, &mut self.outbox, now)
             }
-            Message::Pages { request, proof } if from.shard == self.id.shard => {
-                self.repair.handle_reply(from.index, request, proof, &mut self.outbox)
+            Message::Pages { request, proof } if from.shard == self.id.shard && from != self.id => {
+                self.repair.handle_reply(from.index, request, Vec::from_iter(proof), &mut self.outbox, now)
             }
             Message::Pages { .. } => {}
         }
@@ -159,9 +165,8 @@ impl VolumeService {
                 }
                 self.deliver_pages(requester, request, proof, now);
             }
-            JobResult::ReadFromArchive { requester, request, proof } => {
-                self.server.pending_archive_read_count -= 1;
-                self.deliver_pages(requester, request, proof, now);
+            JobResult::ReadForRepair { request, nodes } => {
+                self.repair.handle_reply(self.id.index, request, nodes, &mut self.outbox, now)
             }
             JobResult::Deleted => {}
         }
@@ -205,17 +210,12 @@ impl VolumeService {
     }
 
     fn reconcile_volumes(&mut self) {
-        // New seals keep producing the empty volume, so a lifecycle rule could delete its object while it is in use.
-        let mut released_roots = self.server.archived_roots.clone();
-        released_roots.remove(&compute_empty_root());
         let is_missing = |volume: &&Volume| {
             !self.server.has_intact(&volume.root)
-                && !released_roots.contains(&volume.root)
                 && self.sealer.list_task_heights().all(|height| height != volume.height)
         };
         self.repair
             .set_missing(self.volumes.iter().rev().filter(is_missing).map(|volume| volume.root).collect());
-        self.server.delete_volumes(|root| released_roots.contains(root), &mut self.outbox);
         // Until its root is known, any stored volume may be the one that this validator attested to before a restart.
         let pending_root = match self.pending_seal {
             Some((_, None)) => return,

@@ -109,7 +109,8 @@ impl Validator {
         validator
     }
 
-    /// Makes it delete the blocks and volumes that it can read back from `archive`, and serve them from there.
+    /// Makes it delete the blocks that it can read back from `archive`, and serve them from there. Repairs of volumes
+    /// also read it.
     pub fn attach_archive(&mut self, archive: SharedArchive) {
         self.pipeline.chain.blocks.has_archive = true;
         self.sealed.volumes.attach_archive(archive.clone());

@@ -45,8 +45,8 @@ impl ArchiveReader for MockArchive {
         Ok(None)
     }
 
-    fn read_page(&self, _: &Digest, _: VolumeKey) -> Result<Option<ProvenPages>, ArchiveError> {
-        Ok(None)
+    fn read_nodes(&self, _: &Digest, _: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {
+        Ok(Vec::new())
     }
 }
 

@@ -6,7 +6,7 @@ use mojave_storage::memory::MemoryDisk;
 use mojave_types::storage::{ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition};
 use mojave_types::volume::{RecordWitness, SealSource, SealTask, SealedRange, Volume, VolumeKey};
 use mojave_types::*;
-use mojave_volume::{Message, Output, VolumeService, VolumeWriter};
+use mojave_volume::{Message, Output, VolumeService};
 
 const BUCKETS: [BucketId; 2] = [BucketId(2), BucketId(4)];
 /// Each bucket has one record per millisecond up to 40,000, and these are sealed.
@@ -198,16 +198,14 @@ fn damaged_volume_is_read_from_peers_and_repaired() {
 }
 
 #[test]
-fn archived_volume_is_deleted_and_not_repaired_unless_it_is_empty() {
+fn archived_volume_is_kept_and_repaired() {
     let mut cluster = Cluster::start();
-    let store = cluster.disks[0].open().volumes;
-    let roots = [cluster.sealed_roots[0], VolumeWriter::new(&*store).commit()];
-    let volumes = Arc::new(roots.map(|root| Volume { height: Height(5), end_ms: 1, root }).into());
-    cluster.services[0] = open_service(&cluster.network, 0, &cluster.disks[0]);
-    cluster.services[0].set_tasks(None, &volumes);
-    roots.into_iter().for_each(|root| cluster.services[0].set_archived(root));
+    let expected = cluster.read_file(0);
+    cluster.wipe_disk(1);
+    let root = cluster.sealed_roots[0];
+    cluster.services[..4].iter_mut().for_each(|service| service.set_archived(root));
     cluster.run_for(3 * SECOND);
-    assert_eq!((store.list_roots(), cluster.services[0].count_missing_volumes()), (vec![roots[1]], 0));
+    assert!((0..4).all(|index| cluster.read_file(index) == expected));
 }
 
 #[test]

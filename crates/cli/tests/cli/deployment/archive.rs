@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use super::{Deployment, HostProcess};
 use crate::support::*;
 
-/// Validators never release the volume without records.
+/// The size of the volume without records.
 const EMPTY_VOLUME_BYTES: u64 = 147;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -152,13 +152,14 @@ impl Fixture {
     fn pay_until_sealed(&mut self) {
         let (treasury, to) =
             (self.deployment.load_key("h1/keys/treasury.key"), self.client.network().genesis.registrar);
+        let initial_count = self.count_local_volumes();
         wait_until("a seal ends", || {
             let operation = Operation::Transfer { to, amount: 1 };
             let request = self.client.sign(treasury.account.unwrap(), &treasury.secret_key, operation);
             assert_eq!(self.client.submit(request.clone()).wait().unwrap().status(), Status::Settled);
             self.requests.push(request);
             self.list_statuses().iter().filter(|status| status.unarchived_volume_count > 0).count() >= 4
-                && self.count_local_volumes() >= 4
+                && self.count_local_volumes() >= initial_count + 4
         });
     }
 
@@ -172,9 +173,9 @@ impl Fixture {
         let is_archived = |status: &ValidatorStatus| {
             status.archived_height == status.certified_height && status.unarchived_volume_count == 0
         };
-        wait_until("validators have released all history", || {
-            self.list_statuses().iter().all(is_archived) && self.count_local_volumes() == 0
-        });
+        let volume_count = self.count_local_volumes();
+        wait_until("validators have read all history back", || self.list_statuses().iter().all(is_archived));
+        assert!(self.count_local_volumes() >= volume_count);
     }
 
     fn assert_nothing_is_released(&self) {
@@ -271,7 +272,7 @@ fn run_fault_sequence(uses_s3: bool) {
         archiver.try_wait().unwrap().is_some_and(|status| !status.success())
     });
     fixture.restart_hosts(true);
-    wait_until("the released volumes count as archived again", || {
+    wait_until("no volume is missing", || {
         fixture.list_statuses().iter().all(|status| status.missing_volume_count == 0)
     });
 }
