@@ -169,16 +169,30 @@ pub trait StateReader: Send + Sync {
     }
 }
 
+/// Reads a [`BlockArchive`] from any thread. Both methods may wait for the disk.
+pub trait BlockReader: Send + Sync {
+    fn read(&self, height: Height) -> Option<Vec<u8>>;
+    /// Returns the lowest retained height above `height`.
+    fn find_next_height(&self, height: Height) -> Option<Height>;
+}
+
 /// Certified blocks by height, kept for indexers and auditors. Heights may have gaps after a state sync.
 pub trait BlockArchive {
     /// Buffers an encoded block without blocking. A `height` that is not above the newest one is ignored.
     fn append(&mut self, height: Height, ledger_time_ms: u64, parts: &[&[u8]]);
-    fn read(&self, height: Height) -> Option<Vec<u8>>;
-    /// Returns the lowest retained height above `height`.
-    fn find_next_height(&self, height: Height) -> Option<Height>;
+    /// Returns a reader that sees all earlier and later appends.
+    fn get_reader(&self) -> Arc<dyn BlockReader>;
     /// Returns a blocking function, for a background thread, that makes all earlier appends durable and deletes
     /// whole segments whose ledger time is below `oldest_time_ms`.
     fn prepare_sync(&mut self, oldest_time_ms: u64) -> Box<dyn FnOnce() + Send>;
+
+    fn read(&self, height: Height) -> Option<Vec<u8>> {
+        self.get_reader().read(height)
+    }
+
+    fn find_next_height(&self, height: Height) -> Option<Height> {
+        self.get_reader().find_next_height(height)
+    }
 }
 
 /// Blocking work that the shell runs off the protocol thread. Its result returns as an event.

@@ -1,16 +1,17 @@
 //! Certified blocks: the newest ones in memory for proofs, and the older ones on disk.
+//!
+//! The `read_*` methods may wait for the disk, so they serve only heights that this validator has chosen itself. For
+//! a height that a peer or client names, use the `get_*` methods, and then [`StoredBlocks`] in a job.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 
-use borsh::BorshDeserialize;
 use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_execution::EntryList;
 use mojave_types::storage::BlockArchive;
 use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode};
 
-use crate::cost::{self, Cost};
 use crate::local_blocks::LocalBlocks;
+use crate::stored_blocks::{StoredBlocks, decode_certificate, has_contents};
 
 /// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
 const MAX_RECENT_BLOCKS: usize = 64;
@@ -52,20 +53,13 @@ pub(crate) struct Chain {
     archives_entries: bool,
     /// `None` at genesis.
     pub tip: Option<CertifiedTip>,
-    recent: VecDeque<RecentBlock>,
-    /// The cost of the reads of `blocks` during `measure_reads`.
-    read_cost: Cell<Cost>,
+    /// Each with the part of its encoding between the certificate and the entries.
+    recent: VecDeque<(RecentBlock, Vec<u8>)>,
 }
 
 impl Chain {
     pub fn new(archive: Box<dyn BlockArchive>, archives_entries: bool) -> Self {
-        Self {
-            blocks: LocalBlocks::new(archive),
-            archives_entries,
-            tip: None,
-            recent: VecDeque::new(),
-            read_cost: Cell::new(0),
-        }
+        Self { blocks: LocalBlocks::new(archive), archives_entries, tip: None, recent: VecDeque::new() }
     }
 
     pub fn get_height(&self) -> Height {
@@ -87,42 +81,55 @@ impl Chain {
             .append(&block.certificate.header, if self.archives_entries { &parts } else { &parts[..1] });
 
         self.tip = Some(tip);
-        self.recent.push_back(block);
+        self.recent.push_back((block, prefix));
         while self.recent.len() > MAX_RECENT_BLOCKS
-            || self.recent.iter().skip(1).map(|block| block.entries.len()).sum::<usize>() > MAX_RECENT_ENTRIES
+            || self.recent.iter().skip(1).map(|(block, _)| block.entries.len()).sum::<usize>()
+                > MAX_RECENT_ENTRIES
         {
             self.recent.pop_front();
         }
     }
 
-    pub fn get_recent(&self, height: Height) -> Option<&RecentBlock> {
-        let offset = height.0.checked_sub(self.recent.front()?.certificate.header.height.0)?;
+    fn get_recent_parts(&self, height: Height) -> Option<&(RecentBlock, Vec<u8>)> {
+        let offset = height.0.checked_sub(self.recent.front()?.0.certificate.header.height.0)?;
         self.recent.get(usize::try_from(offset).ok()?)
     }
 
-    fn read_archive(&self, height: Height) -> Option<Vec<u8>> {
-        let block = self.blocks.read(height)?;
-        self.read_cost.update(|total| total + cost::FILE_READ + cost::estimate_bytes(block.len()));
-        Some(block)
+    pub fn get_recent(&self, height: Height) -> Option<&RecentBlock> {
+        self.get_recent_parts(height).map(|(block, _)| block)
     }
 
-    /// Returns the result of `read`, and the cost of its reads of the archive.
-    pub fn measure_reads<T>(&self, read: impl FnOnce(&Self) -> T) -> (T, Cost) {
-        self.read_cost.set(0);
-        (read(self), self.read_cost.get())
+    /// Returns an encoded `CertifiedBlock` that is in memory, and whose entries this validator must keep.
+    pub fn get_block(&self, height: Height) -> Option<Vec<u8>> {
+        if !self.archives_entries || height <= self.blocks.get_archived_height() {
+            return None;
+        }
+        self.blocks.get_deferred(height).map(<[u8]>::to_vec).or_else(|| {
+            let (block, prefix) = self.get_recent_parts(height)?;
+            Some([&encode(&block.certificate), prefix, block.entries.as_bytes()].concat())
+        })
+    }
+
+    /// Returns a certificate that is in memory.
+    pub fn get_certificate(&self, height: Height) -> Option<Certificate> {
+        let recent = self.get_recent(height).map(|block| &block.certificate);
+        let tip = self.tip.as_ref().map(|tip| &tip.certificate).filter(|tip| tip.header.height == height);
+        recent.or(tip).cloned().or_else(|| decode_certificate(self.blocks.get_deferred(height)?))
+    }
+
+    /// Returns what a job needs to read the blocks that are not in memory.
+    pub fn get_stored_blocks(&self) -> StoredBlocks {
+        StoredBlocks::new(self.blocks.get_disk_reader())
+    }
+
+    /// Returns the next height after `height` whose block waits in memory, where [`StoredBlocks`] does not find it.
+    pub fn find_next_deferred_block(&self, height: Height) -> Option<Height> {
+        self.blocks.find_next_deferred_height(height).filter(|_| self.archives_entries)
     }
 
     /// Returns an encoded `CertifiedBlock`, unless the archive lacks it or has only its certificate.
     pub fn read_block(&self, height: Height) -> Option<Vec<u8>> {
-        let block = self.read_archive(height)?;
-        let mut contents = block.as_slice();
-        let has_contents = Certificate::deserialize(&mut contents).is_ok() && !contents.is_empty();
-        has_contents.then_some(block)
-    }
-
-    /// Returns the next height after `height` that [`Self::read_block`] has, if that is known.
-    pub fn find_next_block(&self, height: Height) -> Option<Height> {
-        self.blocks.find_next_height(height).filter(|next| self.read_block(*next).is_some())
+        self.blocks.read(height).filter(|block| has_contents(block))
     }
 
     /// Returns the oldest stored block that is not known to be archived.
@@ -133,11 +140,6 @@ impl Chain {
     }
 
     pub fn read_certificate(&self, height: Height) -> Option<Certificate> {
-        let recent = self.get_recent(height).map(|block| &block.certificate);
-        let tip = self.tip.as_ref().map(|tip| &tip.certificate).filter(|tip| tip.header.height == height);
-        match recent.or(tip) {
-            Some(certificate) => Some(certificate.clone()),
-            None => Certificate::deserialize(&mut self.read_archive(height)?.as_slice()).ok(),
-        }
+        self.get_certificate(height).or_else(|| self.get_stored_blocks().read_certificate(height))
     }
 }

@@ -5,9 +5,11 @@ use mojave_crypto::Digest;
 use mojave_execution::Prefetched;
 use mojave_types::storage::Job;
 use mojave_types::{
-    AuthenticatedClient, ClientId, Height, ServerMessage, ShardId, ValidatorIndex, ValidatorSet,
+    AuthenticatedClient, Certificate, ClientId, Height, ServerMessage, ShardId, ValidatorIndex, ValidatorSet,
 };
 
+use crate::clients::StoredPage;
+use crate::cost::Cost;
 use crate::message::PeerMessage;
 use crate::prepared_batch::PreparedBatch;
 use crate::submission::CheckedSubmissions;
@@ -19,7 +21,7 @@ pub enum JobQueue {
     Compute,
     Flush,
     Bulk,
-    /// Jobs that may wait long for object storage. They run concurrently.
+    /// Jobs that may wait long for object storage, and reads of old blocks. They run concurrently.
     Archive,
 }
 
@@ -72,6 +74,14 @@ pub(crate) enum JobResult {
     Sync(mojave_sync::Completion),
     Volume(mojave_volume::Completion),
     ReadBack(ReadBack),
+    /// The answer to a `PeerMessage::GetCertificate` from the disk.
+    StoredCertificate {
+        peer: ValidatorIndex,
+        certificate: Option<Box<Certificate>>,
+        read_cost: Cost,
+    },
+    /// The answer to a `ClientMessage::GetBlocks` from the disk.
+    StoredPage(StoredPage),
     ArchiveQuery {
         client: ClientId,
         reply: Option<Box<ServerMessage>>,

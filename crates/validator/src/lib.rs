@@ -25,6 +25,7 @@ mod readiness;
 mod relay;
 mod sealed_records;
 mod statistics;
+mod stored_blocks;
 mod submission;
 #[cfg(test)]
 mod test_support;

@@ -4,9 +4,10 @@
 //! risks nothing, because the log can recompute a block until the next flush, and a flush first writes all that wait.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use mojave_types::storage::{BlockArchive, Job};
+use mojave_types::storage::{BlockArchive, BlockReader, Job};
 use mojave_types::{BlockHeader, Height};
 
 /// An unconfirmed block is written whole once it is this old, or this much follows it.
@@ -74,17 +75,28 @@ impl LocalBlocks {
         self.write_deferred(|block| block.height <= height);
     }
 
-    /// Returns an encoded block, or only its certificate.
+    /// Returns the reader of the blocks that no longer wait in memory.
+    pub fn get_disk_reader(&self) -> Arc<dyn BlockReader> {
+        self.disk.get_reader()
+    }
+
+    /// Returns an encoded block that waits in memory, or only its certificate.
+    pub fn get_deferred(&self, height: Height) -> Option<&[u8]> {
+        let index = self.deferred.binary_search_by_key(&height, |block| block.height).ok()?;
+        Some(&self.deferred[index].bytes)
+    }
+
+    pub fn find_next_deferred_height(&self, height: Height) -> Option<Height> {
+        Some(self.deferred.get(self.deferred.partition_point(|block| block.height <= height))?.height)
+    }
+
+    /// Returns an encoded block, or only its certificate. It may wait for the disk.
     pub fn read(&self, height: Height) -> Option<Vec<u8>> {
-        match self.deferred.binary_search_by_key(&height, |block| block.height) {
-            Ok(index) => Some(self.deferred[index].bytes.clone()),
-            Err(_) => self.disk.read(height),
-        }
+        self.get_deferred(height).map(<[u8]>::to_vec).or_else(|| self.disk.read(height))
     }
 
     pub fn find_next_height(&self, height: Height) -> Option<Height> {
-        let deferred = self.deferred.get(self.deferred.partition_point(|block| block.height <= height));
-        deferred.map(|block| block.height).into_iter().chain(self.disk.find_next_height(height)).min()
+        self.find_next_deferred_height(height).into_iter().chain(self.disk.find_next_height(height)).min()
     }
 
     /// Returns a time before which all blocks are archived.

@@ -1,17 +1,18 @@
-//! The block archive on disk: one record per block, and a sparse index in memory.
+//! The block archive on disk: one record per block, and the position of each in memory.
 //!
-//! Damage here never affects the ledger, so a damaged block is reported and then treated as missing.
+//! A segment that predates the process is indexed by one read of its file, when it is first needed. Damage here never
+//! affects the ledger, so a damaged block is reported and then treated as missing.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use mojave_types::Height;
-use mojave_types::storage::BlockArchive;
+use mojave_types::storage::{BlockArchive, BlockReader};
 
-use super::error::{Result, StorageError, stop_process};
+use super::block_index::{BlockIndex, IndexedBlock, Lookup};
+use super::error::{Result, StorageError, UNPOISONED, stop_process};
 use super::files;
-use super::records::{Profile, Record, RecordSequence};
+use super::records::{Profile, RecordLocation, RecordSequence};
 
 const PROFILE: Profile = Profile {
     thread_name: "archive-writer",
@@ -23,25 +24,23 @@ const PROFILE: Profile = Profile {
 };
 /// A record starts with the height and the ledger time.
 const PREFIX_BYTES: usize = 16;
-const MAX_GROUP_BLOCK_COUNT: usize = 64;
 
-/// Consecutive records with one index entry: a segment that was found at opening, or blocks appended since.
-#[derive(Clone, Copy)]
-struct Group {
-    first_height: Height,
-    first_time_ms: u64,
-    start: u64,
+struct State {
+    records: RecordSequence,
+    index: BlockIndex,
 }
 
-/// The height and position of each block in a group.
-type Positions = Vec<(Height, u64)>;
+/// No thread reads a file while it holds the lock.
+struct SharedState(Mutex<State>);
 
 pub struct DiskArchive {
-    records: RecordSequence,
-    groups: VecDeque<Group>,
-    newest_positions: Positions,
-    /// The older group that was read last. Readers mostly go in order.
-    cached_positions: RefCell<Positions>,
+    shared: Arc<SharedState>,
+    newest_height: Option<Height>,
+}
+
+fn decode_prefix(position: u64, payload: &[u8]) -> Option<IndexedBlock> {
+    let (height, ledger_time_ms) = mojave_types::decode(payload.get(..PREFIX_BYTES)?).ok()?;
+    Some(IndexedBlock { height, ledger_time_ms, position })
 }
 
 impl DiskArchive {
@@ -60,94 +59,70 @@ impl DiskArchive {
             }
             result => result?,
         };
-        let mut archive = Self {
-            records,
-            groups: VecDeque::new(),
-            newest_positions: Vec::new(),
-            cached_positions: RefCell::default(),
-        };
-        let starts = archive.records.list_segment_starts();
-        archive.groups = starts.into_iter().filter_map(|start| Some(archive.read_prefix(start)?.0)).collect();
-        if let Some(index) = archive.groups.len().checked_sub(1) {
-            archive.newest_positions = archive.read_positions(index);
-        }
-        Ok(archive)
-    }
-
-    fn read_record(&self, position: u64, max_bytes: usize) -> Option<Record> {
-        self.records.read(position, max_bytes).unwrap_or_else(|error| match error {
-            StorageError::Damaged { .. } => {
-                tracing::warn!(%error, "skipping an archived block");
-                None
+        let starts = records.list_segment_starts();
+        let shared = Arc::new(SharedState(Mutex::new(State { records, index: BlockIndex::default() })));
+        let mut newest_segment = None;
+        for start in starts {
+            let prefix = shared.read_at(start, |location| location.read(PREFIX_BYTES)).flatten();
+            if let Some(first) = prefix.and_then(|prefix| decode_prefix(start, &prefix)) {
+                shared.lock().index.insert_unscanned(first);
+                newest_segment = Some(first);
             }
-            _ => stop_process(&error),
-        })
-    }
-
-    /// Returns the group that would start at `position`, and the position of the next record.
-    fn read_prefix(&self, position: u64) -> Option<(Group, u64)> {
-        let record = self.read_record(position, PREFIX_BYTES)?;
-        let (first_height, first_time_ms) = mojave_types::decode(&record.payload).ok()?;
-        Some((Group { first_height, first_time_ms, start: position }, record.next_position))
-    }
-
-    fn read_positions(&self, group_index: usize) -> Positions {
-        let end = self.groups.get(group_index + 1).map_or(self.records.get_end(), |group| group.start);
-        let mut positions = Vec::new();
-        let mut position = self.groups[group_index].start;
-        while position < end
-            && let Some((block, next_position)) = self.read_prefix(position)
-        {
-            positions.push((block.first_height, position));
-            position = next_position;
         }
-        positions
+        let newest_height = newest_segment.and_then(|first| shared.scan_segment(first));
+        Ok(Self { shared, newest_height })
+    }
+}
+
+impl SharedState {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect(UNPOISONED)
+    }
+
+    /// Returns `None` if the record at `position` is damaged, or is released before `read` ends.
+    fn read_at<T>(&self, position: u64, read: impl FnOnce(&RecordLocation) -> Result<T>) -> Option<T> {
+        let location = self.lock().records.locate(position)?;
+        match read(&location) {
+            Ok(value) => return Some(value),
+            Err(_) if position < self.lock().records.get_start() => {}
+            Err(error @ StorageError::Damaged { .. }) => tracing::warn!(%error, "skipping an archived block"),
+            Err(error) => stop_process(&error),
+        }
+        None
+    }
+
+    /// Indexes the segment that starts with the block `first`, and returns its newest height.
+    fn scan_segment(&self, first: IndexedBlock) -> Option<Height> {
+        let (mut blocks, mut newest_height) = (BlockIndex::default(), None);
+        let mut push_block = |position, payload: &[u8]| {
+            let block = decode_prefix(position, payload);
+            if let Some(block) = block.filter(|block| Some(block.height) > newest_height) {
+                newest_height = Some(block.height);
+                blocks.push(block);
+            }
+        };
+        self.read_at(first.position, |location| location.scan(&mut push_block));
+        self.lock().index.complete_scan(first, blocks);
+        newest_height
     }
 
     /// Returns the height and position of the first block at or above `height`.
     fn find_block(&self, height: Height) -> Option<(Height, u64)> {
-        let next_index = self.groups.partition_point(|group| group.first_height <= height);
-        let search = |positions: &Positions| {
-            positions.get(positions.partition_point(|block| block.0 < height)).copied()
-        };
-        if next_index == self.groups.len() {
-            return search(&self.newest_positions);
+        loop {
+            let lookup = self.lock().index.find_block(height);
+            match lookup {
+                Lookup::Found(height, position) => return Some((height, position)),
+                Lookup::Unscanned(first) => self.scan_segment(first),
+                Lookup::Missing => return None,
+            };
         }
-        let in_previous_group = next_index.checked_sub(1).and_then(|index| {
-            let mut positions = self.cached_positions.borrow_mut();
-            if positions.first().is_none_or(|block| block.1 != self.groups[index].start) {
-                *positions = self.read_positions(index);
-            }
-            search(&positions)
-        });
-        in_previous_group.or(Some((self.groups[next_index].first_height, self.groups[next_index].start)))
     }
 }
 
-impl BlockArchive for DiskArchive {
-    fn append(&mut self, height: Height, ledger_time_ms: u64, parts: &[&[u8]]) {
-        if self.newest_positions.last().is_some_and(|newest| height <= newest.0) {
-            return;
-        }
-        let prefix = [height.0.to_le_bytes(), ledger_time_ms.to_le_bytes()];
-        let position = match self.records.append(&[&[prefix.as_flattened()], parts].concat()) {
-            Ok(position) => position,
-            Err(error) => return tracing::error!(%error, %height, "a block is not archived"),
-        };
-        if self.groups.is_empty() || self.newest_positions.len() >= MAX_GROUP_BLOCK_COUNT {
-            self.groups.push_back(Group {
-                first_height: height,
-                first_time_ms: ledger_time_ms,
-                start: position,
-            });
-            self.newest_positions.clear();
-        }
-        self.newest_positions.push((height, position));
-    }
-
+impl BlockReader for SharedState {
     fn read(&self, height: Height) -> Option<Vec<u8>> {
         let (_, position) = self.find_block(height).filter(|block| block.0 == height)?;
-        let mut payload = self.read_record(position, usize::MAX)?.payload;
+        let mut payload = self.read_at(position, |location| location.read(usize::MAX))??;
         payload.drain(..PREFIX_BYTES);
         Some(payload)
     }
@@ -155,14 +130,33 @@ impl BlockArchive for DiskArchive {
     fn find_next_height(&self, height: Height) -> Option<Height> {
         Some(self.find_block(height.checked_add(1)?)?.0)
     }
+}
+
+impl BlockArchive for DiskArchive {
+    fn append(&mut self, height: Height, ledger_time_ms: u64, parts: &[&[u8]]) {
+        if Some(height) <= self.newest_height {
+            return;
+        }
+        let prefix = [height.0.to_le_bytes(), ledger_time_ms.to_le_bytes()];
+        let mut state = self.shared.lock();
+        match state.records.append(&[&[prefix.as_flattened()], parts].concat()) {
+            Ok(position) => {
+                state.index.push(IndexedBlock { height, ledger_time_ms, position });
+                self.newest_height = Some(height);
+            }
+            Err(error) => tracing::error!(%error, %height, "a block is not archived"),
+        }
+    }
+
+    fn get_reader(&self) -> Arc<dyn BlockReader> {
+        self.shared.clone()
+    }
 
     fn prepare_sync(&mut self, oldest_time_ms: u64) -> Box<dyn FnOnce() + Send> {
-        let expired_count =
-            self.groups.iter().skip(1).take_while(|group| group.first_time_ms < oldest_time_ms).count();
-        self.groups.drain(..expired_count);
-        if let Some(oldest) = self.groups.front() {
-            self.records.release_before(oldest.start);
+        let mut state = self.shared.lock();
+        if let Some(position) = state.index.remove_expired(oldest_time_ms) {
+            state.records.release_before(position);
         }
-        Box::new(self.records.prepare_sync())
+        Box::new(state.records.prepare_sync())
     }
 }

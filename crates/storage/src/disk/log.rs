@@ -57,7 +57,7 @@ impl Log for DiskLog {
     }
 
     fn read(&self, position: LogPosition) -> Option<Vec<u8>> {
-        Some(self.records.read(position.0, usize::MAX).or_stop()?.payload)
+        self.records.locate(position.0)?.read(usize::MAX).or_stop()
     }
 
     fn replay(&self, visit: &mut dyn FnMut(LogPosition, &[u8])) {

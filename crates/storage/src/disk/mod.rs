@@ -1,6 +1,7 @@
 //! The data directory of a validator on a real file system.
 
 mod archive;
+mod block_index;
 mod directory;
 mod error;
 mod files;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_types::Height;
-use mojave_types::storage::BlockArchive;
+use mojave_types::storage::{BlockArchive, BlockReader};
 
 use super::Shared;
+use super::reads::read_record;
 
 #[derive(Clone, Default)]
 pub(super) struct ArchiveState {
@@ -25,6 +26,16 @@ impl ArchiveState {
     }
 }
 
+impl BlockReader for Shared<ArchiveState> {
+    fn read(&self, height: Height) -> Option<Vec<u8>> {
+        self.lock().blocks.get(&height).map(|(_, bytes)| read_record(bytes))
+    }
+
+    fn find_next_height(&self, height: Height) -> Option<Height> {
+        self.lock().blocks.range(height.checked_add(1)?..).next().map(|(height, _)| *height)
+    }
+}
+
 pub struct MemoryArchive(pub(super) Shared<ArchiveState>);
 
 impl BlockArchive for MemoryArchive {
@@ -35,12 +46,8 @@ impl BlockArchive for MemoryArchive {
         }
     }
 
-    fn read(&self, height: Height) -> Option<Vec<u8>> {
-        self.0.lock().blocks.get(&height).map(|(_, bytes)| bytes.to_vec())
-    }
-
-    fn find_next_height(&self, height: Height) -> Option<Height> {
-        self.0.lock().blocks.range(height.checked_add(1)?..).next().map(|(height, _)| *height)
+    fn get_reader(&self) -> Arc<dyn BlockReader> {
+        Arc::new(self.0.share())
     }
 
     fn prepare_sync(&mut self, oldest_time_ms: u64) -> Box<dyn FnOnce() + Send> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use mojave_types::storage::{Log, LogPosition};
 
 use super::Shared;
+use super::reads::read_record;
 
 /// The bytes that a record occupies besides its contents. Even an empty record needs a position of its own.
 const RECORD_OVERHEAD_BYTES: u64 = 8;
@@ -71,7 +72,7 @@ impl Log for MemoryLog {
     }
 
     fn read(&self, position: LogPosition) -> Option<Vec<u8>> {
-        self.0.lock().records.get(&position.0).map(|record| record.to_vec())
+        self.0.lock().records.get(&position.0).map(|record| read_record(record))
     }
 
     fn replay(&self, visit: &mut dyn FnMut(LogPosition, &[u8])) {

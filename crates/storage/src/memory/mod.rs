@@ -2,6 +2,7 @@
 
 mod archive;
 mod log;
+mod reads;
 mod store;
 mod volumes;
 
@@ -12,6 +13,7 @@ use mojave_types::volume::SharedVolumeStore;
 
 pub use archive::MemoryArchive;
 pub use log::MemoryLog;
+pub use reads::ReadCounts;
 pub use store::MemoryStore;
 
 /// The handles of one validator process. They must be dropped at a crash.

@@ -9,6 +9,7 @@ use mojave_sync::{CheckpointId, RowStore, StateStore};
 use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, Watermarks, get_row_time_ms};
 
 use super::Shared;
+use super::reads::count_store_read;
 
 /// Copied on write, so checkpoints and scans share it.
 pub(super) type Rows = Arc<BTreeMap<Arc<[u8]>, Arc<[u8]>>>;
@@ -47,15 +48,19 @@ struct FrozenRows(Rows);
 
 impl StateReader for FrozenRows {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        count_store_read(0);
         self.0.get(key).map(|value| value.to_vec())
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        let mut row_count = 0;
         for (key, value) in self.0.range::<[u8], _>((Bound::Included(start), Bound::Unbounded)) {
+            row_count += 1;
             if &key[..] >= end || !visit(key, value) {
                 break;
             }
         }
+        count_store_read(row_count);
     }
 }
 

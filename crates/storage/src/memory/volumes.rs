@@ -7,6 +7,7 @@ use mojave_crypto::Digest;
 use mojave_types::volume::{VolumeFile, VolumeStore};
 
 use super::Shared;
+use super::reads::count_file_read;
 
 pub(super) type Volumes = BTreeMap<Digest, Arc<[u8]>>;
 
@@ -27,6 +28,7 @@ impl VolumeStore for MemoryVolumes {
     }
 
     fn read_range(&self, root: &Digest, offset: u64, length: usize) -> Option<Vec<u8>> {
+        count_file_read(1, length);
         Some(self.0.lock().get(root)?.get(usize::try_from(offset).ok()?..)?.get(..length)?.to_vec())
     }
 

@@ -84,3 +84,28 @@ fn a_block_above_the_record_limit_leaves_a_gap() {
     }
     assert_eq!(list_heights(&archive), [1, 4].map(Height));
 }
+
+#[test]
+fn a_reader_on_another_thread_gets_whole_blocks_or_none_while_segments_are_recycled() {
+    let fixture = Fixture::new();
+    let mut archive = fixture.open().archive;
+    append_blocks(&mut archive);
+    archive.prepare_sync(0)();
+    drop(archive);
+    let mut archive = fixture.open().archive;
+    let reader = archive.get_reader();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while let Some(height) = reader.find_next_height(Height(0)).filter(|height| height.0 < 2400) {
+                assert!(reader.read(height).is_none_or(|block| block == create_block(height)));
+            }
+        });
+        for height in (1201..=3000).map(Height) {
+            archive.append(height, height.0, &[&create_block(height)]);
+            if height.0 % 100 == 0 {
+                archive.prepare_sync(height.0 - 300)();
+            }
+        }
+    });
+    assert_eq!(reader.read(Height(3000)), Some(create_block(Height(3000))));
+}

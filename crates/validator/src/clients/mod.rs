@@ -20,9 +20,10 @@ use mojave_types::{
 };
 use rand_chacha::ChaCha20Rng;
 
+pub(crate) use self::archive_queries::StoredPage;
 use self::archive_queries::{ArchiveQueries, ArchiveQuery};
 pub(crate) use self::context::ClientContext;
-use self::queries::{prove_status, read_answers, read_blocks};
+use self::queries::{collect_page, prove_status, read_answers};
 use self::query_queue::{ClientQuery, QueryQueue};
 use self::subscription::ChainTime;
 use self::watches::{Watch, Watches};
@@ -339,13 +340,11 @@ impl ClientService {
                 answers.map(|answers| ServerMessage::AnswersAt { id, height, answers })
             }
             ClientQuery::Blocks { id, height } => {
-                let (mut blocks, read_cost) = context.chain.measure_reads(|chain| read_blocks(chain, height));
-                *work += read_cost;
+                let mut blocks = collect_page(height, |height| context.chain.get_block(height));
                 if blocks.is_empty() {
-                    let (next_height, read_cost) =
-                        context.chain.measure_reads(|chain| chain.find_next_block(height));
-                    *work += read_cost;
-                    return self.archive_queries.handle_missing_block(client, id, height, next_height);
+                    self.archive_queries
+                        .push(client, ArchiveQuery::StoredBlocks { id, first_height: height });
+                    return None;
                 }
                 *work += cost::estimate_reply(&blocks);
                 self.archive_queries.extend_page(&mut blocks, height, context.chain, context.now);

@@ -4,7 +4,7 @@ use mojave_types::{Answer, Height, Query, RequestKey, ServerMessage, Status};
 
 use super::context::ClientContext;
 use super::watches::is_on_route;
-use crate::chain::{Chain, RecentBlock};
+use crate::chain::RecentBlock;
 use crate::cost::{self, Cost};
 
 /// A reply to `GetBlocks` takes no further block above this size.
@@ -21,12 +21,15 @@ pub(super) fn read_answers(
     queries.iter().map(|query| executor.read(height, query)).collect()
 }
 
-/// Returns the stored blocks from `first_height` that fit in one reply.
-pub(super) fn read_blocks(chain: &Chain, first_height: Height) -> Vec<Vec<u8>> {
+/// Returns the consecutive blocks from `first_height` that `get_block` has and that fit in one reply.
+pub(super) fn collect_page(
+    first_height: Height,
+    mut get_block: impl FnMut(Height) -> Option<Vec<u8>>,
+) -> Vec<Vec<u8>> {
     let mut blocks = Vec::new();
     let mut size_bytes = 0;
-    for height in first_height.iter_through(chain.get_height()).take(MAX_BLOCKS_PER_REPLY) {
-        let Some(block) = chain.read_block(height) else { break };
+    for height in first_height.iter_through(Height::MAX).take(MAX_BLOCKS_PER_REPLY) {
+        let Some(block) = get_block(height) else { break };
         size_bytes += block.len();
         blocks.push(block);
         if size_bytes >= TARGET_BLOCKS_REPLY_BYTES {

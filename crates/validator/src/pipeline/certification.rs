@@ -16,6 +16,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::block_signatures::BlockSignatures;
 use super::certificate_prefetcher::CertificatePrefetcher;
+use super::certificate_server::{CertificateServer, send_reply};
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::cost::{self, Cost};
@@ -38,7 +39,7 @@ fn get_highest_signed_height(certified_height: Height) -> Height {
     certified_height.saturating_add(1 + MAX_CERTIFICATE_DESCENDANTS as u64)
 }
 
-fn is_within_reach(certificate: &Certificate, certified_height: Height) -> bool {
+pub(super) fn is_within_reach(certificate: &Certificate, certified_height: Height) -> bool {
     certificate.header.height.saturating_add(certificate.descendants.len() as u64)
         <= get_highest_signed_height(certified_height)
 }
@@ -74,6 +75,7 @@ pub(crate) struct Certification {
     request_count: u32,
     certified: Vec<(Certificate, PendingBlock)>,
     pub prefetcher: CertificatePrefetcher,
+    pub server: CertificateServer,
     pub misbehaving: ValidatorSet,
 }
 
@@ -92,6 +94,7 @@ impl Certification {
             request_count: 0,
             certified: Vec::new(),
             prefetcher: CertificatePrefetcher::default(),
+            server: CertificateServer::default(),
             misbehaving: ValidatorSet::default(),
         }
     }
@@ -99,7 +102,8 @@ impl Certification {
     /// Drops all blocks and signatures, and continues from a snapshot at `certified_height`.
     pub fn restart(&mut self, certified_height: Height) {
         let (prefetcher, rng) = (std::mem::take(&mut self.prefetcher), ChaCha20Rng::from_rng(&mut self.rng));
-        *self = Self { prefetcher, ..Self::new(self.config.clone(), certified_height, rng) };
+        let server = std::mem::take(&mut self.server);
+        *self = Self { prefetcher, server, ..Self::new(self.config.clone(), certified_height, rng) };
     }
 
     pub fn count_pending(&self) -> usize {
@@ -138,7 +142,7 @@ impl Certification {
 
     /// Answers a `PeerMessage::GetCertificate`.
     pub fn handle_request(
-        &self,
+        &mut self,
         from: ValidatorIndex,
         (certified, executed): (Height, Height),
         chain: &Chain,
@@ -146,17 +150,7 @@ impl Certification {
     ) -> Cost {
         let signature =
             self.get_own_signature(executed.min(self.signed_height)).map(PeerMessage::BlockSignature);
-        let height = executed.min(chain.get_height());
-        let (certificate, mut total_cost) = chain.measure_reads(|chain| {
-            let heights = (height > certified).then(|| [height, certified + 1])?;
-            let mut certificates = heights.into_iter().filter_map(|height| chain.read_certificate(height));
-            certificates.find(|certificate| is_within_reach(certificate, certified))
-        });
-        for reply in signature.into_iter().chain(certificate.map(Box::new).map(PeerMessage::Certificate)) {
-            total_cost += cost::estimate_message(&reply);
-            outbox.send_to_member(from, reply);
-        }
-        total_cost
+        send_reply(from, signature, outbox) + self.server.serve(from, (certified, executed), chain, outbox)
     }
 
     pub fn handle_certificate(

@@ -2,6 +2,7 @@
 
 mod block_signatures;
 mod certificate_prefetcher;
+mod certificate_server;
 mod certification;
 mod executed_state;
 #[cfg(test)]

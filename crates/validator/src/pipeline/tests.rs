@@ -11,7 +11,7 @@ use mojave_types::{
 
 use super::*;
 use crate::chain::{CertifiedTip, RecentBlock};
-use crate::effect::Effect;
+use crate::effect::{Effect, JobResult};
 use crate::message::{BlockSignature, PeerMessage};
 use crate::test_support::{START, create_config, create_rng, get_validator_id, take_peer_messages};
 
@@ -141,6 +141,11 @@ fn peer_with_the_longest_certificates_still_sends_an_acceptable_one() {
             &chain,
             &mut test.outbox,
         );
+        let Some(Effect::Run { job, .. }) = test.outbox.take_effects().pop() else {
+            panic!("the request above height {certified} started no job")
+        };
+        let JobResult::StoredCertificate { peer, certificate, .. } = job().0 else { unreachable!() };
+        test.certification.server.handle_job_result(peer, certificate, &mut test.outbox);
         let Some(PeerMessage::Certificate(certificate)) = take_peer_messages(&mut test.outbox).pop() else {
             panic!("the request above height {certified} got no certificate")
         };

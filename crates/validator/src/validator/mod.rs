@@ -228,6 +228,15 @@ impl Validator {
                     );
                 }
             }
+            JobResult::StoredCertificate { peer, certificate, read_cost } => {
+                let server = &mut self.pipeline.certification.server;
+                let work = read_cost + server.handle_job_result(peer, certificate, &mut self.outbox);
+                let from = ValidatorId { index: peer, ..self.config.id };
+                self.peer_budgets.charge_message(from, BudgetKind::GetCertificate, work, now);
+            }
+            JobResult::StoredPage(page) => {
+                self.clients.archive_queries.handle_stored_page(page, &mut self.outbox, now)
+            }
             JobResult::ArchiveQuery { client, reply } => {
                 self.clients.archive_queries.handle_job_result(client, reply, &mut self.outbox, now)
             }

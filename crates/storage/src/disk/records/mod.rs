@@ -4,19 +4,16 @@
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz_recovery;
+mod reads;
 mod recovery;
 mod writer;
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use self::format::{
-    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, get_segment_path,
-};
+use self::format::{MAX_RECORD_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt};
+pub use self::reads::RecordLocation;
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
 use super::error::{Context, Result, StorageError};
 use super::files;
@@ -35,11 +32,6 @@ pub struct Profile {
     pub prewrites_zeros: bool,
     /// Whether opening verifies every record, or only finds the end of the last segment.
     pub rejects_damage: bool,
-}
-
-pub struct Record {
-    pub payload: Vec<u8>,
-    pub next_position: u64,
 }
 
 pub struct RecordSequence {
@@ -162,52 +154,6 @@ impl RecordSequence {
         state.requested_end = self.requested_end;
         drop(state);
         self.shared.has_work.notify_one();
-    }
-
-    /// Returns the record at `position`, or `None` if `position` is released or at the end. A payload above
-    /// `max_bytes` is truncated, and its checksum is then not verified.
-    pub fn read(&self, position: u64, max_bytes: usize) -> Result<Option<Record>> {
-        let read_buffer = |buffer: &Buffer| {
-            let bytes = buffer.bytes.get((position - buffer.start) as usize..)?;
-            let header = self.salt.decode_header(position, bytes)?;
-            let payload = bytes[RECORD_HEADER_BYTES..][..header.payload_bytes.min(max_bytes)].to_vec();
-            Some(Record { payload, next_position: position + header.get_record_bytes() as u64 })
-        };
-        if position >= self.pending.start {
-            return Ok(read_buffer(&self.pending));
-        }
-        let state = self.shared.lock();
-        if let Some(buffer) = state.unwritten.iter().rfind(|buffer| buffer.start <= position).cloned() {
-            drop(state);
-            return Ok(read_buffer(&buffer));
-        }
-        let Some(&start) = state.segment_starts.iter().rfind(|start| **start <= position) else {
-            return Ok(None);
-        };
-        drop(state);
-        let path = get_segment_path(&self.directory, start);
-        match self.read_file(&path, SEGMENT_HEADER_BYTES + position - start, position, max_bytes) {
-            Ok(Some(record)) => Ok(Some(record)),
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error).context("read", &path),
-            _ => Err(recovery::report_invalid_record(&self.directory, start, position)),
-        }
-    }
-
-    fn read_file(
-        &self,
-        path: &Path,
-        offset: u64,
-        position: u64,
-        max_bytes: usize,
-    ) -> io::Result<Option<Record>> {
-        let file = File::open(path)?;
-        let mut header = [0; RECORD_HEADER_BYTES];
-        file.read_exact_at(&mut header, offset)?;
-        let Some(header) = self.salt.decode_header(position, &header) else { return Ok(None) };
-        let mut payload = vec![0; header.payload_bytes.min(max_bytes)];
-        file.read_exact_at(&mut payload, offset + RECORD_HEADER_BYTES as u64)?;
-        let is_valid = header.payload_bytes > max_bytes || header.matches_payload(&payload);
-        Ok(is_valid.then(|| Record { payload, next_position: position + header.get_record_bytes() as u64 }))
     }
 
     /// Visits every retained record in order.
