@@ -40,12 +40,16 @@ class Postgres:
         postmaster = int((self.directory / "data/postmaster.pid").read_text().split()[0])
         return [postmaster, *list_child_processes(postmaster)]
 
-    def create_certificate(self, name: str, issuer: str | None = None) -> None:
-        """Writes NAME.crt and NAME.key, for the host localhost."""
-        options = f"-x509 -newkey rsa:2048 -nodes -subj /CN={name} -addext subjectAltName=DNS:localhost"
-        if issuer:
-            options += f" -CA {issuer}.crt -CAkey {issuer}.key -addext basicConstraints=CA:FALSE"
-        self.run_command("openssl", "req", *options.split(), "-keyout", f"{name}.key", "-out", f"{name}.crt")
+    def create_certificate(self, name: str, subject: str, issuer: str = "", *extensions: str, days: int = 2) -> None:
+        """Writes NAME.crt and NAME.key. Without extensions, it is of X.509 version 1. Negative `days` expire it."""
+        key_options = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {name}.key"
+        self.run_command("openssl", "req", *key_options.split(), "-subj", f"/CN={subject}", "-out", "request")
+        options = f"-CA {issuer}.crt -CAkey {issuer}.key -CAcreateserial" if issuer else f"-signkey {name}.key"
+        if extensions:
+            (self.directory / "extensions").write_text("\n".join(extensions))
+            options += " -extfile extensions"
+        options += f" -days {days} -in request -out {name}.crt"
+        self.run_command("openssl", "x509", "-req", *options.split())
 
     @contextlib.contextmanager
     def hold_transaction(self, sql: str) -> Iterator[None]:

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use percent_encoding::percent_decode_str;
+use tokio_postgres::config::{Host, SslMode};
 
 use super::tls::TlsOptions;
 use crate::IndexError;
@@ -33,7 +34,11 @@ fn parse_postgres_url(url: &str) -> Result<PostgresLocation, IndexError> {
         }
     }
     let mut config: tokio_postgres::Config = format!("{base}?{}", other_pairs.join("&")).parse()?;
-    config.ssl_mode(tls.get_driver_mode());
+    // As in libpq, `sslmode` does not apply to a Unix socket.
+    let hosts = config.get_hosts();
+    let is_local = !hosts.is_empty() && hosts.iter().all(|host| matches!(host, Host::Unix(_)));
+    let has_address = !config.get_hostaddrs().is_empty();
+    config.ssl_mode(if is_local && !has_address { SslMode::Disable } else { tls.get_driver_mode() });
     Ok(PostgresLocation { config, tls })
 }
 
@@ -80,6 +85,7 @@ mod tests {
             ("host=db password=hunter2", "as a postgresql:// URL"),
             ("mysql://user:hunter2@db", "got the scheme \"mysql\""),
             ("postgresql://user:hunter2@db?sslmode=verify", "cannot use sslmode=verify: expected"),
+            ("postgresql://user:hunter2@db?sslkey=a%00b", "it contains a NUL byte"),
             ("postgresql://user:hunter2@db?sslcrl=file", "unknown option `sslcrl`"),
         ] {
             let message = text.parse::<DatabaseLocation>().err().unwrap().to_string();

@@ -1,19 +1,20 @@
-//! libpq's TLS parameters. Unlike in libpq, every mode that uses TLS verifies the server's certificate.
+//! libpq's TLS parameters. OpenSSL verifies the server, as it does for libpq (`journal/indexer-tls.md`).
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::net::IpAddr;
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::ParsedCertificate;
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use openssl::error::ErrorStack;
+use openssl::nid::Nid;
+use openssl::ssl::{ConnectConfiguration, SslConnector, SslFiletype, SslMethod, SslVerifyMode, SslVersion};
+use openssl::x509::X509Ref;
+use openssl::x509::store::X509StoreBuilder;
+use postgres_openssl::MakeTlsConnector;
 use tokio_postgres::config::SslMode;
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::IndexError;
+
+/// `X509_V_ERR_IP_ADDRESS_MISMATCH`, which the `openssl` crate does not export.
+const IP_ADDRESS_MISMATCH: i32 = 64;
 
 #[derive(Clone, Default)]
 pub struct TlsOptions {
@@ -28,12 +29,9 @@ fn build_error(parameter: &str, value: &str, cause: impl Display) -> IndexError 
     IndexError::Database(format!("cannot use {parameter}={value}: {cause}"))
 }
 
-fn read_certificates(parameter: &str, path: &str) -> Result<Vec<CertificateDer<'static>>, IndexError> {
-    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
-        Ok(certificates) if certificates.is_empty() => {
-            Err(build_error(parameter, path, "it has no certificate"))
-        }
-        result => result.map_err(|error| build_error(parameter, path, error)),
+impl From<ErrorStack> for IndexError {
+    fn from(error: ErrorStack) -> Self {
+        Self::Database(format!("cannot configure TLS: {error}"))
     }
 }
 
@@ -53,6 +51,10 @@ impl TlsOptions {
                     "expected disable, allow, prefer, require, verify-ca or verify-full",
                 ));
             }
+            // The `openssl` crate panics on such a path.
+            ("sslrootcert" | "sslcert" | "sslkey", _) if value.contains('\0') => {
+                return Err(build_error(name, &value.escape_debug().to_string(), "it contains a NUL byte"));
+            }
             ("sslrootcert", _) => self.root_path = Some(value.to_owned()),
             ("sslcert", _) => self.certificate_path = Some(value.to_owned()),
             ("sslkey", _) => self.key_path = Some(value.to_owned()),
@@ -66,90 +68,60 @@ impl TlsOptions {
     }
 
     /// Reads the files again, so that a new connection uses renewed certificates.
-    pub fn build_connector(&self) -> Result<MakeRustlsConnect, IndexError> {
-        let trusted = match self.root_path.as_deref() {
-            _ if self.mode == Some(SslMode::Disable) => Vec::new(),
-            None | Some("system") => rustls_native_certs::load_native_certs().certs,
-            Some(path) => read_certificates("sslrootcert", path)?,
-        };
-        #[allow(deprecated, reason = "ring is the one cryptographic backend of this workspace")]
-        let provider = rustls::crypto::ring::default_provider();
-        let algorithms = provider.signature_verification_algorithms;
-        let builder = ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions");
-        let verifier = ServerVerifier { trusted, algorithms, accepts_any_name: self.accepts_any_name };
-        let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
-        let config = match (&self.certificate_path, &self.key_path) {
-            (None, None) => builder.with_no_client_auth(),
+    pub fn build_connector(&self) -> Result<MakeTlsConnector, IndexError> {
+        let mut builder = SslConnector::builder(SslMethod::tls_client())?;
+        builder.set_min_proto_version(Some(SslVersion::TLS1_2))?;
+        match (self.get_driver_mode(), self.root_path.as_deref()) {
+            // With `prefer`, an impostor can decline TLS, so verification would only refuse genuine servers.
+            (SslMode::Disable, _) | (SslMode::Prefer, None) => builder.set_verify(SslVerifyMode::NONE),
+            (_, None | Some("system")) => {}
+            (_, Some(path)) => {
+                // The builder starts with the system's roots.
+                builder.set_cert_store(X509StoreBuilder::new()?.build());
+                builder.set_ca_file(path).map_err(|error| build_error("sslrootcert", path, error))?;
+            }
+        }
+        match (&self.certificate_path, &self.key_path) {
+            (None, None) => {}
             (Some(certificate_path), Some(key_path)) => {
-                let key = PrivateKeyDer::from_pem_file(key_path)
+                let result = builder.set_certificate_chain_file(certificate_path);
+                result.map_err(|error| build_error("sslcert", certificate_path, error))?;
+                // JDBC and some hosting providers issue keys in DER.
+                (builder.set_private_key_file(key_path, SslFiletype::PEM))
+                    .or_else(|error| builder.set_private_key_file(key_path, SslFiletype::ASN1).or(Err(error)))
+                    .and_then(|()| builder.check_private_key())
                     .map_err(|error| build_error("sslkey", key_path, error))?;
-                let result =
-                    builder.with_client_auth_cert(read_certificates("sslcert", certificate_path)?, key);
-                result.map_err(|error| build_error("sslcert", certificate_path, error))?
             }
             _ => return Err(IndexError::Database("sslcert and sslkey must be given together".to_owned())),
-        };
-        Ok(MakeRustlsConnect::new(config))
+        }
+        let mut connector = MakeTlsConnector::new(builder.build());
+        let accepts_any_name = self.accepts_any_name;
+        connector.set_callback(move |connection, host| {
+            connection.set_verify_hostname(!accepts_any_name);
+            accept_address_as_name(connection, host);
+            Ok(())
+        });
+        Ok(connector)
     }
 }
 
-/// rustls's own checks, with the two exceptions that libpq makes: `verify-ca`, and a self-signed server certificate
-/// that is itself listed as trusted.
-#[derive(Debug)]
-struct ServerVerifier {
-    trusted: Vec<CertificateDer<'static>>,
-    algorithms: WebPkiSupportedAlgorithms,
-    accepts_any_name: bool,
+/// OpenSSL looks for an IP address only among the `iPAddress` names. Every other failure of verification stands.
+fn accept_address_as_name(connection: &mut ConnectConfiguration, host: &str) {
+    if host.parse::<IpAddr>().is_ok() {
+        let (host, mode) = (host.to_owned(), connection.verify_mode());
+        connection.set_verify_callback(mode, move |is_verified, context| {
+            is_verified
+                || (context.error().as_raw() == IP_ADDRESS_MISMATCH
+                    && context.current_cert().is_some_and(|leaf| has_address_as_name(leaf, &host)))
+        });
+    }
 }
 
-impl ServerCertVerifier for ServerVerifier {
-    fn verify_server_cert(
-        &self,
-        end_entity: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        server_name: &ServerName<'_>,
-        _ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        let certificate = ParsedCertificate::try_from(end_entity)?;
-        if !self.trusted.contains(end_entity) {
-            let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(self.trusted.iter().cloned());
-            verify_server_cert_signed_by_trust_anchor(
-                &certificate,
-                &roots,
-                intermediates,
-                now,
-                self.algorithms.all,
-            )?;
-        }
-        if !self.accepts_any_name {
-            verify_server_name(&certificate, server_name)?;
-        }
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
+/// libpq's rule: the address is a `dNSName`, or it is the common name of a certificate without an `iPAddress`.
+fn has_address_as_name(certificate: &X509Ref, address: &str) -> bool {
+    let names: Vec<_> = certificate.subject_alt_names().into_iter().flatten().collect();
+    let common_name = certificate.subject_name().entries_by_nid(Nid::COMMONNAME).next();
+    names.iter().any(|name| name.dnsname() == Some(address))
+        || (names.iter().all(|name| name.ipaddress().is_none())
+            && common_name.is_some_and(|name| name.data().as_slice() == address.as_bytes()))
 }
