@@ -33,6 +33,15 @@ With its tables locked against writes, the database answered every read, with ol
 fsync per second on an idle network, and would show that the indexer runs, not that it is current. The gateway instead
 compares the heights in the read's snapshot with the times at which it saw those heights in the ledger.
 
+That was a lower bound, and a gateway that had just started had seen nothing: for 10 s it served an index that was minutes
+behind. One that reached no quorum did so for good. The lag is now an upper bound. The first missing block is younger than
+the last indexed one, and younger than the last quorum read that did not show it. The first bound alone would count a shard's
+idle hour as lag, and the second does not exist after a start. The first is taken both by the wall clock and as a difference
+of ledger times, so a slow clock hides nothing.
+
+An upper bound also grows while a shard is down, which would withhold every statement. So a statement then reads the account
+by quorum, and is served once the index has its shard at the height of that read.
+
 `statement_timeout` cannot end a wait on a paused server, and the blocking driver has no timeout of its own. The
 connection therefore runs the asynchronous driver under a local timeout.
 

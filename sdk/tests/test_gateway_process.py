@@ -36,7 +36,7 @@ def test_both_sdks_pass_a_token_until_it_is_removed_from_the_file(localnet: Loca
             env={**os.environ, "MOJAVE_GATEWAY_TOKEN": token},
         )
         assert output.decode().strip() == network.registrar
-        path.write_text("")
+        path.unlink()
         wait_until(lambda: httpx.get(f"{gateway.url}/v1/network", headers={"mojave-token": token}).status_code == 401)
 
 

@@ -8,9 +8,10 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import httpx
 import pytest
 from postgres import Postgres, run_query
-from support import list_feed, start_localnet, start_server, wait_until
+from support import TEST_TIMEOUT_S, Localnet, list_feed, start_localnet, start_server, wait_until
 
 import mojave_ledger as mojave
 
@@ -105,3 +106,28 @@ def test_indexer_stops_after_all_validators_are_restored(tmp_path: Path, sqlite_
             pytest.raises(mojave.LedgerError, match="broken_chain"),
         ):
             next(ledger.list_statement(wallet.account))
+
+
+def test_outage_of_one_shard_withholds_only_the_history_that_depends_on_it(tmp_path: Path, sqlite_path: Path) -> None:
+    options = ["--network", tmp_path / "network", "--database", sqlite_path, "--listen", "127.0.0.1:0"]
+    with (
+        start_localnet(tmp_path / "network", "--shards", 2, "--no-indexer") as localnet,
+        start_server("indexer", *options, "--max-index-lag-s", 1) as indexer,
+    ):
+        accounts = {entry.shard: entry.account for entry in wait_for_credits(localnet, indexer.url)}
+
+        def list_statuses() -> list[int]:
+            paths = [f"accounts/{accounts[shard]}/statement" for shard in (0, 1)]
+            return [httpx.get(f"{indexer.url}/v1/{path}", timeout=TEST_TIMEOUT_S).status_code for path in paths]
+
+        with localnet.pause_validators("1-0", "1-1"):
+            wait_until(lambda: list_statuses() == [200, 503])
+        wait_until(lambda: list_statuses() == [200, 200])
+
+
+def wait_for_credits(localnet: Localnet, indexer_url: str) -> list[mojave.Entry]:
+    """Opens enough wallets for both shards to own one, and returns the entries that fund them."""
+    wallet_count = len(localnet.open_wallets(40, 1))
+    with mojave.Ledger(indexer_url, localnet.ledger.network) as ledger:
+        wait_until(lambda: sum(entry.kind == "credit" for entry in list_feed(ledger)) == wallet_count)
+        return [entry for entry in list_feed(ledger) if entry.kind == "credit"]

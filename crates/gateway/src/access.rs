@@ -27,21 +27,30 @@ pub enum Authentication {
 #[derive(Clone, Default)]
 pub struct TokenSet(Arc<RwLock<HashSet<Digest>>>);
 
-impl TokenSet {
-    /// `text` has one token per line, besides empty lines and `#` comments. An error changes nothing.
-    pub fn replace_tokens(&self, text: &str) -> anyhow::Result<()> {
-        let mut digests = HashSet::new();
-        for (line_number, token) in (1..).zip(text.lines().map(str::trim)) {
-            if !token.is_empty() && !token.starts_with('#') {
-                ensure!(
-                    token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
-                    "the token on line {line_number} must have at least {MIN_TOKEN_LENGTH} ASCII characters and no space"
-                );
-                digests.insert(hash_parts(&[token.as_bytes()]));
-            }
+fn parse_tokens(text: &str) -> anyhow::Result<HashSet<Digest>> {
+    let mut digests = HashSet::new();
+    for (line_number, token) in (1..).zip(text.lines().map(str::trim)) {
+        if !token.is_empty() && !token.starts_with('#') {
+            ensure!(
+                token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
+                "the token on line {line_number} must have at least {MIN_TOKEN_LENGTH} ASCII characters and no space"
+            );
+            digests.insert(hash_parts(&[token.as_bytes()]));
         }
+    }
+    Ok(digests)
+}
+
+impl TokenSet {
+    /// `text` has one token per line, besides empty lines and `#` comments. After an error, no token is accepted.
+    pub fn replace_tokens(&self, text: &str) -> anyhow::Result<()> {
+        let digests = parse_tokens(text).inspect_err(|_| self.clear())?;
         *self.0.write().unwrap_or_else(PoisonError::into_inner) = digests;
         Ok(())
+    }
+
+    pub fn clear(&self) {
+        self.0.write().unwrap_or_else(PoisonError::into_inner).clear();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -74,6 +83,7 @@ impl AccessPolicy {
             authorization.and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("bearer").then_some(token));
         let message = match get_header(headers, "mojave-token").or(bearer) {
             Some(token) if tokens.contains(token) => return Ok(()),
+            Some(_) if tokens.is_empty() => "the gateway's --token-file is unusable or empty; see its log",
             Some(_) => "the gateway does not accept this token",
             None => {
                 "the gateway needs the header Authorization: Bearer TOKEN; the SDKs read MOJAVE_GATEWAY_TOKEN"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
@@ -61,17 +61,13 @@ impl Guard {
         Self { network_id, access, admitted_bytes: Semaphore::new(MAX_ADMITTED_BYTES) }
     }
 
-    fn check_access(&self, request: &Request) -> Result<(), ApiError> {
-        self.access.check_origin(request.headers())?;
-        if is_dashboard_file(request.uri().path()) {
-            Ok(())
-        } else {
-            self.access.check_token(request.headers())
-        }
+    fn check_access(&self, uri: &Uri, headers: &HeaderMap) -> Result<(), ApiError> {
+        self.access.check_origin(headers)?;
+        if is_dashboard_file(uri.path()) { Ok(()) } else { self.access.check_token(headers) }
     }
 
     async fn run_call(&self, caller: &Caller, request: Request, next: Next) -> Result<Response, ApiError> {
-        if let Err(error) = self.check_access(&request) {
+        if let Err(error) = self.check_access(request.uri(), request.headers()) {
             // Closing with unread input would reset the connection before the caller has read the error.
             drop(receive_body(request.into_body(), caller, |_| {}).await);
             return Err(error);
@@ -92,7 +88,11 @@ impl Guard {
         })?;
         drop(lease);
         caller.set_idle(false);
-        Ok(next.run(Request::from_parts(head, bytes.into())).await)
+        // A read can wait for minutes, in which its token may be revoked.
+        let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
+        let response = next.run(Request::from_parts(head, bytes.into())).await;
+        read_head.map_or(Ok(()), |(uri, headers)| self.check_access(&uri, &headers))?;
+        Ok(response)
     }
 }
 

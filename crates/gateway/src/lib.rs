@@ -13,8 +13,10 @@ mod server;
 mod services;
 mod subject;
 mod text;
+mod token_file;
 
 pub use access::{Authentication, TokenSet};
 pub use connections::ConnectionLimits;
 pub use routes::MAX_TIMEOUT_MS;
 pub use server::{CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig};
+pub use token_file::TokenFile;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use mojave_client::Client;
 use mojave_indexer::{IndexError, IndexReader, ShardProgress};
+use mojave_types::{AccountId, Query};
 use tokio::sync::Semaphore;
 
 use crate::error::{ApiError, Code};
@@ -14,6 +15,9 @@ use crate::overview::Monitor;
 
 /// The most index queries at a time, and so the most database connections.
 const MAX_INDEX_QUERIES: usize = 16;
+/// How often a waiting call checks the database, which another process may write.
+pub const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const OWNER_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type State = axum::extract::State<Arc<Services>>;
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
@@ -71,18 +75,38 @@ impl Services {
         Ok(result.await.map_err(|error| ApiError::new(Code::Internal, error))??)
     }
 
-    /// Returns the age of the oldest block that an index at `shards` lacks.
-    pub fn measure_index_lag(&self, shards: &[ShardProgress]) -> Duration {
-        self.monitor.measure_lag(&shards.iter().map(|shard| shard.height).collect::<Vec<_>>())
+    /// Returns an upper bound of the age of the oldest block that an index at `shards` lacks, and its shard.
+    pub async fn measure_index_lag(&self, shards: &[ShardProgress]) -> (Duration, usize) {
+        self.monitor.measure_lags(shards).await.into_iter().zip(0..).max().unwrap_or_default()
     }
 
-    pub fn require_current_index(&self, shards: &[ShardProgress]) -> Result<(), ApiError> {
-        let (lag, limit) = (self.measure_index_lag(shards), self.max_index_lag);
+    pub async fn require_current_index(&self, shards: &[ShardProgress]) -> Result<(), ApiError> {
+        let ((lag, shard), limit) = (self.measure_index_lag(shards).await, self.max_index_lag);
         if lag <= limit {
             return Ok(());
         }
-        let message =
-            format!("the index is {lag:.1?} behind the ledger, and --max-index-lag-s allows {limit:?}");
+        let message = format!(
+            "the index is up to {lag:.1?} behind shard {shard}, and --max-index-lag-s allows {limit:?}; check the \
+             indexer, and that a quorum of that shard answers"
+        );
         Err(ApiError::new(Code::Unavailable, message))
+    }
+
+    /// Waits until the index has every entry on `account`, which depends only on the shard that owns it. Returns
+    /// false if that shard is behind too.
+    pub async fn wait_for_account_entries(&self, account: AccountId, shards: &[ShardProgress]) -> bool {
+        let lags = self.monitor.measure_lags(shards).await;
+        let wait = async {
+            lags.iter().find(|lag| **lag <= self.max_index_lag)?;
+            let read = self.client.read(Query::Account(account)).await.ok()?;
+            lags.get(read.shard.index()).filter(|lag| **lag <= self.max_index_lag)?;
+            while self.query_index(IndexReader::get_status).await.ok()?.shards[read.shard.index()].height
+                < read.height
+            {
+                tokio::time::sleep(INDEX_POLL_INTERVAL).await;
+            }
+            Some(())
+        };
+        matches!(tokio::time::timeout(OWNER_CHECK_TIMEOUT, wait).await, Ok(Some(())))
     }
 }

@@ -1,13 +1,14 @@
 //! `mojave gateway`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
 use mojave_gateway::{
-    Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, TokenSet,
+    Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, TokenFile,
+    TokenSet,
 };
 use mojave_indexer::{DatabaseLocation, IndexReader};
 use mojave_node::Interrupt;
@@ -82,14 +83,15 @@ impl ServerArguments {
             ..self.build_client_config(&network)?
         };
         let connect_client = || Ok(Client::connect(network.clone(), config.clone(), None)?);
-        let authentication = match load_authentication(self.token_file.as_deref())? {
+        let mut token_file = self.token_file.map(TokenFile::open).transpose()?;
+        let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,
             authentication => authentication,
         };
         let gateway_config = GatewayConfig {
             listen_address,
             allowed_hosts: self.allowed_host,
-            authentication: authentication.clone(),
+            authentication,
             index,
             max_index_lag: Duration::from_secs(self.max_index_lag_s),
             ..GatewayConfig::default()
@@ -97,42 +99,23 @@ impl ServerArguments {
         let gateway = Gateway::start(connect_client, gateway_config)?;
         println!("id        {}", network.id);
         println!("gateway   {}", gateway.get_url());
-        let mut is_token_file_valid = true;
         while !interrupt.is_set() {
             check_health()?;
-            if let (Some(path), Authentication::Tokens(tokens)) = (&self.token_file, &authentication) {
-                let result = read_token_file(path, tokens);
-                if std::mem::replace(&mut is_token_file_valid, result.is_ok())
-                    && let Err(error) = result
-                {
-                    tracing::warn!("{error:#}; the previous tokens stay valid");
-                }
-            }
+            token_file.iter_mut().for_each(TokenFile::reload_tokens);
             std::thread::sleep(WATCH_INTERVAL);
         }
         Ok(())
     }
 }
 
-fn read_token_file(path: &Path, tokens: &TokenSet) -> Result<()> {
-    let read = || tokens.replace_tokens(&std::fs::read_to_string(path)?);
-    read().with_context(|| format!("cannot use --token-file {}", path.display()))
-}
-
-pub fn load_authentication(token_file: Option<&Path>) -> Result<Authentication> {
-    let tokens = TokenSet::default();
-    if let Some(path) = token_file {
-        ensure!(path.is_file(), "--token-file {} must be a regular file", path.display());
-        read_token_file(path, &tokens)?;
-        ensure!(!tokens.is_empty(), "--token-file {} has no token", path.display());
-    } else if let Some(text) = std::env::var_os(TOKEN_VARIABLE) {
-        tokens
-            .replace_tokens(&text.to_string_lossy())
-            .with_context(|| format!("cannot use {TOKEN_VARIABLE}"))?;
-        ensure!(!tokens.is_empty(), "{TOKEN_VARIABLE} is set, but has no token");
-    } else {
-        return Ok(Authentication::LoopbackOnly);
+pub fn load_authentication(token_file: Option<&TokenFile>) -> Result<Authentication> {
+    if let Some(file) = token_file {
+        return Ok(Authentication::Tokens(file.get_tokens()));
     }
+    let Some(text) = std::env::var_os(TOKEN_VARIABLE) else { return Ok(Authentication::LoopbackOnly) };
+    let tokens = TokenSet::default();
+    tokens.replace_tokens(&text.to_string_lossy()).with_context(|| format!("cannot use {TOKEN_VARIABLE}"))?;
+    ensure!(!tokens.is_empty(), "{TOKEN_VARIABLE} is set, but has no token");
     Ok(Authentication::Tokens(tokens))
 }
 

@@ -3,6 +3,7 @@
 mod conservation;
 mod control;
 mod false_replies;
+mod heights;
 mod probe;
 mod sample;
 mod shard;
@@ -12,9 +13,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use mojave_client::Client;
-use mojave_types::{CONTROL_SHARD, Height, ValidatorId};
+use mojave_indexer::ShardProgress;
+use mojave_types::{CONTROL_SHARD, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 use utoipa::ToSchema;
 
 use self::conservation::Conservation;
@@ -50,6 +53,7 @@ pub struct Monitor {
     client: Client,
     sampler: Sampler,
     history: Mutex<History>,
+    first_sample: SetOnce<()>,
 }
 
 impl Monitor {
@@ -61,11 +65,13 @@ impl Monitor {
             client: client.clone(),
             sampler: Sampler::start(runtime, client.clone()),
             history,
+            first_sample: SetOnce::new(),
         });
         let (recorder, clients) = (monitor.clone(), [other_clients, vec![client]].concat());
         runtime.spawn(async move {
             loop {
                 recorder.record_sample(&recorder.sampler.take_sample().await, &clients);
+                let _ = recorder.first_sample.set(());
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
             }
         });
@@ -85,12 +91,16 @@ impl Monitor {
         false_replies.update_counts(clients);
     }
 
-    /// Returns the age of the oldest known block that is above its shard's entry in `heights`.
-    pub fn measure_lag(&self, heights: &[Height]) -> Duration {
+    /// Returns for each shard how outdated an index at `shards` can be. It waits for the gateway's first sample.
+    pub async fn measure_lags(&self, shards: &[ShardProgress]) -> Vec<Duration> {
+        self.first_sample.wait().await;
         let history = self.lock_history();
-        let lags =
-            history.timelines.iter().zip(heights).map(|(timeline, height)| timeline.measure_lag(*height));
-        lags.max().unwrap_or_default()
+        history
+            .timelines
+            .iter()
+            .zip(shards)
+            .map(|(timeline, shard)| timeline.heights.measure_lag(shard))
+            .collect()
     }
 
     pub async fn build_overview(&self) -> Overview {
@@ -98,7 +108,7 @@ impl Monitor {
         let History { timelines, plan_loads, false_replies } = &mut *self.lock_history();
         let shards =
             network.shards().zip(&sample.shards).zip(&mut *timelines).map(|((shard, sample), timeline)| {
-                sample.header.iter().for_each(|header| timeline.record_header(header));
+                timeline.record_header(sample);
                 let count_false_replies = |index| false_replies.get_count(ValidatorId { shard, index });
                 ShardOverview::new(network.committee_size, sample, timeline, count_false_replies)
             });

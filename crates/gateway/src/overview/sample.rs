@@ -21,6 +21,7 @@ pub struct ValidatorSample {
 
 pub struct ShardSample {
     pub header: Option<BlockHeader>,
+    pub header_received_at: Option<Instant>,
     pub validators: Vec<Option<ValidatorSample>>,
 }
 
@@ -79,7 +80,11 @@ impl ShardProbes {
             Some(ValidatorSample { status: newest.value.clone(), previous })
         });
         let [header, _] = self.header.get_replies();
-        ShardSample { header: header.map(|reply| reply.value.clone()), validators: validators.collect() }
+        ShardSample {
+            header_received_at: header.as_ref().map(|reply| reply.received_at),
+            header: header.map(|reply| reply.value.clone()),
+            validators: validators.collect(),
+        }
     }
 }
 

@@ -1,7 +1,5 @@
 //! Statements, ticket histories and the change feed, from the indexer's database.
 
-use std::time::Duration;
-
 use axum::Json;
 use mojave_indexer::{Cursor, IndexReader, IndexedEntry, list_entry_tickets};
 use mojave_types::{Operation, ReceiptBody, Step};
@@ -14,11 +12,8 @@ use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
 use crate::error::ErrorResponses;
 use crate::extract::{Path, Query};
-use crate::services::{ApiResult, State};
+use crate::services::{ApiResult, INDEX_POLL_INTERVAL, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId};
-
-/// How often a waiting call checks the database, which another process may write.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type TextCursor = OpaqueCursor<Cursor>;
 
@@ -172,9 +167,15 @@ pub async fn get_statement(
     Query(page): Query<EntryPageQuery>,
 ) -> ApiResult<EntryPage> {
     let (cursor, limit) = page.into_parts();
-    let page =
-        services.query_index(move |index| index.list_account_entries(account.0, cursor, limit)).await?;
-    services.require_current_index(&page.shards)?;
+    let read_page =
+        || services.query_index(move |index| index.list_account_entries(account.0, cursor, limit));
+    let mut page = read_page().await?;
+    if let Err(error) = services.require_current_index(&page.shards).await {
+        if !services.wait_for_account_entries(account.0, &page.shards).await {
+            return Err(error);
+        }
+        page = read_page().await?;
+    }
     Ok(Json(page.into()))
 }
 
@@ -192,7 +193,7 @@ pub async fn get_ticket_history(
     let (cursor, limit) = page.into_parts();
     let page =
         services.query_index(move |index| index.list_ticket_entries(path.into(), cursor, limit)).await?;
-    services.require_current_index(&page.shards)?;
+    services.require_current_index(&page.shards).await?;
     Ok(Json(page.into()))
 }
 
@@ -211,12 +212,12 @@ pub async fn list_changes(
     loop {
         let page = services.query_index(move |index| index.list_changes(cursor, limit)).await?;
         if page.entries.is_empty() {
-            services.require_current_index(&page.shards)?;
+            services.require_current_index(&page.shards).await?;
         }
         if !page.entries.is_empty() || Instant::now() >= deadline {
             return Ok(Json(page.into()));
         }
-        tokio::time::sleep_until(deadline.min(Instant::now() + POLL_INTERVAL)).await;
+        tokio::time::sleep_until(deadline.min(Instant::now() + INDEX_POLL_INTERVAL)).await;
     }
 }
 
@@ -243,7 +244,7 @@ pub struct IndexStatus {
     /// The newest indexed block of each shard.
     shards: Vec<IndexedShard>,
     gaps: Vec<Gap>,
-    /// The age of the oldest block that the gateway knows of and the index lacks.
+    /// An upper bound of the age of the oldest block that the index lacks. It also grows while a shard has no quorum.
     lag_ms: u64,
 }
 
@@ -266,6 +267,6 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
         end_cursor: OpaqueCursor(status.end_cursor),
         shards: shards.collect(),
         gaps: gaps.collect(),
-        lag_ms: services.measure_index_lag(&status.shards).as_millis() as u64,
+        lag_ms: services.measure_index_lag(&status.shards).await.0.as_millis() as u64,
     }))
 }

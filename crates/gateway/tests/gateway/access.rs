@@ -1,6 +1,6 @@
 //! Tokens.
 
-use mojave_gateway::{Authentication, GatewayConfig, TokenSet};
+use mojave_gateway::{Authentication, GatewayConfig, TokenFile, TokenSet};
 use serde_json::json;
 
 use crate::fixture::Fixture;
@@ -39,7 +39,63 @@ fn every_route_but_the_dashboard_files_needs_a_current_token() {
     assert_eq!(["/", "/dashboard.js"].map(|path| fixture.get_path(path).status), [200; 2]);
 
     tokens.replace_tokens("second-0123456789").unwrap();
+    assert_eq!(list_statuses(), [401, 200, 401, 401, 401]);
     let error = tokens.replace_tokens("first-0123456789\nhunter2").unwrap_err().to_string();
     assert!(error.contains("line 2 must have at least 16") && !error.contains("hunter2"), "{error}");
-    assert_eq!(list_statuses(), [401, 200, 401, 401, 401]);
+    assert_eq!(list_statuses(), [401; 5]);
+}
+
+const TOKEN: &str = "first-0123456789";
+
+fn start_gateway(tokens: TokenSet) -> Fixture {
+    let config = GatewayConfig { authentication: Authentication::Tokens(tokens), ..Default::default() };
+    Fixture::try_start(Default::default(), config).unwrap()
+}
+
+fn get_status(fixture: &Fixture, path: &str) -> u16 {
+    fixture
+        .send_call(&format!("GET {path}"), &["host: localhost", &format!("mojave-token: {TOKEN}")], "")
+        .status
+}
+
+#[test]
+fn no_token_is_accepted_while_the_token_file_is_unusable() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("tokens");
+    std::fs::write(&path, TOKEN).unwrap();
+    let mut file = TokenFile::open(path.clone()).unwrap();
+    let fixture = start_gateway(file.get_tokens());
+    let cases: [(&str, &dyn Fn() -> std::io::Result<()>); 7] = [
+        ("deleted", &|| Ok(())),
+        ("empty", &|| std::fs::write(&path, "")),
+        ("invalid line", &|| std::fs::write(&path, "second-0123456789\nshort")),
+        ("not UTF-8", &|| std::fs::write(&path, [0xff, 0xfe])),
+        ("too large", &|| std::fs::write(&path, format!("{TOKEN}\n").repeat(100_000))),
+        ("directory", &|| std::fs::create_dir(&path)),
+        ("FIFO", &|| Ok(rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RUSR)?)),
+    ];
+    for (description, create_file) in cases {
+        std::fs::remove_file(&path).unwrap();
+        create_file().unwrap();
+        file.reload_tokens();
+        assert_eq!(get_status(&fixture, "/v1/network"), 401, "{description}");
+        drop(std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir(&path)));
+        std::fs::write(&path, TOKEN).unwrap();
+        file.reload_tokens();
+        assert_eq!(get_status(&fixture, "/v1/network"), 200, "{description}");
+    }
+}
+
+#[test]
+fn waiting_read_is_refused_if_its_token_was_revoked() {
+    let tokens = TokenSet::default();
+    tokens.replace_tokens(TOKEN).unwrap();
+    let fixture = start_gateway(tokens.clone());
+    let path = format!("/v1/accounts/{}?timeout_ms=1500", fixture.network.genesis.registrar);
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| get_status(&fixture, &path));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        tokens.clear();
+        assert_eq!(read.join().unwrap(), 401);
+    });
 }

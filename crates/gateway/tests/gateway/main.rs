@@ -5,6 +5,7 @@
 mod access;
 mod fixture;
 mod http;
+mod index_lag;
 mod limits;
 mod mock_committee;
 mod overview;

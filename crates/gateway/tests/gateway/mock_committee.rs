@@ -61,10 +61,10 @@ pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
         };
         let (mut endpoint, weak_state) = (Endpoint::new(config).unwrap(), Arc::downgrade(&state));
         std::thread::spawn(move || {
-            while let Some(state) = weak_state.upgrade() {
+            while weak_state.strong_count() > 0 {
                 let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
-                    if let Event::Frame { from, bytes } = event {
+                    if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
                         let reply = state.lock().unwrap().build_reply(id.index, decode(bytes).unwrap());
                         replies.extend(reply.map(|reply| (from, reply)));
                     }

@@ -1,0 +1,83 @@
+//! When a shard was seen at which height, and from that, how outdated a copy of its log can be.
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use mojave_indexer::ShardProgress;
+use mojave_types::{BlockHeader, Height};
+use tokio::time::Instant;
+
+use super::probe::SAMPLE_INTERVAL;
+
+const MAX_OBSERVATION_COUNT: usize = 600;
+
+/// The quorum reads that returned one header.
+struct Observation {
+    height: Height,
+    ledger_time_ms: u64,
+    first_seen_at: Instant,
+    last_seen_at: Instant,
+}
+
+#[derive(Default)]
+pub struct HeightHistory {
+    /// Ascending heights.
+    observations: VecDeque<Observation>,
+    /// The time of the last sample, if a quorum answered in it.
+    sampled_at: Option<Instant>,
+}
+
+/// Returns the time since `ledger_time_ms` by this machine's clock, unless that clock is earlier.
+fn measure_wall_age(ledger_time_ms: u64) -> Option<Duration> {
+    SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(ledger_time_ms))
+}
+
+impl HeightHistory {
+    /// `reply` is the newest header and the time of its arrival. Returns whether its height is new.
+    pub fn record_reply(&mut self, reply: Option<(&BlockHeader, Instant)>) -> bool {
+        self.sampled_at = reply.map(|_| Instant::now());
+        let Some((header, received_at)) = reply else { return false };
+        if let Some(newest) = self.observations.back_mut().filter(|newest| newest.height == header.height) {
+            newest.last_seen_at = received_at;
+            return false;
+        }
+        self.observations.retain(|observation| observation.height < header.height);
+        if self.observations.len() == MAX_OBSERVATION_COUNT {
+            self.observations.pop_front();
+        }
+        self.observations.push_back(Observation {
+            height: header.height,
+            ledger_time_ms: header.ledger_time_ms,
+            first_seen_at: received_at,
+            last_seen_at: received_at,
+        });
+        true
+    }
+
+    /// Only the age of the first header depends on this machine's wall clock.
+    pub fn get_block_age(&self) -> Option<Duration> {
+        let newest = self.observations.back()?;
+        let wall_age = measure_wall_age(newest.ledger_time_ms).filter(|_| self.observations.len() == 1);
+        Some(newest.first_seen_at.elapsed().max(wall_age.unwrap_or_default()))
+    }
+
+    /// Returns an upper bound of the age of the block after `indexed`, or zero if a quorum says that there is none.
+    ///
+    /// That block is younger than `indexed`, and younger than the last quorum read that did not show it.
+    pub fn measure_lag(&self, indexed: &ShardProgress) -> Duration {
+        let index = self.observations.partition_point(|observation| observation.height <= indexed.height);
+        let is_answering = self.sampled_at.is_some_and(|time| time.elapsed() < 2 * SAMPLE_INTERVAL);
+        // Unlike the wall age, this one is right on a machine whose clock is slow.
+        let ledger_age = match self.observations.get(index) {
+            None if is_answering => return Duration::ZERO,
+            None => Duration::ZERO,
+            Some(later) => {
+                let difference_ms = later.ledger_time_ms.saturating_sub(indexed.ledger_time_ms);
+                later.first_seen_at.elapsed() + Duration::from_millis(difference_ms)
+            }
+        };
+        let wall_age = measure_wall_age(indexed.ledger_time_ms).or(measure_wall_age(0)).unwrap_or_default();
+        let last_current_at = index.checked_sub(1).map(|index| self.observations[index].last_seen_at);
+        wall_age.max(ledger_age).min(last_current_at.map_or(Duration::MAX, |time| time.elapsed()))
+    }
+}

@@ -1,0 +1,105 @@
+//! History from an index that trails the ledger, on a gateway that has just started.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use mojave_client::{ClientConfig, ClientError};
+use mojave_gateway::GatewayConfig;
+use mojave_indexer::{BlockSource, DatabaseLocation, IndexReader, IndexWriter, Indexer};
+use mojave_types::*;
+use tempfile::TempDir;
+
+use crate::fixture::{Fixture, wait_until};
+use crate::mock_committee::start_committee;
+
+const MINUTE_MS: u64 = 60_000;
+
+/// The first block of shard 0.
+struct SingleBlock(BlockHeader);
+
+impl BlockSource for SingleBlock {
+    fn fetch_blocks(&self, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
+        if (shard, height) != (ShardId(0), Height(1)) {
+            std::thread::sleep(Duration::from_millis(50));
+            return Err(ClientError::Timeout { last_refusal: None });
+        }
+        let header = self.0.clone();
+        let certificate =
+            Certificate { header, descendants: vec![], signers: ValidatorSet(0), signatures: vec![] };
+        Ok(vec![CertifiedBlock { certificate, events: vec![], entries: vec![] }])
+    }
+
+    fn fetch_newest_header(&self, _: ShardId) -> Option<BlockHeader> {
+        None
+    }
+}
+
+fn get_wall_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Starts a gateway on an index that ends with a block of shard 0 at height 1 and `ledger_time_ms`.
+fn start_gateway(network: Arc<Network>, ledger_time_ms: u64, max_lag_s: u64) -> (Fixture, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let location = DatabaseLocation::Sqlite(directory.path().join("index.sqlite"));
+    let header = BlockHeader { height: Height(1), parent: network.id, ledger_time_ms, ..Default::default() };
+    let writer = IndexWriter::open(&location, &network).unwrap();
+    let _indexer = Indexer::start(Arc::new(SingleBlock(header)), writer, Default::default());
+    let index = IndexReader::open(location, &network).unwrap();
+    wait_until(|| index.get_status().unwrap().shards[0].height == Height(1));
+    let max_index_lag = Duration::from_secs(max_lag_s);
+    let config = GatewayConfig { index: Some(index), max_index_lag, ..Default::default() };
+    (Fixture::connect(network, ClientConfig::default(), config).unwrap(), directory)
+}
+
+/// Returns the statuses of a statement of `account`, a ticket's history and the feed.
+fn list_statuses(fixture: &Fixture, account: AccountId) -> [u16; 3] {
+    let paths = [
+        format!("/v1/accounts/{account}/statement"),
+        format!("/v1/events/{account}/1/seats/1/history"),
+        "/v1/changes".to_owned(),
+    ];
+    paths.map(|path| fixture.get_path(&path).status)
+}
+
+fn get_lag_ms(fixture: &Fixture) -> u64 {
+    fixture.get_path("/v1/index").body["lag_ms"].as_u64().unwrap()
+}
+
+#[test]
+fn outdated_index_is_refused_from_the_first_call() {
+    let now_ms = get_wall_time_ms();
+    for (description, indexed_ms, newest_ms) in [
+        ("busy ledger", now_ms - 5 * MINUTE_MS, now_ms),
+        ("idle ledger", now_ms - 5 * MINUTE_MS - 1, now_ms - 5 * MINUTE_MS),
+        ("slow wall clock", now_ms - 1000, now_ms + 5 * MINUTE_MS),
+        ("stopped ledger time", now_ms + 60 * MINUTE_MS, now_ms + 60 * MINUTE_MS),
+    ] {
+        let (network, state) = start_committee();
+        state.lock().unwrap().header.height = Height(2);
+        state.lock().unwrap().header.ledger_time_ms = newest_ms;
+        let (fixture, _directory) = start_gateway(network, indexed_ms, 10);
+        assert_eq!(list_statuses(&fixture, AccountId([1; 16])), [503; 3], "{description}");
+        assert!(get_lag_ms(&fixture) >= 5 * MINUTE_MS, "{description}");
+    }
+}
+
+#[test]
+fn idle_time_is_not_lag() {
+    let (network, state) = start_committee();
+    let (fixture, _directory) = start_gateway(network, 0, 600);
+    assert_eq!((list_statuses(&fixture, AccountId([1; 16])), get_lag_ms(&fixture)), ([200; 3], 0));
+    state.lock().unwrap().header =
+        BlockHeader { height: Height(2), ledger_time_ms: get_wall_time_ms(), ..Default::default() };
+    wait_until(|| get_lag_ms(&fixture) > 0);
+    assert_eq!(list_statuses(&fixture, AccountId([1; 16])), [200; 3]);
+}
+
+#[test]
+fn index_is_refused_while_no_quorum_can_confirm_it() {
+    let (network, state) = start_committee();
+    let (fixture, _directory) = start_gateway(network, 0, 1);
+    assert_eq!(list_statuses(&fixture, AccountId([1; 16])), [200; 3]);
+    drop(state);
+    wait_until(|| list_statuses(&fixture, AccountId([1; 16])) == [503; 3]);
+}
