@@ -13,7 +13,23 @@ After a long stall the same old time made new requests `id_in_future`.
 | **Count the leaders' own timestamps** | Free, but no help if the author adds a late vertex to the last round before the pause |
 | **Postpone the vote until the round is decided or proves to need it** | Covers that case, and works under protocol 1 |
 
-We use the last two, and two empty vertices after a stall.
+We first used the last two, with a table of cases for the voter: a start, and an idle period of some length. It missed a third way for a
+block's time to be old. After a restart the clock guard below holds timestamps back, so a faulty author's backdated vertex settled a request
+59 minutes after its expiry in a round that counted as fresh. Reading the code showed that the postponement also ran from the arrival
+of the vertex, so that a batch that was sent late escaped it.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| Let running peers confirm the clock of a restarted validator | No help after a stop of the whole committee |
+| Let an expiry advance the held time | Under fast clocks, one request with a distant expiry moves ledger time there |
+| Postpone all payload while a clock is held | Stops a shard with fast clocks, which the guard exists to keep running |
+| **Compare the items with the round time** | One rule for idleness, starts, stalls, jumps and holds. It reads no peer's clock, so skew does not matter. |
+
+Id times get the stall duration as their margin, not the 450 ms of expiries: every vertex has new ids, so under load a round of 450 ms would
+postpone all votes of the next. The price is that a faulty author can give a purchase a block time up to 3 s before its id.
+
+An honest vertex that is postponed may meet abstentions, and its repetition has newer items, which could be postponed again for good if every
+round were slower than the margins. So an author stops adding batches after eight abandoned vertices.
 
 ## The first purchase of a sale
 
@@ -32,4 +48,4 @@ A validator that starts 48 hours after its last block cannot tell whether it was
 | **Use request ids as independent clocks** | The first request after a real stop confirms the jump at no cost, and under fast clocks requests keep settling |
 
 Our first version let only the validator that received a request extend the hold. Its peers accepted the wrong clock after an hour, and their
-vertices then confirmed it for everyone. A peer's vertex with payload now extends the hold too.
+vertices then confirmed it for everyone. A peer's vertex with payload now extends the hold too, once it gets a vote.

@@ -77,6 +77,17 @@ pub trait PayloadSource {
     /// Returns at most `max_count` batches. It is called at the moment of proposing.
     /// Batches beyond a total weight of `max_weight` wait for later vertices, and delay whatever is taken after them.
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch>;
+    /// Returns the times that the items of a peer's `batch` depend on. It is called only while rounds are outdated.
+    fn list_item_times(&self, _batch: &Batch) -> Vec<ItemTime> {
+        Vec::new()
+    }
+}
+
+/// A time in milliseconds that execution compares with the time of the item's block.
+#[derive(Clone, Copy, Debug)]
+pub enum ItemTime {
+    Creation(u64),
+    Expiry(u64),
 }
 
 /// One closed block with payload. After 1,024 rounds without payload there is one without batches.

@@ -34,6 +34,10 @@ impl Clock {
         now.saturating_add_signed(self.offset_us)
     }
 
+    pub fn get_wall_time_ms(&self, now: Micros) -> u64 {
+        self.get_wall_time(now) / MICROS_PER_MS
+    }
+
     pub fn get_unconfirmed_jump(&self, now: Micros) -> Micros {
         if now < self.hold_end { self.jump } else { 0 }
     }
@@ -71,11 +75,9 @@ impl Clock {
         }
     }
 
-    /// A vertex with payload stands for its author's clients.
-    pub fn observe_vertex(&mut self, vertex: &Vertex, now: Micros) {
-        if vertex.batches.is_empty() {
-            self.observe_time(vertex.timestamp_ms, now)
-        } else {
+    /// A vertex with payload stands for its author's clients, unless its vote is postponed.
+    pub fn observe_vote(&mut self, vertex: &Vertex, now: Micros) {
+        if !vertex.batches.is_empty() {
             self.observe_client_time(vertex.timestamp_ms, now)
         }
     }
@@ -87,7 +89,7 @@ impl Clock {
     }
 
     pub fn get_unconfirmed_times(&self, now: Micros) -> Range<u64> {
-        self.get_timestamp_ms(now)..self.get_wall_time(now) / MICROS_PER_MS
+        self.get_timestamp_ms(now)..self.get_wall_time_ms(now)
     }
 
     fn compute_lead(&self, time_ms: u64, now: Micros) -> Micros {

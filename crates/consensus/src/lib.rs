@@ -40,7 +40,7 @@ mod vertex;
 mod voter;
 mod work_budget;
 
-pub use api::{Commit, Config, Output, PayloadSource, Status, Timing};
+pub use api::{Commit, Config, ItemTime, Output, PayloadSource, Status, Timing};
 pub use batch::{Batch, MAX_BATCH_BYTES};
 pub use coins::create_coin_base;
 pub use committer::shuffle_authors;

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use mojave_types::storage::Log;
 use mojave_types::{Micros, Round};
 
+use crate::api::PayloadSource;
 use crate::batch_intake::BatchIntake;
 use crate::coins::Coins;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
+use crate::proposer::{Freshness, TimeRequirements};
 use crate::record::Record;
 use crate::store::Store;
 use crate::vertex::{MAX_VOTES_PER_BALLOT, Node, Signer, VertexId, Votes};
@@ -22,14 +24,45 @@ struct Candidate {
     node: Arc<Node>,
     arrival: Micros,
     is_share_verified: bool,
+    /// The round time that the items needed at the last check.
+    required_time_ms: u64,
+    /// When the vote was first postponed for that time.
+    outdated_since: Option<Micros>,
+}
+
+/// Compares the items of a candidate with the time that its block can be expected to reach.
+pub(crate) struct TimeCheck<'a> {
+    pub requirements: TimeRequirements,
+    pub freshness: &'a Freshness,
+    pub undecided_round: Round,
+    pub source: &'a dyn PayloadSource,
+    pub log: &'a dyn Log,
+}
+
+impl TimeCheck<'_> {
+    fn is_outdated(&self, candidate: &mut Candidate, store: &Store) -> bool {
+        let vertex = candidate.node.vertex();
+        let round_time_ms = self.freshness.get_round_time_ms(vertex.id.round.max(self.undecided_round));
+        if self.requirements.is_current(round_time_ms) {
+            return false;
+        }
+        if round_time_ms >= candidate.required_time_ms {
+            let batches =
+                vertex.batches.iter().filter_map(|digest| store.batches.read_batch(digest, self.log));
+            let times = batches.flat_map(|batch| self.source.list_item_times(&batch));
+            candidate.required_time_ms =
+                times.map(|time| self.requirements.compute_required_time_ms(time)).max().unwrap_or(0);
+        }
+        round_time_ms < candidate.required_time_ms
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Selection {
     /// The candidates for the next ballot, in ascending order.
     pub nodes: Vec<Arc<Node>>,
-    /// Whether a candidate waits for the rounds below the fresh round to be decided.
-    pub needs_fresh_round: bool,
+    /// The highest round of a candidate that waits for a later round time, or 0. It must run without that candidate.
+    pub outdated_round: Round,
 }
 
 pub(crate) struct Voter {
@@ -45,7 +78,14 @@ impl Voter {
     }
 
     pub fn insert_candidate(&mut self, node: Arc<Node>, now: Micros) {
-        self.candidates.insert(node.id(), Candidate { node, arrival: now, is_share_verified: false });
+        let candidate = Candidate {
+            node,
+            arrival: now,
+            is_share_verified: false,
+            required_time_ms: 0,
+            outdated_since: None,
+        };
+        self.candidates.insert(candidate.node.id(), candidate);
     }
 
     pub fn has_candidate(&self, id: VertexId) -> bool {
@@ -56,10 +96,9 @@ impl Voter {
         self.candidates.clear();
     }
 
-    /// `fresh_round` is the first round whose block has a current time, or 0 once the earlier ones are decided.
     pub fn select_candidates(
         &mut self,
-        fresh_round: Round,
+        time_check: &TimeCheck<'_>,
         store: &Store,
         intake: &BatchIntake,
         coins: &mut Coins,
@@ -68,24 +107,29 @@ impl Voter {
         self.prune_candidates(store, context);
         self.verify_shares(&store.dag, coins, context);
         let mut selection = Selection::default();
-        for Candidate { node, arrival, .. } in
-            self.candidates.values().filter(|candidate| is_votable(&candidate.node, store, intake))
+        for candidate in
+            self.candidates.values_mut().filter(|candidate| is_votable(&candidate.node, store, intake))
         {
-            let (round, has_payload) = (node.id().round, !node.vertex().batches.is_empty());
-            if has_payload && round < fresh_round {
-                selection.needs_fresh_round = true;
+            let (round, has_payload) =
+                (candidate.node.id().round, !candidate.node.vertex().batches.is_empty());
+            if has_payload
+                && self.is_execution_behind
+                && !context.poll_elapsed(candidate.arrival, context.timeouts.get_vote_postponement())
+            {
+                continue;
+            }
+            if has_payload && time_check.is_outdated(candidate, store) {
+                selection.outdated_round = round;
+                let start = *candidate.outdated_since.get_or_insert(context.now);
                 // An honest vertex may just have been delayed, and then its round may depend on this vote.
                 if round <= store.dag.quorum_round()
-                    || !context.poll_elapsed(*arrival, context.timeouts.get_retry_timeout(1))
+                    || !context.poll_elapsed(start, context.timeouts.get_retry_timeout(1))
                 {
                     continue;
                 }
             }
-            let is_postponed = has_payload
-                && self.is_execution_behind
-                && !context.poll_elapsed(*arrival, context.timeouts.get_vote_postponement());
-            if !is_postponed && selection.nodes.len() < MAX_VOTES_PER_BALLOT {
-                selection.nodes.push(node.clone());
+            if selection.nodes.len() < MAX_VOTES_PER_BALLOT {
+                selection.nodes.push(candidate.node.clone());
             }
         }
         selection

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use mojave_consensus::{Batch, MAX_BATCH_BYTES, PayloadSource};
+use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES, PayloadSource};
 use mojave_execution::{Executor, SealedLookup};
 use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
-use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight};
+use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight, list_item_times};
 use crate::relay::Relay;
 use crate::submission::Origin;
 use crate::verification::Verification;
@@ -130,6 +130,10 @@ impl PayloadSource for Payload<'_> {
         self.allows_requests && self.mempool.admission.has_requests()
             || !self.mempool.protocol_queue.is_empty()
             || self.relay.has_due_bundle(self.now)
+    }
+
+    fn list_item_times(&self, batch: &Batch) -> Vec<ItemTime> {
+        list_item_times(batch)
     }
 
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {

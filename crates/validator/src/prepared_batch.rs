@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_consensus::{Batch, MAX_BATCH_BYTES};
+use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES};
 use mojave_crypto::Work;
 use mojave_types::{Item, ItemVerifier, ProtocolVersion, UnverifiedItems, VerifiedItems, decode};
 use rand_chacha::ChaCha20Rng;
@@ -50,6 +50,29 @@ pub(crate) fn are_decodable<'a>(mut items: impl Iterator<Item = &'a Item>, versi
     version == ProtocolVersion::LATEST || items.all(|item| item.get_min_version() <= version)
 }
 
+fn decode_items(batch: &Batch) -> Option<Vec<Item>> {
+    let items: Vec<Item> =
+        (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode(batch.bytes()))?.ok()?;
+    Work::DecodedItem.add_count(items.len());
+    Some(items)
+}
+
+/// Returns the times that execution compares with the ledger time when it executes `batch`.
+pub(crate) fn list_item_times(batch: &Batch) -> Vec<ItemTime> {
+    let mut times = Vec::new();
+    for item in decode_items(batch).unwrap_or_default() {
+        match item {
+            Item::Request(signed) => {
+                times.push(ItemTime::Creation(signed.request.key.id.timestamp_ms()));
+                times.extend(signed.request.expires_at_ms.map(ItemTime::Expiry));
+            }
+            Item::Plan(signed) => times.push(ItemTime::Expiry(signed.plan.expires_at_ms)),
+            _ => {}
+        }
+    }
+    times
+}
+
 impl PreparedBatch {
     pub fn new(
         batch: &Batch,
@@ -57,9 +80,7 @@ impl PreparedBatch {
         verifier: ItemVerifier<'_>,
         rng: &mut ChaCha20Rng,
     ) -> Self {
-        let items = (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode::<Vec<Item>>(batch.bytes()));
-        let Some(Ok(items)) = items else { return Self::Undecodable };
-        Work::DecodedItem.add_count(items.len());
+        let Some(items) = decode_items(batch) else { return Self::Undecodable };
         match preparation {
             Preparation::Decode => Self::Unverified(UnverifiedItems::new(items)),
             Preparation::Verify => {

@@ -22,12 +22,12 @@ use crate::delay_probe::DelayProbe;
 use crate::fetcher::{Fetcher, LocalView};
 use crate::inbox::Inbox;
 use crate::message::Message;
-use crate::proposer::{Proposer, VertexInput};
+use crate::proposer::{Proposer, TimeRequirements, VertexInput};
 use crate::server::Server;
 use crate::store::Store;
 use crate::verifier::Verifier;
 use crate::vertex::{Node, VertexId, VertexRef, Votes};
-use crate::voter::{Selection, Voter, repeat_ballots};
+use crate::voter::{Selection, TimeCheck, Voter, repeat_ballots};
 use crate::work_budget::WorkBudget;
 
 pub struct Consensus {
@@ -87,7 +87,7 @@ impl Consensus {
         self.store.fence.poll_query(&mut self.context);
         self.poll_inbox(log);
         self.certify_vertices(log);
-        while self.cast_ballot(log) {
+        while self.cast_ballot(source, log) {
             self.certify_vertices(log);
         }
         self.decide_blocks(log);
@@ -281,25 +281,31 @@ impl Consensus {
     }
 
     /// Votes for the candidates that are ready. Returns whether there was one.
-    fn cast_ballot(&mut self, log: &mut dyn Log) -> bool {
+    fn cast_ballot(&mut self, source: &dyn PayloadSource, log: &mut dyn Log) -> bool {
         self.admit_batches(log);
-        let fresh_round = Some(self.proposer.freshness.get_peer_fresh_round(&self.context))
-            .filter(|round| *round > self.decider.position().round)
-            .unwrap_or_default();
-        let Selection { nodes, needs_fresh_round } = self.voter.select_candidates(
-            fresh_round,
+        let wall_time_ms = self.clock.get_wall_time_ms(self.context.now);
+        let time_check = TimeCheck {
+            requirements: TimeRequirements::new(wall_time_ms, &self.context.timeouts),
+            freshness: &self.proposer.freshness,
+            undecided_round: self.decider.position().round,
+            source,
+            log,
+        };
+        let Selection { nodes, outdated_round } = self.voter.select_candidates(
+            &time_check,
             &self.store,
             &self.intake,
             &mut self.coins,
             &mut self.context,
         );
-        if needs_fresh_round {
-            self.proposer.require_round(fresh_round);
-        }
+        self.proposer.require_round(outdated_round);
         let Some(ballot) = self.voter.cast_ballot(&nodes, &mut self.store, &mut self.context, log) else {
             return false;
         };
-        nodes.iter().for_each(|node| self.proposer.observe_vote(node, self.context.now));
+        for node in &nodes {
+            self.proposer.observe_vote(node, self.context.now);
+            self.clock.observe_vote(node.vertex(), self.context.now);
+        }
         self.insert_votes(&ballot, true);
         true
     }

@@ -91,7 +91,7 @@ impl Consensus {
             None => {
                 let node = Node::new(proposal);
                 self.store.fence.observe_votes(&node.author_vote);
-                self.clock.observe_vertex(node.vertex(), self.context.now);
+                self.clock.observe_time(node.vertex().timestamp_ms, self.context.now);
                 let is_repeated = self.claims.get_claimed_round(from) >= id.round;
                 self.claims.observe_round(from, id.round);
                 self.context.request_poll();

@@ -72,7 +72,6 @@ impl Consensus {
         }
         consensus.replayed_round = consensus.decider.commits.get_commit_round();
         consensus.clock.observe_start(durable_time_ms, now);
-        consensus.proposer.freshness.observe_start(consensus.store.dag.quorum_round());
         if !PlantedBug::NoRecoveryFence.is_selected() {
             consensus.store.fence.start_query(consensus.context.rng.random());
         }

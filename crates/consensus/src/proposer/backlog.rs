@@ -24,6 +24,9 @@ const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
 const MIN_STAGING_CREDIT: usize = MAX_BATCH_BYTES / 2;
 /// Further batches are not re-proposed. Clients and relayers send their contents again.
 const MAX_REQUEUED_BATCHES: usize = 1024;
+/// After this many abandoned vertices in a row, no new batch joins the old ones. New items could otherwise have the
+/// votes for each repetition postponed.
+const MAX_ABANDONED_VERTICES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -36,6 +39,8 @@ pub(crate) struct Backlog {
     uncommitted: BTreeMap<Round, Vec<Digest>>,
     /// The retransmission timers of uncertified vertices.
     uncertified: BTreeMap<Round, Backoff>,
+    /// The abandoned vertices with payload since the last one that was committed.
+    abandoned_count: usize,
 }
 
 impl Backlog {
@@ -48,7 +53,11 @@ impl Backlog {
     }
 
     pub fn can_stage_batch(&self) -> bool {
-        self.staged.len() < MAX_STAGED_BATCHES && self.requeued.is_empty()
+        self.staged.len() < MAX_STAGED_BATCHES && self.requeued.is_empty() && self.accepts_new_batches()
+    }
+
+    fn accepts_new_batches(&self) -> bool {
+        self.abandoned_count < MAX_ABANDONED_VERTICES || self.is_empty()
     }
 
     /// Returns whether the budget has room for another streamed batch.
@@ -72,6 +81,7 @@ impl Backlog {
         store: &mut Store,
         log: &mut dyn Log,
     ) -> Vec<(Batch, bool)> {
+        let accepts_new_batches = self.accepts_new_batches();
         let has_long_queue = self.requeued.len() > MAX_BATCHES_PER_VERTEX;
         let mut batches: Vec<_> = self.staged.drain(..).map(|batch| (batch, false)).collect();
         while batches.len() < MAX_STAGED_BATCHES
@@ -81,7 +91,7 @@ impl Backlog {
         }
         let weight =
             batches.iter().map(|(batch, _)| store.payload_budget.compute_weight(batch.bytes())).sum();
-        if !has_long_queue || store.payload_budget.has_credit(id.author, weight) {
+        if accepts_new_batches && (!has_long_queue || store.payload_budget.has_credit(id.author, weight)) {
             let max_weight = store.payload_budget.get_own_credit().saturating_sub(weight);
             let taken = source.take_batches(MAX_BATCHES_PER_VERTEX - batches.len(), max_weight);
             batches.extend(taken.into_iter().map(|batch| (batch, true)));
@@ -124,6 +134,7 @@ impl Backlog {
         let mut included = block.batches.iter().filter(|(id, _)| id.author == own_index).peekable();
         for id in block.vertices.iter().filter(|id| id.author == own_index) {
             for digest in self.uncommitted.remove(&id.round).unwrap_or_default() {
+                self.abandoned_count = 0;
                 if included.next_if_eq(&&(*id, digest)).is_none()
                     && self.requeued.len() < MAX_REQUEUED_BATCHES
                 {
@@ -157,6 +168,7 @@ impl Backlog {
             if is_abandoned {
                 // A full link may be why the vertex was late, so its batches are only named again.
                 let digests = self.uncommitted.remove(&round).unwrap_or_default();
+                self.abandoned_count += usize::from(!digests.is_empty());
                 self.requeued.extend(digests.into_iter().map(|digest| (digest, false)));
             }
             !is_abandoned

@@ -1,86 +1,99 @@
 //! Keeps payload out of the rounds whose block may get a time from before an idle period, a stall, a restart
 //! or a clock jump.
+//!
+//! A block's time comes from the parents of its leaders. So the **round time** of round r, the time that its block can
+//! be expected to reach, is the timestamp of the newest own vertex below r. Only own clock readings are compared with it.
+
+use std::collections::BTreeMap;
 
 use mojave_types::{Micros, Round};
 
+use crate::api::ItemTime;
 use crate::context::Context;
-
-/// A time since which no round has run, and the first round whose parents are all newer.
-#[derive(Clone, Copy)]
-struct IdlePeriod {
-    /// `None` if the period began before the start.
-    start: Option<Micros>,
-    fresh_round: Round,
-}
-
-impl IdlePeriod {
-    fn has_lasted(self, duration: Micros, now: Micros) -> bool {
-        self.start.is_none_or(|start| now.saturating_sub(start) >= duration)
-    }
-}
+use crate::retry::Timeouts;
 
 #[derive(Default)]
 pub(crate) struct Freshness {
-    idle_period: Option<IdlePeriod>,
-    /// Own vertices of lower rounds carry no payload.
-    own_fresh_round: Round,
-    /// The `fresh_round` of the newest idle period that was too long for an honest peer to have missed it.
-    peer_fresh_round: Round,
-    /// The first round that could carry payload after the newest stall.
+    /// The timestamps of own vertices, from the newest one below the first undecided round.
+    timestamps_ms: BTreeMap<Round, u64>,
+    has_proposed_since_start: bool,
+    /// When the proposer first became idle after its last proposal.
+    idle_start: Option<Micros>,
+    /// The first round that may carry own payload after the newest stall.
     stall_end_round: Round,
-    /// The timestamp of the last proposal since the start.
-    previous_timestamp_ms: Option<u64>,
 }
 
 impl Freshness {
-    /// `quorum_round` is the newest round with a quorum in the log.
-    pub fn observe_start(&mut self, quorum_round: Round) {
-        self.idle_period = Some(IdlePeriod { start: None, fresh_round: quorum_round + 2 });
+    pub fn observe_idleness(&mut self, now: Micros) {
+        self.idle_start.get_or_insert(now);
     }
 
-    pub fn observe_idleness(&mut self, proposed_round: Round, now: Micros) {
-        self.idle_period.get_or_insert(IdlePeriod { start: Some(now), fresh_round: proposed_round + 2 });
+    pub fn track_timestamp(&mut self, round: Round, timestamp_ms: u64) {
+        self.timestamps_ms.insert(round, timestamp_ms);
     }
 
-    /// Returns the round below which the payload of a peer would get an outdated time.
-    pub fn get_peer_fresh_round(&self, context: &Context) -> Round {
-        let timeouts = &context.timeouts;
-        let duration = timeouts.timing.max_timestamp_age.saturating_add(timeouts.get_retry_timeout(2));
-        let long_period = self.idle_period.filter(|period| period.has_lasted(duration, context.now));
-        long_period.map_or(self.peer_fresh_round, |period| period.fresh_round)
+    pub fn evict_before(&mut self, undecided_round: Round) {
+        while self.timestamps_ms.keys().nth(1).is_some_and(|round| *round < undecided_round) {
+            self.timestamps_ms.pop_first();
+        }
     }
 
-    /// Returns whether the own vertex of `round` may carry payload. `previous_time` is that of the last proposal.
-    pub(super) fn observe_proposal(
-        &mut self,
-        round: Round,
-        timestamp_ms: u64,
-        previous_time: Option<Micros>,
-        context: &Context,
-    ) -> bool {
-        self.peer_fresh_round = self.get_peer_fresh_round(context);
-        let round_duration = previous_time.map_or(0, |time| context.now.saturating_sub(time));
-        let previous_ms = self.previous_timestamp_ms.replace(timestamp_ms).unwrap_or(timestamp_ms);
-        let clock_jump =
-            timestamp_ms.saturating_sub(previous_ms).saturating_mul(1000).saturating_sub(round_duration);
-        let fresh_round = match self.idle_period.take() {
-            // Peers learn the time from this vertex, and may have proposed the next round before it arrives.
-            _ if clock_jump > context.timeouts.get_stall_duration() && round > self.stall_end_round => {
-                self.stall_end_round = round + 3;
-                self.stall_end_round
+    pub fn get_round_time_ms(&self, round: Round) -> u64 {
+        self.timestamps_ms.range(..round).next_back().map_or(0, |(_, timestamp_ms)| *timestamp_ms)
+    }
+
+    /// Returns whether the own vertex of `round` may carry payload.
+    pub(super) fn observe_proposal(&mut self, round: Round, timestamp_ms: u64, context: &Context) -> bool {
+        let idle_duration = self.idle_start.take().map(|start| context.now.saturating_sub(start));
+        if !std::mem::replace(&mut self.has_proposed_since_start, true) {
+            return false;
+        }
+        let age = timestamp_ms.saturating_sub(self.get_round_time_ms(round)).saturating_mul(1000);
+        // Peers may have proposed `round` before the stall, and the next one before this timestamp reaches them.
+        // If every round stalls, every fourth has payload.
+        if age.saturating_sub(idle_duration.unwrap_or(0)) > context.timeouts.get_stall_duration()
+            && round > self.stall_end_round
+        {
+            self.stall_end_round = round + 3;
+        }
+        round >= self.stall_end_round
+            && idle_duration.is_none_or(|duration| duration < context.timeouts.timing.max_timestamp_age)
+    }
+}
+
+/// The round times that the items of a peer's vertex require, at one reading of the wall clock.
+pub(crate) struct TimeRequirements {
+    wall_time_ms: u64,
+    /// An expiry before this is overdue. The margin exceeds the longest postponement of a vote, so that postponed votes
+    /// cannot themselves make the next round outdated.
+    overdue_time_ms: u64,
+    stall_duration_ms: u64,
+}
+
+impl TimeRequirements {
+    pub fn new(wall_time_ms: u64, timeouts: &Timeouts) -> Self {
+        let margin = timeouts.get_retry_timeout(1).saturating_mul(2);
+        let margin_ms = margin.saturating_add(timeouts.timing.max_timestamp_age) / 1000;
+        Self {
+            wall_time_ms,
+            overdue_time_ms: wall_time_ms.saturating_sub(margin_ms),
+            stall_duration_ms: timeouts.get_stall_duration() / 1000,
+        }
+    }
+
+    /// Returns whether `round_time_ms` satisfies any item, as it does in a busy committee.
+    pub fn is_current(&self, round_time_ms: u64) -> bool {
+        round_time_ms >= self.overdue_time_ms.max(self.wall_time_ms.saturating_sub(self.stall_duration_ms))
+    }
+
+    /// Returns the lowest round time for an item. It never exceeds the wall clock, so later rounds reach it.
+    pub fn compute_required_time_ms(&self, time: ItemTime) -> u64 {
+        match time {
+            ItemTime::Expiry(time_ms) if time_ms < self.overdue_time_ms => time_ms + 1,
+            ItemTime::Creation(time_ms) if time_ms <= self.wall_time_ms => {
+                time_ms.saturating_sub(self.stall_duration_ms)
             }
-            Some(IdlePeriod { start: None, .. }) => round + 1,
-            Some(period) if period.has_lasted(context.timeouts.timing.max_timestamp_age, context.now) => {
-                period.fresh_round
-            }
-            // Peers may have proposed `round` before the stall. If every round stalls, every third has payload.
-            _ if round_duration > context.timeouts.get_stall_duration() && round > self.stall_end_round => {
-                self.stall_end_round = round + 2;
-                self.stall_end_round
-            }
-            _ => Round(0),
-        };
-        self.own_fresh_round = self.own_fresh_round.max(fresh_round);
-        round >= self.own_fresh_round
+            _ => 0,
+        }
     }
 }

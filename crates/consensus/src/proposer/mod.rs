@@ -12,7 +12,7 @@ use mojave_types::storage::Log;
 use mojave_types::{CommitteeSize, Micros, ProtocolVersion, Round, ValidatorIndex, ValidatorSet};
 
 use self::backlog::Backlog;
-use self::freshness::Freshness;
+pub(crate) use self::freshness::{Freshness, TimeRequirements};
 use self::pacer::Pacer;
 use crate::api::PayloadSource;
 use crate::claims::Claims;
@@ -120,11 +120,13 @@ impl Proposer {
     pub fn track_own_vertex(&mut self, vertex: &Vertex) {
         self.proposed_round = self.proposed_round.max(vertex.id.round);
         self.backlog.track_vertex(vertex);
+        self.freshness.track_timestamp(vertex.id.round, vertex.timestamp_ms);
     }
 
     pub fn apply_position(&mut self, position: &Position, own_index: ValidatorIndex) {
         self.uncommitted_vertices.retain(|id| id.round >= position.floor && !position.is_committed(*id));
         self.backlog.apply_position(position, own_index);
+        self.freshness.evict_before(position.round);
     }
 
     /// Returns the round in which to propose, if there is a reason and nothing to wait for.
@@ -145,7 +147,7 @@ impl Proposer {
             || !self.backlog.is_empty()
             || source.has_payload();
         if !self.is_active {
-            self.freshness.observe_idleness(self.proposed_round, context.now);
+            self.freshness.observe_idleness(context.now);
             return None;
         }
         if claims.get_committee_round() > quorum_round + 2 {
@@ -185,8 +187,7 @@ impl Proposer {
         }
         // Nobody waits for an ineligible author's late vertex, so its payload is better off in the next one.
         let is_awaited = round > store.dag.quorum_round() || eligible.contains(id.author);
-        let is_fresh =
-            self.freshness.observe_proposal(round, timestamp_ms, self.pacer.proposal_time(), context);
+        let is_fresh = self.freshness.observe_proposal(round, timestamp_ms, context);
         let batches = if is_fresh && is_awaited {
             self.backlog.collect_batches(id, source, store, log)
         } else {

@@ -132,7 +132,10 @@ impl ClientService {
                 self.queue_read(client, id, query, context)
             }
             ClientMessage::SubmitPlan(plan) => {
-                if self.plan_limiters.try_spend(client, 1, now) && self.is_authorized(&plan) {
+                if !context.unconfirmed_times.contains(&plan.plan.expires_at_ms)
+                    && self.plan_limiters.try_spend(client, 1, now)
+                    && self.is_authorized(&plan)
+                {
                     let results =
                         self.config.get_item_verifier().verify_each(vec![Item::Plan(plan)], &mut self.rng);
                     results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
