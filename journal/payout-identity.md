@@ -1,17 +1,50 @@
 # The identity of a payout
 
-**Problem.** A payout was identified by the path of its file. A symbolic link paid everything twice, and next month's file under the same name skipped its equal rows with exit code 0.
-All request ids had the time of the first run, so a row added a day later was refused for good.
+**Problem.** A payout file must pay each row once, but request records expire after 24 hours and an id carries its time. So the ledger alone could not
+tell a repeat from a new payment, and a local journal decided. That failed in four ways, each with exit code 0 or a stuck batch:
+
+- Two machines ran `--batch salaries-2027-03`, each with its own journal, and both paid.
+- A restored ledger had lost payments that the journal still reported as paid.
+- Without a name, heuristics chose the batch. `--amend` on a renamed, edited file paid everyone again, and next month's equal file with an older
+  modification time was skipped.
+- All ids of a run had its start time. After 150 s they were frozen, and a payout of 1.6 million rows failed at the quota of frozen ids.
+
+## What identifies a batch
 
 | Identity | Why it is not enough |
 |---|---|
-| The canonical path or the inode | A copy, and an editor that saves by renaming |
+| The path or the inode | Links, copies, and editors that save by renaming |
 | A hash of the contents | Correcting one row pays all others again, and two equal months are one |
-| A required name | Exact, but it breaks every existing script |
+| Contents compared with earlier journals, plus modification times | Two releases tried it. A next batch that repeats the paid rows looks exactly like an amended one. |
+| A required name (chosen) | It breaks scripts without `--batch`. We first rejected it for that, wrongly: every guess ended in a wrong payment. |
 
-So a batch has an optional name, and the payer's journals are kept in one directory. Without a name the contents are compared with them, and a doubtful case is refused with both
-ways to resolve it. A next batch that repeats all paid rows looks exactly like added or corrected rows. We first guessed by age, with a limit of 3 days, which underpaid daily files with
-exit code 0. Paying the new rows and then failing is no better, since a new batch would pay them again. So every edit after a payment needs `--amend` or `--batch`.
+## Where it is remembered
 
-Each attempt now records the time of its id before it is sent, and each rejection is recorded. Version 1 recorded neither, and could make one more attempt per run. For its journals the ids of
-all those attempts are resent first, and a new one follows only their certified rejections.
+The sizes are computed for a batch of 1.6 million rows.
+
+| Option | State | Result |
+|---|---|---|
+| Request ids derived from the name | None | An id needs a time, on which two machines cannot agree, and its record expires. |
+| A permanent idempotency key per payment | 72 MB | The simplest, and independent of row order. But the payer's bucket, and the time to move it, grow with every payment. A quota low enough to bound that stops a large payer within months. |
+| One row per batch with the file's digest, and a cursor | 100 bytes | Payments must execute in order, so one lost request stalls the pipeline, and no row can be corrected. |
+| A bitmap of paid indexes, a manifest hash and a checksum (chosen) | 330 kB | One operation and one query. A payer's pages are limited to 1,000,000, at most 180 MB. |
+
+An index means nothing without the list that it refers to, the manifest. Two machines with differently sorted files would each pay "index 0" and "index 1",
+and so one row twice. Hence each payment names its manifest, and may replace the batch's manifest only if it also names the current checksum. That is a
+compare-and-swap, folded into the payment so that no separate operation opens or amends a batch.
+
+The checksum is the sum of the hashes of the payments made. It lets any machine verify that the paid indexes of its file hold exactly those payments, so
+rows can be corrected in place or appended with no local state. Other edits need the previous manifest, which is cached under its hash. A missing cache
+causes a refusal, never a payment.
+
+A file that changes a paid row is refused whole. Paying its other rows first looks helpful, but if it is next month's file under last month's name, the
+rerun under the right name pays those rows twice.
+
+A credit to an unknown account returns, and its index stays paid. Clearing it would need two new receipts, and a concurrent reader could still see a
+payment that is about to return. Accounts are never deleted, so the command reads each recipient first.
+
+## Old journals
+
+Their payments are imported as payouts of 0 that carry the row's hash, before anything else is paid, so other machines see them too. A request without
+a recorded outcome may still be in flight, so an expired request is sent under its id first. Reading a million sealed records would take hours, but a restore
+loses a suffix: the check goes backwards, and stops at the first window of 4,096 payments without a loss.

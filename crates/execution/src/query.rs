@@ -51,6 +51,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::Tickets(_)
         | Answer::Event(_)
         | Answer::UnsoldSeats(_)
+        | Answer::PayoutBatch { .. }
         | Answer::Header(_)
         | Answer::Refused(_) => 1,
     }
@@ -142,6 +143,13 @@ impl VersionHistory {
             }
             Query::Tickets { holder, after, limit } => {
                 Answer::Tickets(list_tickets(state, height, holder, after, get_page_size(limit))?)
+            }
+            Query::PayoutBatch { payer, batch: id, first_page } => {
+                let batch = reader.load_payout_batch(payer, id);
+                let indexes = (first_page..batch.page_count).take(MAX_PAGE_SIZE.into());
+                let pages =
+                    indexes.map(|page_index| reader.load_payout_page(payer, id, page_index)).collect();
+                Answer::PayoutBatch { batch, pages }
             }
             Query::Event(event) => Answer::Event(read_event(reader, event)),
             Query::UnsoldSeats { event, first_seat, limit } => {

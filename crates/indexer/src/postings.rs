@@ -77,6 +77,7 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
             operation:
                 Operation::OpenAccount { .. }
                 | Operation::Transfer { .. }
+                | Operation::Payout { .. }
                 | Operation::IssueTickets { .. }
                 | Operation::Purchase { .. }
                 | Operation::CancelEvent { .. }

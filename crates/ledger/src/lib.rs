@@ -8,6 +8,7 @@
 mod events;
 mod operations;
 mod orders;
+mod payouts;
 mod receipts;
 mod requests;
 mod rows;

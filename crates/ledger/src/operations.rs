@@ -6,6 +6,7 @@ use mojave_types::{
 };
 
 use crate::events::{cancel_event, check_not_cancelled, issue_tickets};
+use crate::payouts::claim_slot;
 use crate::requests::Sender;
 use crate::rows::TicketRow;
 use crate::state::LedgerState;
@@ -60,6 +61,10 @@ fn apply_operation<S: LedgerState>(
     match *operation {
         Operation::Transfer { to, amount } => {
             sender.check_funds(amount)?;
+            return emit_receipt(to, ReceiptBody::Credit { amount });
+        }
+        Operation::Payout { to, amount, ref slot } => {
+            claim_slot(state, sender.id, slot, sender.check_funds(amount))?;
             return emit_receipt(to, ReceiptBody::Credit { amount });
         }
         Operation::Purchase { seller, event, ref seats, max_total } => {

@@ -50,6 +50,7 @@ fn is_key_operation(operation: &Operation) -> bool {
         Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount => true,
         Operation::OpenAccount { .. }
         | Operation::Transfer { .. }
+        | Operation::Payout { .. }
         | Operation::IssueTickets { .. }
         | Operation::ListTicket { .. }
         | Operation::CancelListing { .. }

@@ -1,6 +1,6 @@
 //! What the rules read and write. All rows of an event are under its issuer's account.
 
-use mojave_types::{Account, AccountId, EventId, TicketId};
+use mojave_types::{Account, AccountId, EventId, PayoutBatch, PayoutBatchId, PayoutPage, TicketId};
 
 use crate::rows::{CancellationQuota, EventRow, RangeProgress, SeatPage, TicketRow};
 use crate::step::Environment;
@@ -46,6 +46,15 @@ pub trait LedgerState: EventReader {
     /// Returns whether a `Cancellation` of `event` is known here. The caller of the rules must make it known
     /// everywhere before it applies that receipt.
     fn is_cancellation_known(&mut self, event: EventId) -> bool;
+
+    /// An absent batch, page or count has its default value.
+    fn load_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId) -> PayoutBatch;
+    fn write_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId, batch: &PayoutBatch);
+    fn load_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32) -> PayoutPage;
+    fn write_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32, page: &PayoutPage);
+    /// Returns the number of pages that all batches of `payer` have stored.
+    fn load_payout_page_count(&mut self, payer: AccountId) -> u32;
+    fn write_payout_page_count(&mut self, payer: AccountId, page_count: u32);
 
     /// Returns whether a receipt for `account` would join a backlog that is over its limit.
     fn is_congested(&self, account: AccountId) -> bool;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use mojave_crypto::SecretKey;
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    AccountId, Entry, EventId, Micros, Network, Operation, Query, Request, RequestId, RequestKey, SeatChoice,
-    SeatRange, SignedRequest, Status, TicketId, TicketTerms,
+    AccountId, Entry, EventId, Micros, Network, Operation, PayoutBatchId, PayoutSlot, ProtocolVersion, Query,
+    Request, RequestId, RequestKey, SeatChoice, SeatRange, SignedRequest, Status, TicketId, TicketTerms,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -33,6 +33,17 @@ pub struct Traffic {
 
 fn find_account_index(id: AccountId) -> Option<usize> {
     (0..ACCOUNT_COUNT).find(|index| get_account_id(*index) == id)
+}
+
+/// Returns one of a few slots, so that indexes and manifests conflict.
+fn derive_payout_slot(seed: u64) -> PayoutSlot {
+    PayoutSlot {
+        batch: PayoutBatchId::default(),
+        index: (seed % 8 * 100) as u32,
+        manifest_hash: seed / 8 % 2,
+        base_checksum: seed / 16 % 3,
+        payment_hash: 1,
+    }
 }
 
 impl Traffic {
@@ -65,6 +76,7 @@ impl Traffic {
             Operation::RotateKey { .. } => self.key_generations[sender] = 1,
             Operation::OpenAccount { .. }
             | Operation::Transfer { .. }
+            | Operation::Payout { .. }
             | Operation::IssueTickets { .. }
             | Operation::CancelListing { .. }
             | Operation::RedeemTicket { .. }
@@ -176,6 +188,12 @@ impl Traffic {
             return resend;
         }
         let (sender, mut operation) = self.draw_operation();
+        if let Operation::Transfer { to, amount } = operation
+            && amount % 5 == 0
+            && network.genesis.protocol_version >= ProtocolVersion::V3
+        {
+            operation = Operation::Payout { to, amount, slot: derive_payout_slot(amount / 5) };
+        }
         let mut key =
             RequestKey { account: get_account_id(sender), id: RequestId::new(now / 1000, self.rng.random()) };
         let mut secret_key = self.choose_key(sender);

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use borsh::BorshDeserialize;
 use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
-use mojave_types::{AccountId, EventId, MoveId, RequestId, RequestKey, ShardId, TicketId};
+use mojave_types::{AccountId, EventId, MoveId, PayoutBatchId, RequestId, RequestKey, ShardId, TicketId};
 
 const PARTITION_BYTES: usize = 4;
 /// The longest key is that of a ticket in a move's backlog.
@@ -14,6 +14,7 @@ const MAX_KEY_BYTES: usize = 47;
 pub const ACCOUNT_TABLE: u8 = 1;
 const EVENT_TABLE: u8 = 2;
 const RANGE_PROGRESS_TABLE: u8 = 3;
+/// It also has the rows of payout batches, whose keys have other lengths, so that they are cached like seats.
 const SEAT_PAGE_TABLE: u8 = 4;
 const TICKET_TABLE: u8 = 5;
 /// A row here overrides the balance in the account's row, so that a transfer does not rewrite the keys.
@@ -165,6 +166,23 @@ impl RowKey {
 
     pub fn for_seat_page(partition: Partition, event: EventId, page_index: u32) -> Self {
         Self::for_table(partition, SEAT_PAGE_TABLE).append_event(event).append(&page_index.to_be_bytes())
+    }
+
+    pub fn for_payout_page_count(partition: Partition, payer: AccountId) -> Self {
+        Self::for_table(partition, SEAT_PAGE_TABLE).append(&payer.0)
+    }
+
+    pub fn for_payout_batch(partition: Partition, payer: AccountId, id: PayoutBatchId) -> Self {
+        Self::for_payout_page_count(partition, payer).append(&id.0)
+    }
+
+    pub fn for_payout_page(
+        partition: Partition,
+        payer: AccountId,
+        id: PayoutBatchId,
+        page_index: u32,
+    ) -> Self {
+        Self::for_payout_batch(partition, payer, id).append(&page_index.to_be_bytes())
     }
 
     /// Returns the common prefix of the tickets of `holder`.

@@ -68,8 +68,12 @@ pub enum RejectCode {
     IssuerCannotPay,
     #[error("a shard that the purchase needs is not accepting messages")]
     RouteCongested,
-    #[error("the issuer has cancelled too many events today")]
+    #[error("the account is at its limit of cancellations per day or of stored payouts")]
     QuotaExceeded,
+    #[error("this index of the payout batch is already paid")]
+    AlreadyPaid,
+    #[error("the payout batch was continued with another list of payments")]
+    BatchChanged,
 }
 
 /// The state of a request after one hop.

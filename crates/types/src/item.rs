@@ -30,8 +30,8 @@ impl Item {
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
-            Self::Request(_)
-            | Self::Prove { .. }
+            Self::Request(signed) => signed.request.operation.get_min_version(),
+            Self::Prove { .. }
             | Self::Bundle(_)
             | Self::Plan(_)
             | Self::Attestation(

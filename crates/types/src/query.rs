@@ -5,8 +5,8 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, BlockHeader, BucketId, ControlView, EventId, Height, Ownership, Refusal, RequestKey,
-    SeatRange, Status, TicketId, TicketTerms, Value,
+    AccountId, Amount, BlockHeader, BucketId, ControlView, EventId, Height, Ownership, PayoutBatch,
+    PayoutBatchId, PayoutPage, Refusal, RequestKey, SeatRange, Status, TicketId, TicketTerms, Value,
 };
 
 /// The most rows in one page. A larger `limit` is lowered to it.
@@ -49,6 +49,12 @@ pub enum Query {
     Ownership,
     /// Only the control shard answers it.
     Control,
+    /// A batch of `payer`, with up to [`MAX_PAGE_SIZE`] of its pages from `first_page` on.
+    PayoutBatch {
+        payer: AccountId,
+        batch: PayoutBatchId,
+        first_page: u32,
+    },
 }
 
 impl Query {
@@ -61,6 +67,7 @@ impl Query {
             | Self::Event(_)
             | Self::UnsoldSeats { .. }
             | Self::Accounts { .. }
+            | Self::PayoutBatch { .. }
             | Self::Ownership
             | Self::Control => LARGE_QUERY_WEIGHT,
         }
@@ -71,6 +78,7 @@ impl Query {
         match self {
             Self::Account(account)
             | Self::Record { account, .. }
+            | Self::PayoutBatch { payer: account, .. }
             | Self::Ticket { holder: account, .. }
             | Self::Tickets { holder: account, .. } => Some(account.bucket()),
             Self::Event(event) | Self::UnsoldSeats { event, .. } => Some(event.issuer.bucket()),
@@ -147,4 +155,8 @@ pub enum Answer {
     Control(Box<ControlView>),
     /// The bucket is not active on this shard at this height, or the query is invalid.
     Refused(Refusal),
+    PayoutBatch {
+        batch: PayoutBatch,
+        pages: Vec<PayoutPage>,
+    },
 }

@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, EventId, Network, RequestKey, TicketId, hash_value};
+use crate::{
+    AccountId, Amount, EventId, Network, PayoutSlot, ProtocolVersion, RequestKey, TicketId, hash_value,
+};
 
 /// The most seats in one purchase.
 pub const MAX_SEATS_PER_PURCHASE: usize = 8;
@@ -100,15 +102,44 @@ pub enum Operation {
     },
     FreezeAccount,
     UnfreezeAccount,
+    /// A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot.
+    Payout {
+        to: AccountId,
+        amount: Amount,
+        slot: PayoutSlot,
+    },
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
 impl Operation {
+    /// Returns the first protocol version that has the operation.
+    #[inline]
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Payout { .. } => ProtocolVersion::V3,
+            Self::OpenAccount { .. }
+            | Self::Transfer { .. }
+            | Self::IssueTickets { .. }
+            | Self::ListTicket { .. }
+            | Self::CancelListing { .. }
+            | Self::Purchase { .. }
+            | Self::TransferTicket { .. }
+            | Self::RedeemTicket { .. }
+            | Self::CancelEvent { .. }
+            | Self::RefundTicket { .. }
+            | Self::RotateKey { .. }
+            | Self::FreezeAccount
+            | Self::UnfreezeAccount => ProtocolVersion::V1,
+        }
+    }
+
     /// Returns the account of the second hop, if the operation has one.
     pub fn get_counterparty(&self) -> Option<AccountId> {
         match self {
             Self::OpenAccount { account, .. } => Some(*account),
-            Self::Transfer { to, .. } | Self::TransferTicket { to, .. } => Some(*to),
+            Self::Transfer { to, .. } | Self::Payout { to, .. } | Self::TransferTicket { to, .. } => {
+                Some(*to)
+            }
             Self::Purchase { seller, .. } => Some(*seller),
             Self::RefundTicket { ticket } => Some(ticket.event.issuer),
             Self::IssueTickets { .. }
@@ -128,6 +159,7 @@ impl Operation {
             Self::Purchase { .. } | Self::RefundTicket { .. } | Self::CancelEvent { .. } => true,
             Self::OpenAccount { .. }
             | Self::Transfer { .. }
+            | Self::Payout { .. }
             | Self::IssueTickets { .. }
             | Self::ListTicket { .. }
             | Self::CancelListing { .. }
@@ -150,6 +182,7 @@ impl Operation {
             }
             Self::OpenAccount { .. }
             | Self::Transfer { .. }
+            | Self::Payout { .. }
             | Self::IssueTickets { .. }
             | Self::ListTicket { .. }
             | Self::CancelListing { .. }

@@ -26,4 +26,5 @@ OPERATIONS = [
     mojave.RotateKey(VECTORS["public_key"], VECTORS["public_key"]),
     mojave.FreezeAccount(),
     mojave.UnfreezeAccount(),
+    mojave.Payout(OTHER, 2**53 + 1, mojave.PayoutSlot("c3" * 16, 600, 2**64 - 1, 2, 3)),
 ]

@@ -48,6 +48,22 @@ export type SeatChoice =
   /** This many of the issuer's lowest unsold seats whose sale is open. Primary sale only. */
   | { type: "any"; count: number };
 
+/** Identifies a batch among those of one payer. */
+export type PayoutBatchId = string; // 32 hexadecimal digits
+
+/** The position of a payment in a batch. The ledger only compares and adds its hashes. */
+export interface PayoutSlot {
+  batch: PayoutBatchId;
+  /** Each index of a batch is paid at most once. */
+  index: number;
+  /** Identifies the list of payments to which the index refers. */
+  manifest_hash: bigint;
+  /** The checksum that the batch must have if its last payment had another manifest. A new batch has 0. */
+  base_checksum: bigint;
+  /** It is added to the checksum of the batch, modulo 2^64. */
+  payment_hash: bigint;
+}
+
 export type Operation =
   /** Only the registrar may send it. */
   | { type: "open_account"; account: AccountId; key: PublicKey; recovery_key?: PublicKey | null }
@@ -66,7 +82,9 @@ export type Operation =
   /** Replaces the key. `recovery_key` replaces the recovery key if present. */
   | { type: "rotate_key"; key: PublicKey; recovery_key?: PublicKey | null }
   | { type: "freeze_account" }
-  | { type: "unfreeze_account" };
+  | { type: "unfreeze_account" }
+  /** A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot. */
+  | { type: "payout"; to: AccountId; amount: Amount; slot: PayoutSlot };
 
 /** The body of a request. */
 export interface Request {

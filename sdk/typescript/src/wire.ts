@@ -40,6 +40,16 @@ export const seatChoice: codec.Codec<operations.SeatChoice> = codec.defineUnion(
   any: { count: codec.u8 },
 });
 
+export const payoutBatchId: codec.Codec<operations.PayoutBatchId> = codec.defineHex(16);
+
+export const payoutSlot: codec.Codec<operations.PayoutSlot> = codec.defineStruct({
+  batch: payoutBatchId,
+  index: codec.u32,
+  manifest_hash: codec.u64,
+  base_checksum: codec.u64,
+  payment_hash: codec.u64,
+});
+
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   open_account: { account: accountId, key: publicKey, recovery_key: codec.defineOption(publicKey) },
   transfer: { to: accountId, amount: amount },
@@ -54,6 +64,7 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   rotate_key: { key: publicKey, recovery_key: codec.defineOption(publicKey) },
   freeze_account: {},
   unfreeze_account: {},
+  payout: { to: accountId, amount: amount, slot: payoutSlot },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -225,6 +236,8 @@ export const rejectCode = codec.defineEnum([
   "issuer_cannot_pay",
   "route_congested",
   "quota_exceeded",
+  "already_paid",
+  "batch_changed",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 

@@ -30,4 +30,10 @@ export const operations = [
   { type: "rotate_key", key: vectors.public_key, recovery_key: vectors.public_key },
   { type: "freeze_account" },
   { type: "unfreeze_account" },
+  {
+    type: "payout",
+    to: other,
+    amount: 2n ** 53n + 1n,
+    slot: { batch: "c3".repeat(16), index: 600, manifest_hash: 2n ** 64n - 1n, base_checksum: 2n, payment_hash: 3n },
+  },
 ];

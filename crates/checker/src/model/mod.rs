@@ -5,6 +5,7 @@
 mod events;
 mod genesis;
 mod operations;
+mod payouts;
 mod queries;
 mod receipts;
 mod records;
@@ -20,6 +21,7 @@ use mojave_types::{
 
 use events::EventState;
 pub use genesis::GenesisState;
+use payouts::Payouts;
 pub use queries::answer_query;
 pub use records::Records;
 
@@ -88,6 +90,7 @@ pub struct Bucket<'a> {
     events: BTreeMap<EventId, EventState>,
     /// Per issuer, the last day on which it cancelled events, and their number.
     daily_cancellations: BTreeMap<AccountId, (u64, u32)>,
+    payouts: Payouts,
     total: Value,
 }
 
@@ -102,6 +105,7 @@ impl<'a> Bucket<'a> {
             tickets: BTreeMap::new(),
             events: BTreeMap::new(),
             daily_cancellations: BTreeMap::new(),
+            payouts: Payouts::default(),
             total: genesis.compute_bucket_total(id),
         };
         for account in genesis.list_explicit_accounts(id) {

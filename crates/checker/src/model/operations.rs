@@ -13,6 +13,7 @@ fn is_key_operation(operation: &Operation) -> bool {
         Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount => true,
         Operation::OpenAccount { .. }
         | Operation::Transfer { .. }
+        | Operation::Payout { .. }
         | Operation::IssueTickets { .. }
         | Operation::ListTicket { .. }
         | Operation::CancelListing { .. }
@@ -50,6 +51,7 @@ impl Bucket<'_> {
             Operation::FreezeAccount
             | Operation::OpenAccount { .. }
             | Operation::Transfer { .. }
+            | Operation::Payout { .. }
             | Operation::IssueTickets { .. }
             | Operation::ListTicket { .. }
             | Operation::CancelListing { .. }
@@ -89,6 +91,13 @@ impl Bucket<'_> {
             }
             Operation::Transfer { to, amount } => {
                 self.debit(sender, amount, RejectCode::InsufficientFunds)?;
+                Ok(Effect::emit(to, ReceiptBody::Credit { amount }))
+            }
+            Operation::Payout { to, amount, slot } => {
+                self.payouts.check_slot(sender, &slot)?;
+                require(self.get_balance(sender) >= amount, RejectCode::InsufficientFunds)?;
+                self.payouts.insert_slot(sender, &slot)?;
+                self.credit(sender, amount.wrapping_neg());
                 Ok(Effect::emit(to, ReceiptBody::Credit { amount }))
             }
             Operation::Purchase { seller, event, ref seats, max_total } => {

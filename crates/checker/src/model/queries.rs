@@ -34,6 +34,9 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query) -> Option<Answer> {
             accounts: list_accounts(bucket, after, get_page_size(limit)),
             bucket_total: bucket.total,
         },
+        Query::PayoutBatch { payer, batch, first_page } => {
+            bucket.payouts.answer_query(payer, batch, first_page)
+        }
         Query::Record { .. } | Query::Header | Query::Ownership | Query::Control => return None,
     })
 }

@@ -33,8 +33,6 @@ pub struct Row<'a> {
     /// One trimmed, non-empty value per account column.
     pub accounts: Vec<&'a str>,
     pub amount: Amount,
-    /// The non-empty values of the other columns.
-    pub other_cells: Vec<&'a str>,
 }
 
 /// Converts each row below the header. The error names every invalid row.
@@ -73,9 +71,7 @@ fn parse_rows<T>(
         };
         let mut accounts = table.indexes.iter().zip(&names).map(get_cell).collect::<Result<Vec<_>>>()?;
         let amount = columns.format.parse(accounts.remove(columns.accounts.len()))?;
-        let is_other = |(index, cell): &(usize, &str)| !cell.is_empty() && !table.indexes.contains(index);
-        let other_cells = record.cells.iter().enumerate().filter(is_other).map(|(_, cell)| cell).collect();
-        convert_row(Row { line: record.line, accounts, amount, other_cells })
+        convert_row(Row { line: record.line, accounts, amount })
     };
     // Sorting a sheet together with its header moves rows above it.
     if let Some(title) = table.titles.iter().find(|title| convert_record(title).is_ok()) {

@@ -76,6 +76,20 @@ impl NetworkArguments {
         }
     }
 
+    /// Like [`Self::print`], for output that is too large to hold in memory. `text` has no control characters.
+    pub fn print_stream(&self, text: impl std::fmt::Display, json: impl serde::Serialize) -> Result<()> {
+        let mut output = std::io::BufWriter::new(std::io::stdout().lock());
+        let result = if self.json {
+            serde_json::to_writer_pretty(&mut output, &json).map_err(Into::into)
+        } else {
+            write!(output, "{text}")
+        };
+        match result.and_then(|()| writeln!(output)).and_then(|()| output.flush()) {
+            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+            result => result.context("cannot write the result to standard output"),
+        }
+    }
+
     pub fn get_explicit_timeout(&self) -> Option<Duration> {
         self.timeout.map(Duration::from_secs)
     }

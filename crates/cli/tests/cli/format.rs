@@ -17,6 +17,17 @@ const ARCHIVE_NAME: &str = "network.tar.xz";
 const LOCALNET_ARGUMENTS: [&str; 3] = ["--shards", "2", "--no-planner"];
 const PAYOUT_COMMAND: &str = "transfer --from treasury --file payouts.csv";
 
+/// Returns the command that continues the batch of `payouts.csv`. A release without names called it by its id.
+fn build_payout_command(shell: &Shell) -> String {
+    let Ok(journal) = std::fs::read_to_string(shell.0.join("payouts.csv.journal")) else {
+        return format!("{PAYOUT_COMMAND} --batch fixture");
+    };
+    let header: serde_json::Value = serde_json::from_str(journal.lines().next().unwrap()).unwrap();
+    let id = header["batch"]["id"].as_str().unwrap();
+    shell.expect_error(PAYOUT_COMMAND, &format!("ran this file as --batch {id:?}"));
+    format!("{PAYOUT_COMMAND} --batch {id}")
+}
+
 fn run_tar(directory: &Path, archive: &Path, arguments: &[&str]) {
     let status = Command::new("tar").current_dir(directory).arg("-Jf").arg(archive).args(arguments).status();
     assert!(status.unwrap().success(), "tar {arguments:?} failed on {}", archive.display());
@@ -44,7 +55,7 @@ fn write_archive(archive: &Path) {
     shell.run("transfer --from alice --to promoter --amount 1");
     shell.run("ticket redeem promoter/1/3 --from alice");
     shell.write("payouts.csv", "to,amount\nalice,20\npromoter,300\n");
-    shell.run(PAYOUT_COMMAND);
+    shell.run(&build_payout_command(&shell));
     shell.run("audit --accounts");
     stop_localnet(localnet);
     let exclusions = ["--exclude=logs/*", "--exclude=LOG*", "--exclude=*.spare"];
@@ -108,12 +119,13 @@ fn check_archive(archive: &Path) {
     let mut events = blocks.iter().flat_map(|block| &block.events);
     assert!(events.any(|event| matches!(event, ShardEvent::MoveStarted { .. })));
 
-    assert_eq!(shell.run(PAYOUT_COMMAND)["earlier_count"], 2);
     shell.run("ticket buy promoter/1 --from promoter --seller alice --seats 2 --max-total 6000");
     shell.run("plan submit alice --to 0");
     shell.run("account freeze --from alice-recovery");
     assert_eq!(["alice", "promoter"].map(|name| shell.get_balance(name)), [41_019, 9301]);
     check_activation(&shell);
+    assert_eq!(shell.run(&build_payout_command(&shell))["earlier_count"], 2);
+    assert_eq!(["alice", "promoter"].map(|name| shell.get_balance(name)), [41_020, 9300]);
     let audit = shell.run("audit --accounts");
     assert_eq!(audit["held"], audit["supply"]);
     stop_localnet(localnet);

@@ -1,15 +1,20 @@
 //! The identity of payout batches, and output that cannot be written.
 
+mod old_journals;
+
+use std::process::Command;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::*;
 
 const PAY_FILE: &str = "transfer --from treasury --file";
+const LOCALNET_ARGUMENTS: [&str; 3] = ["--shards", "1", "--no-indexer"];
 
 fn start_network(shell: &Shell) -> Background {
-    let localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-indexer"]);
+    let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
     for name in ["a", "b", "c"] {
         shell.run(&format!("account open {name}"));
     }
@@ -20,40 +25,142 @@ fn get_balances(shell: &Shell) -> [u64; 3] {
     ["a", "b", "c"].map(|name| shell.get_balance(name))
 }
 
+/// Copies the stopped network from the directory `source` to `destination`, and starts `mojave-network`.
+fn copy_network(shell: &Shell, mut localnet: Background, source: &str, destination: &str) -> Background {
+    send_signal(localnet.child.id(), Signal::INT);
+    assert!(localnet.wait().0);
+    _ = std::fs::remove_dir_all(shell.0.join(destination));
+    assert!(
+        Command::new("cp").args(["-a", source, destination]).current_dir(shell.0).status().unwrap().success()
+    );
+    Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS)
+}
+
+/// Starts a network whose records expire after a few seconds.
+fn start_network_with_short_retention(shell: &Shell) -> Background {
+    create_network(shell.0, |parameters| parameters.record_retention_ms = 4000);
+    start_network(shell)
+}
+
+fn wait_until_records_expire(shell: &Shell) {
+    let probe = "transfer --from treasury --to a --amount 0";
+    let resend = format!("{probe} --id {}", shell.run(probe)["id"].as_str().unwrap());
+    wait_until("the records have expired", || {
+        std::thread::sleep(Duration::from_millis(500));
+        !create_command(shell.0, &split_words(&resend)).output().unwrap().status.success()
+    });
+}
+
 #[test]
-fn batch_is_paid_once_under_any_path_and_a_new_batch_is_never_skipped_silently() {
+fn name_alone_identifies_a_batch() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let _localnet = start_network(&shell);
-    let march = "to,amount,note\na,100,March\nb,200,March\n";
+    let march = "to,amount\na,100\nb,200\nc,300\n";
     shell.write("pay.csv", march);
-    let batch = shell.run(&format!("{PAY_FILE} pay.csv"))["batch"].as_str().unwrap().to_owned();
+    shell.expect_error(&format!("{PAY_FILE} pay.csv"), "a payout needs --batch NAME");
+    assert_eq!(shell.run(&format!("{PAY_FILE} pay.csv --batch march"))["paid_count"], 3);
 
-    std::os::unix::fs::symlink("pay.csv", shell.0.join("symbolic.csv")).unwrap();
-    assert_eq!(shell.run(&format!("{PAY_FILE} symbolic.csv"))["earlier_count"], 2);
-    std::fs::hard_link(shell.0.join("pay.csv"), shell.0.join("hard.csv")).unwrap();
-    shell.write("extended-copy.csv", &format!("{march}c,1,March\n"));
-    for name in ["hard.csv", "extended-copy.csv"] {
-        shell.expect_error(&format!("{PAY_FILE} {name}"), "rows are payments of that batch");
+    shell.write("edited.csv", "to,amount\na,100\nb,210\nc,310\n");
+    for (arguments, expected_message) in [
+        ("--amend", "there is no batch to amend"),
+        ("--amend --preview", "there is no batch to amend"),
+        ("--amend --batch mrach", "there is no batch to amend"),
+        ("--amend --batch march", "line 3: an earlier run paid 200 instead"),
+        ("--batch march --journal-directory other", "the batch has made 3 payments"),
+    ] {
+        shell.expect_error(&format!("{PAY_FILE} edited.csv {arguments}"), expected_message);
     }
-    let replacements = [
-        ("to,amount,note\na,100,March\nc,300,March\n", "it lacks 1 of the rows"),
-        (march, "it was written after"),
-        (&format!("{march}c,300,March\n"), "add --amend or --batch"),
-        (&march.replace("March", "April"), "line 2 differs"),
-    ];
-    for (text, expected_message) in replacements {
-        shell.write("pay.csv", text);
-        shell.expect_error(&format!("{PAY_FILE} pay.csv"), expected_message);
+
+    // A file that is moved over the old one keeps its earlier modification time.
+    shell.write("pay.csv", march);
+    std::fs::File::open(shell.0.join("pay.csv")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    shell.expect_error(&format!("{PAY_FILE} pay.csv"), "a payout needs --batch NAME");
+    shell.write("sorted.csv", "to,amount\nc,300\nb,200\na,100\n");
+    for file in ["pay.csv", "sorted.csv"] {
+        let command = format!("{PAY_FILE} {file} --batch march --journal-directory other");
+        let output = create_command(shell.0, &split_words(&command)).output().unwrap();
+        assert!(
+            output.status.success() && String::from_utf8_lossy(&output.stderr).contains("nothing was paid")
+        );
     }
+    assert_eq!(get_balances(&shell), [100, 200, 300]);
+    assert_eq!(shell.run(&format!("{PAY_FILE} pay.csv --batch april"))["paid_count"], 3);
+    assert_eq!(get_balances(&shell), [200, 400, 600]);
+}
+
+#[test]
+fn concurrent_runs_from_several_machines_pay_each_row_once() {
+    const ROW_COUNT: usize = 1500;
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network(&shell);
+    shell.write("pay.csv", &format!("to,amount\n{}", "a,1\nb,2\nc,3\n".repeat(ROW_COUNT / 3)));
+    shell.write("reversed.csv", &format!("to,amount\n{}", "c,3\nb,2\na,1\n".repeat(ROW_COUNT / 3)));
+    let run_concurrently = |batch: &str, files: [&str; 2]| {
+        let runs = [0, 1].map(|index| {
+            let arguments = format!("{} --batch {batch} --journal-directory machine-{index}", files[index]);
+            Background::start(shell.0, &split_words(&format!("{PAY_FILE} {arguments}")))
+        });
+        runs.map(|mut run| run.wait())
+    };
+    let results = run_concurrently("equal", ["pay.csv", "pay.csv"]);
+    assert!(results.iter().all(|(is_success, _)| *is_success), "{results:?}");
+    let parse_paid_count = |(_, output): &(bool, String)| split_words(output)[1].parse::<usize>().unwrap();
+    assert_eq!(results.iter().map(parse_paid_count).sum::<usize>(), ROW_COUNT, "{results:?}");
+    assert_eq!(get_balances(&shell), [500, 1000, 1500]);
+
+    let results = run_concurrently("reordered", ["pay.csv", "reversed.csv"]);
+    assert!(results.iter().any(|(is_success, _)| *is_success), "{results:?}");
+    assert_eq!(get_balances(&shell), [1000, 2000, 3000]);
+}
+
+#[test]
+fn payments_that_a_restore_has_lost_are_made_again() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = start_network(&shell);
+    let command = format!("{PAY_FILE} pay.csv --batch march --journal-directory journals");
+    shell.write("pay.csv", "to,amount\na,100\n");
+    shell.run(&command);
+    let localnet = copy_network(&shell, localnet, "mojave-network", "backup");
+    shell.write("pay.csv", "to,amount\nb,200\na,100\n");
+    assert_eq!(shell.run(&command)["paid_count"], 1);
+
+    let _localnet = copy_network(&shell, localnet, "backup", "mojave-network");
+    assert_eq!(get_balances(&shell), [100, 0, 0]);
+    assert_eq!(shell.run(&command)["paid_count"], 1);
     assert_eq!(get_balances(&shell), [100, 200, 0]);
+}
 
-    for (arguments, paid_count) in [("--batch april", 2), ("--batch april", 0), ("", 0)] {
-        assert_eq!(shell.run(&format!("{PAY_FILE} pay.csv {arguments}"))["paid_count"], paid_count);
-    }
-    assert_eq!(shell.run(&format!("{PAY_FILE} extended-copy.csv --batch {batch}"))["paid_count"], 1);
-    assert_eq!(get_balances(&shell), [200, 400, 1]);
+#[test]
+fn rows_that_are_added_or_corrected_after_the_record_retention_are_paid() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network_with_short_retention(&shell);
+    shell.run("transfer --from treasury --to a --amount 100");
+    shell.write("pay.csv", "to,amount\nb,10\n");
+    shell.run("transfer --from a --file pay.csv --batch march");
+    let command = "transfer --from a --file pay.csv --batch march --amend";
+    shell.write("pay.csv", &format!("to,amount\nb,10\nc,2000\n{},5\n", "ab".repeat(16)));
+    shell.expect_error(command, "line 3: rejected: the balance is too low");
+    shell.expect_error(command, "line 4: rejected: the recipient or seller does not exist");
+    wait_until_records_expire(&shell);
 
+    std::fs::remove_dir_all(shell.0.join("mojave-network/payouts")).unwrap();
+    shell.write("pay.csv", "to,amount\nb,10\nc,20\nb,5\n");
+    let preview = shell.run(&format!("{command} --preview"));
+    let actions: Vec<&Value> = preview.as_array().unwrap().iter().map(|row| &row["action"]).collect();
+    assert_eq!(actions, ["skip", "pay", "pay"]);
+    shell.run(command);
+    assert_eq!(get_balances(&shell), [65, 15, 20]);
+}
+
+#[test]
+fn output_that_cannot_be_written_is_reported() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network(&shell);
     let command = split_words("transfer --from treasury --to c --amount 1 --proof /dev/full");
     let output = create_command(shell.0, &command).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("settled"));
@@ -68,62 +175,7 @@ fn batch_is_paid_once_under_any_path_and_a_new_batch_is_never_skipped_silently()
         "transfer --from a --to c --amount 1 --proof mojave-network/keys/c.key",
         "is a key file",
     );
-    assert_eq!(get_balances(&shell), [200, 400, 2]);
-}
-
-#[test]
-fn file_that_repeats_the_paid_rows_pays_nothing_until_its_batch_is_chosen() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let _localnet = start_network(&shell);
-    let command = format!("{PAY_FILE} pay.csv");
-    let with_missing_recipient = format!("to,amount\na,100\n{},5\n", "ab".repeat(16));
-    for expected_message in ["line 3: rejected", "it was written after"] {
-        shell.write("pay.csv", &with_missing_recipient);
-        shell.expect_error(&command, expected_message);
-    }
-    // A file that is moved over the old one keeps its earlier modification time.
-    shell.write("pay.csv", "to,amount\na,100\nb,5\n");
-    std::fs::File::open(shell.0.join("pay.csv")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    shell.expect_error(&command, "adds or changes others");
-    assert_eq!(get_balances(&shell), [100, 0, 0]);
-    shell.run(&format!("{command} --amend"));
-    assert_eq!(shell.run(&command)["earlier_count"], 2);
-
-    shell.write("pay.csv", "to,amount\na,100\nc,7\n");
-    shell.expect_error(&format!("{command} --amend"), "it lacks 1 of the rows");
-    shell.write("pay.csv", "to,amount\na,100\nb,5\nc,7\n");
-    shell.expect_error(&command, "adds or changes others");
-    shell.run(&format!("{command} --batch next"));
-    assert_eq!(get_balances(&shell), [200, 10, 7]);
-}
-
-#[test]
-fn rows_that_are_added_or_corrected_after_the_record_retention_are_paid() {
-    const RETENTION_MS: u64 = 4000;
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    create_network(shell.0, |parameters| parameters.record_retention_ms = RETENTION_MS);
-    let _localnet = start_network(&shell);
-    shell.run("transfer --from treasury --to a --amount 100");
-    shell.write("pay.csv", "to,amount\nb,10\n");
-    let command = "transfer --from a --file pay.csv --amend";
-    shell.run(command);
-    shell.write("pay.csv", "to,amount\nb,10\nc,2000\n");
-    shell.expect_error(command, "line 3: rejected");
-    let probe = "transfer --from treasury --to a --amount 0";
-    let resend = format!("{probe} --id {}", shell.run(probe)["id"].as_str().unwrap());
-    wait_until("the records have expired", || {
-        std::thread::sleep(Duration::from_millis(500));
-        !create_command(shell.0, &split_words(&resend)).output().unwrap().status.success()
-    });
-
-    shell.write("pay.csv", "to,amount\nb,10\nc,20\nb,5\n");
-    let preview = shell.run(&format!("{command} --preview"));
-    let actions: Vec<&Value> = preview.as_array().unwrap().iter().map(|row| &row["action"]).collect();
-    assert_eq!(actions, ["skip", "pay", "pay"]);
-    shell.run(command);
-    assert_eq!(get_balances(&shell), [65, 15, 20]);
+    assert_eq!(get_balances(&shell), [0, 0, 1]);
 }
 
 #[test]

@@ -103,20 +103,19 @@ fn check_keys(shell: &Shell) {
 
 fn check_payouts(shell: &Shell) {
     const ROW_COUNT: u64 = 6000;
-    let command = "transfer --from treasury --file payouts.csv";
+    let command = "transfer --from treasury --file payouts.csv --batch first";
     shell.write("payouts.csv", &format!("\u{feff}To;Amount\r\n{}", "bob;2\r\n".repeat(ROW_COUNT as usize)));
     let interrupted = Background::start(shell.0, &split_words(command));
     wait_until("a payment has arrived", || shell.get_balance("bob") > 0);
     drop(interrupted);
-    // The first line alone must prevent a second payment.
+    // The ledger alone must prevent a second payment.
     std::fs::remove_dir_all(shell.0.join("mojave-network/payouts")).unwrap();
-    shell.write("payouts.csv.journal", shell.read("payouts.csv.journal").lines().next().unwrap());
-    assert_eq!(shell.run(command)["paid_count"], ROW_COUNT);
+    shell.run(command);
     assert_eq!(shell.run(command)["earlier_count"], ROW_COUNT);
     assert_eq!(shell.get_balance("bob"), 2 * ROW_COUNT);
 
     // A rejected row is paid by a later run, and a changed amount is not paid again.
-    let command = "transfer --from bob --file more.csv --amend";
+    let command = "transfer --from bob --file more.csv --batch more";
     shell.write("more.csv", "to,amount\nalice,10\n");
     shell.run(command);
     shell.write("more.csv", "to,amount\npromoter,20000\nalice,10\n");
@@ -124,5 +123,7 @@ fn check_payouts(shell: &Shell) {
     shell.run("transfer --from treasury --to bob --amount 8010");
     shell.write("more.csv", "to,amount\npromoter,20000\nalice,11\n");
     shell.expect_error(command, "line 3: an earlier run paid 10 instead");
+    shell.write("more.csv", "to,amount\npromoter,20000\nalice,10\n");
+    shell.run(command);
     assert_eq!(["alice", "bob", "promoter"].map(|name| shell.get_balance(name)), [39_410, 0, 30_600]);
 }

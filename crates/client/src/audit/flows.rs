@@ -43,6 +43,7 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
             operation:
                 Operation::OpenAccount { .. }
                 | Operation::Transfer { .. }
+                | Operation::Payout { .. }
                 | Operation::IssueTickets { .. }
                 | Operation::ListTicket { .. }
                 | Operation::CancelListing { .. }

@@ -96,6 +96,10 @@ impl Executor {
 
     /// Returns the refusal that execution would give for the route or a channel backlog. It reads no rows.
     pub fn check_admission(&self, signed: &SignedRequest) -> Result<(), Refusal> {
+        // It would void the whole batch in which it is proposed.
+        if signed.request.operation.get_min_version() > self.protocol.version {
+            return Err(Refusal::Malformed);
+        }
         self.check_route(signed.request.key.account.bucket())?;
         routing::check_backlog(&self.channels, &self.ownership, self.protocol, &signed.request.operation)
     }

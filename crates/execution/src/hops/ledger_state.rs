@@ -7,7 +7,9 @@ use mojave_ledger::{
 use mojave_state::keys::RowKey;
 use mojave_state::{AccountSlot, State};
 use mojave_types::storage::Partition;
-use mojave_types::{Account, AccountId, EventId, Height, Ownership, TicketId, Value};
+use mojave_types::{
+    Account, AccountId, EventId, Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, TicketId, Value,
+};
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::Channels;
@@ -33,6 +35,15 @@ impl RowReader<'_> {
 
     pub fn load_ticket(&mut self, holder: AccountId, ticket: TicketId) -> Option<TicketRow> {
         self.load_row(holder, |partition| RowKey::for_ticket(partition, holder, ticket))
+    }
+
+    pub fn load_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId) -> PayoutBatch {
+        self.load_row(payer, |partition| RowKey::for_payout_batch(partition, payer, id)).unwrap_or_default()
+    }
+
+    pub fn load_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32) -> PayoutPage {
+        self.load_row(payer, |partition| RowKey::for_payout_page(partition, payer, id, page_index))
+            .unwrap_or_default()
     }
 }
 
@@ -162,6 +173,35 @@ impl LedgerState for ShardLedger<'_> {
 
     fn write_cancellation_quota(&mut self, issuer: AccountId, quota: CancellationQuota) {
         self.write_row(issuer, |partition| RowKey::for_cancellation_quota(partition, issuer), Some(&quota));
+    }
+
+    fn load_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId) -> PayoutBatch {
+        self.get_reader().load_payout_batch(payer, id)
+    }
+
+    fn write_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId, batch: &PayoutBatch) {
+        self.write_row(payer, |partition| RowKey::for_payout_batch(partition, payer, id), Some(batch));
+    }
+
+    fn load_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32) -> PayoutPage {
+        self.get_reader().load_payout_page(payer, id, page_index)
+    }
+
+    fn write_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32, page: &PayoutPage) {
+        self.write_row(
+            payer,
+            |partition| RowKey::for_payout_page(partition, payer, id, page_index),
+            Some(page),
+        );
+    }
+
+    fn load_payout_page_count(&mut self, payer: AccountId) -> u32 {
+        let build_key = |partition| RowKey::for_payout_page_count(partition, payer);
+        self.get_reader().load_row(payer, build_key).unwrap_or_default()
+    }
+
+    fn write_payout_page_count(&mut self, payer: AccountId, page_count: u32) {
+        self.write_row(payer, |partition| RowKey::for_payout_page_count(partition, payer), Some(&page_count));
     }
 
     fn is_cancellation_known(&mut self, event: EventId) -> bool {

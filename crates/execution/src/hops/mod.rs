@@ -36,7 +36,9 @@ impl HopExecutor<'_> {
         let request = &signed.request;
         let (key, account) = (request.key, request.key.account);
         let bucket = account.bucket();
-        if !request.operation.is_well_formed() {
+        if !request.operation.is_well_formed()
+            || request.operation.get_min_version() > self.environment.protocol.version
+        {
             return Err(Refusal::Malformed);
         }
         if self.replay_record(key, account, bucket)? {

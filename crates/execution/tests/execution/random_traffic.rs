@@ -95,6 +95,16 @@ impl Run {
         let first_seat = self.rng.random_range(0..700);
         let purchase = |seats| Operation::Purchase { seller: event.issuer, event, seats, max_total: amount };
         match self.rng.random_range(0..100) {
+            0..8 if self.test.network.genesis.protocol_version >= ProtocolVersion::V3 => {
+                let slot = PayoutSlot {
+                    batch: PayoutBatchId([amount as u8 % 2; 16]),
+                    index: first_seat / 100 * 100,
+                    manifest_hash: amount / 2 % 2,
+                    base_checksum: amount / 4 % 3,
+                    payment_hash: amount / 12 % 2,
+                };
+                (sender, Operation::Payout { to, amount, slot })
+            }
             0..25 => (sender, Operation::Transfer { to, amount }),
             25..33 => (event.issuer, Operation::Transfer { to, amount }),
             33..41 => (sender, purchase(SeatChoice::Named(vec![first_seat]))),
@@ -204,6 +214,11 @@ impl Run {
             (6, _) => {
                 Query::Accounts { bucket: account.bucket(), after: has_start.then_some(account), limit }
             }
+            _ if has_start => Query::PayoutBatch {
+                payer: account,
+                batch: PayoutBatchId::default(),
+                first_page: u32::from(limit % 2),
+            },
             _ => Query::Account(account),
         }
     }

@@ -34,6 +34,7 @@ enum EntryKind {
     RotateKey,
     FreezeAccount,
     UnfreezeAccount,
+    Payout,
     Open,
     Credit,
     Ticket,
@@ -59,7 +60,7 @@ impl EntryKind {
         match step {
             Step::Request { operation, .. } => Some(map_variants!(operation, Operation:
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
-                CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount)),
+                CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout)),
             Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
                 Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation)),
             Step::Replay => None,

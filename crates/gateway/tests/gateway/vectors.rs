@@ -61,6 +61,17 @@ fn list_requests() -> Vec<Request> {
         Operation::RotateKey { key, recovery_key: Some(key) },
         Operation::FreezeAccount,
         Operation::UnfreezeAccount,
+        Operation::Payout {
+            to: OTHER,
+            amount: AMOUNT,
+            slot: mojave_types::PayoutSlot {
+                batch: mojave_types::PayoutBatchId([0xc3; 16]),
+                index: 600,
+                manifest_hash: u64::MAX,
+                base_checksum: 2,
+                payment_hash: 3,
+            },
+        },
     ];
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },

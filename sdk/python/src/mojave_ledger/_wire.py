@@ -213,6 +213,8 @@ RejectCode = Literal[
     "issuer_cannot_pay",
     "route_congested",
     "quota_exceeded",
+    "already_paid",
+    "batch_changed",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 

@@ -80,6 +80,24 @@ SeatChoice = (
 )
 
 
+PayoutBatchId = Annotated[str, build_hex_codec(16)]
+"""Identifies a batch among those of one payer."""
+
+
+@dataclass(frozen=True, slots=True)
+class PayoutSlot:
+    """The position of a payment in a batch. The ledger only compares and adds its hashes."""
+    batch: PayoutBatchId
+    index: U32
+    """Each index of a batch is paid at most once."""
+    manifest_hash: U64
+    """Identifies the list of payments to which the index refers."""
+    base_checksum: U64
+    """The checksum that the batch must have if its last payment had another manifest. A new batch has 0."""
+    payment_hash: U64
+    """It is added to the checksum of the batch, modulo 2^64."""
+
+
 @dataclass(frozen=True, slots=True)
 class OpenAccount:
     """Only the registrar may send it."""
@@ -160,6 +178,14 @@ class UnfreezeAccount:
     pass
 
 
+@dataclass(frozen=True, slots=True)
+class Payout:
+    """A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot."""
+    to: AccountId
+    amount: Amount
+    slot: PayoutSlot
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -174,6 +200,7 @@ Operation = (
     | RotateKey
     | FreezeAccount
     | UnfreezeAccount
+    | Payout
 )
 
 

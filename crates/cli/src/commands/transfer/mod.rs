@@ -1,24 +1,23 @@
 //! `mojave transfer`.
 
-mod batch;
-mod identity;
-mod journal;
+mod ledger_batch;
+mod manifest;
+mod named_batch;
+mod old_journal;
 mod payout_file;
-mod payouts;
 mod report;
+mod schedule;
+mod sender;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use batch::Batch;
-use identity::{BatchChoice, identify_batch};
-use journal::JournalDirectory;
-use mojave_types::{Operation, RequestId};
-use payout_file::{Payout, read_payouts};
-use report::Summary;
+use anyhow::{Result, bail, ensure};
+use mojave_types::Operation;
+use named_batch::NamedBatch;
+use payout_file::read_payouts;
+use schedule::RowAction;
 
 use crate::amount_text::AmountFormat;
-use crate::logging::print_notice;
 use crate::session::{NetworkArguments, SignerArguments};
 
 /// Pay one account, or every row of a CSV file
@@ -36,22 +35,22 @@ pub struct Arguments {
     /// The digits after the decimal mark that are minor units: with 2, the amount 12.50 is 1250
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=18))]
     decimals: u8,
-    /// Pay each row. Progress is kept in FILE.journal, so running the command again pays nobody twice
+    /// Pay each row. It needs --batch
     #[arg(long, conflicts_with_all = ["to", "amount", "id", "expires_at_ms", "proof"])]
     file: Option<PathBuf>,
     /// The file's columns for the recipient and the amount
     #[arg(long, value_name = "TO,AMOUNT", default_value = "to,amount", conflicts_with = "to")]
     columns: String,
-    /// The batch that the file belongs to. A batch pays each row once, whatever the file is called [default: that of FILE.journal, or a new one]
-    #[arg(long, value_name = "NAME", conflicts_with = "to", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    /// Names the payout, such as salaries-2027-03. The ledger pays each row once under one name, from any machine and at any time
+    #[arg(long, value_name = "NAME", conflicts_with = "to", value_parser = parse_batch_name)]
     batch: Option<String>,
-    /// The file's added or corrected rows belong to the batch of FILE.journal, so skip the rows that it has paid
-    #[arg(long, conflicts_with_all = ["to", "batch"])]
+    /// Refuse unless --batch names a batch that has already paid, so that a mistyped name cannot pay every row again
+    #[arg(long, conflicts_with = "to")]
     amend: bool,
-    /// Where the journals of all batches are kept [default: payouts/ in the network directory]
+    /// Where the row order of each batch is saved, and where older releases kept journals [default: payouts/ in the network directory]
     #[arg(long, value_name = "DIR", env = "MOJAVE_JOURNAL_DIRECTORY")]
     journal_directory: Option<PathBuf>,
-    /// Print what a run would pay and skip, and send nothing
+    /// Print what a run would pay and skip, and send nothing. Without --batch it needs no network
     #[arg(long, conflicts_with = "to")]
     preview: bool,
     #[command(flatten)]
@@ -60,77 +59,54 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-impl Arguments {
-    fn get_batch_choice(&self) -> BatchChoice<'_> {
-        BatchChoice { name: self.batch.as_deref(), is_amendment: self.amend }
-    }
+fn parse_batch_name(name: &str) -> Result<String> {
+    ensure!(!name.trim().is_empty(), "the name is empty");
+    Ok(name.to_owned())
 }
 
-fn locate_journals(arguments: &Arguments) -> Result<JournalDirectory> {
-    let root = arguments
-        .journal_directory
-        .clone()
-        .unwrap_or_else(|| arguments.network.get_directory().join("payouts"));
-    let network_id = arguments.network.load_network()?.id;
-    Ok(JournalDirectory::new(
-        &root,
-        network_id,
-        arguments.network.get_names().resolve_account(&arguments.from)?,
-    ))
-}
-
-fn preview_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Result<()> {
-    let batch = match locate_journals(arguments) {
-        Ok(journals) => {
-            identify_batch(&journals, (path, payouts), arguments.get_batch_choice(), RequestId::default())?
-                .batch
+fn describe_missing_name(path: &Path, is_amendment: bool) -> String {
+    let problem = if is_amendment { "there is no batch to amend without" } else { "a payout needs" };
+    let advice = match old_journal::read_adjacent_name(path) {
+        Some(name) => {
+            format!("An older release ran this file as --batch {name:?}; pass that to continue it.")
         }
-        Err(error) => {
-            print_notice(format_args!("warning: the preview ignores earlier runs: {error:#}"));
-            Batch::new(Default::default(), Default::default(), RequestId::default(), None)
-        }
+        None => "Choose a name, such as salaries-2027-03.".to_owned(),
     };
-    report::print_preview(&batch, payouts, &arguments.network)
+    format!(
+        "{problem} --batch NAME; nothing was paid.\n{advice} Under one name each row is paid once, and a new name \
+         pays every row."
+    )
 }
 
-fn pay_batch(arguments: &Arguments, path: &Path, payouts: &[Payout]) -> Result<()> {
-    let session = arguments.network.clone().connect()?;
-    let (client, (sender, secret_key)) = (&session.client, session.names.load_signer(&arguments.from)?);
-    let journals = locate_journals(arguments)?;
-    let _lock = journals.lock()?;
-    let stored =
-        identify_batch(&journals, (path, payouts), arguments.get_batch_choice(), client.create_request_id())?;
-    if stored.batch.payments.is_empty() {
-        let account =
-            client.get_account(sender).wait()?.with_context(|| format!("account {sender} does not exist"))?;
-        let (total, balance) =
-            (payouts.iter().map(|payout| u128::from(payout.amount)).sum::<u128>(), account.balance);
-        ensure!(
-            total <= balance.into(),
-            "the file pays {total}, but the balance is {balance}; nothing was paid"
-        );
-    }
-    let mut summary = Summary { batch_name: stored.batch.get_name(), ..Summary::default() };
-    let journal = journals.open_journal(path, stored)?;
-    let journal_result = payouts::send_payments(client, &secret_key, journal, payouts, &mut summary);
-    journal_result.and(summary.print(payouts.len(), &session.options))
+fn run_file(arguments: &Arguments, path: &Path) -> Result<()> {
+    let Arguments { from, columns, decimals, batch, amend, preview, journal_directory, network, .. } =
+        arguments;
+    let rows = read_payouts(path, columns, AmountFormat::exact(*decimals), &network.get_names())?;
+    let Some(name) = batch else {
+        ensure!(*preview && !amend, describe_missing_name(path, *amend));
+        return report::print_preview(&rows, &vec![RowAction::Pay; rows.len()], network);
+    };
+    let batch = NamedBatch {
+        session: &network.clone().connect()?,
+        signer: from,
+        name,
+        path,
+        rows: &rows,
+        journal_directory: journal_directory
+            .clone()
+            .unwrap_or_else(|| network.get_directory().join("payouts")),
+        must_exist: *amend,
+    };
+    if *preview { batch.print_preview() } else { batch.pay_rows() }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (names, format) = (arguments.network.get_names(), AmountFormat::exact(arguments.decimals));
     match (&arguments.file, &arguments.to, &arguments.amount) {
-        (Some(path), ..) => {
-            let payouts = read_payouts(path, &arguments.columns, format, &names)?;
-            if arguments.preview {
-                preview_batch(&arguments, path, &payouts)
-            } else {
-                pay_batch(&arguments, path, &payouts)
-            }
-        }
+        (Some(path), ..) => run_file(&arguments, path),
         (None, Some(to), Some(amount)) => {
-            let amount = format.parse(amount)?;
+            let amount = AmountFormat::exact(arguments.decimals).parse(amount)?;
             let session = arguments.network.connect()?;
-            let operation = Operation::Transfer { to: names.resolve_account(to)?, amount };
+            let operation = Operation::Transfer { to: session.names.resolve_account(to)?, amount };
             arguments.signer.execute(&session, &arguments.from, operation)
         }
         _ => bail!("pass --to and --amount, or --file"),

@@ -1,108 +1,151 @@
-//! The preview and the summary of a batch of payouts.
+//! The preview and the summary of a batch of payouts. Neither holds its whole output in memory.
 
-use std::fmt::{self, Write};
+use std::fmt;
 
 use anyhow::{Result, ensure};
-use mojave_types::Amount;
-use serde::Serialize;
-use serde_json::json;
+use indexmap::IndexSet;
+use mojave_types::AccountId;
+use serde::{Serialize, Serializer};
 
-use super::batch::{Batch, PaymentKey, PaymentStatus};
-use super::payout_file::Payout;
+use super::payout_file::{Payment, PayoutRow};
+use super::schedule::RowAction;
+use crate::escaping::escape_controls;
+use crate::logging::print_notice;
 use crate::session::NetworkArguments;
 
 /// The text output lists this many rows that were not paid. The JSON output lists all.
 const MAX_LISTED_FAILURES: usize = 20;
 
-/// What a run does with a row.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(tag = "action", rename_all = "snake_case")]
-pub enum RowAction {
-    Pay,
-    Resend,
-    Skip,
-    Conflict {
-        #[serde(skip)]
-        paid_amount: Amount,
-    },
-}
-
-impl RowAction {
-    pub fn choose(batch: &Batch, payout: &Payout, key: PaymentKey) -> Self {
-        match batch.payments.get(&key).map(|payment| (payment.status, payment.amount)) {
-            None | Some((PaymentStatus::Rejected, _)) => Self::Pay,
-            Some((PaymentStatus::Unknown, _)) => Self::Resend,
-            Some((PaymentStatus::Paid, amount)) if amount == payout.amount => Self::Skip,
-            Some((PaymentStatus::Paid, paid_amount)) => Self::Conflict { paid_amount },
-        }
-    }
-}
-
 impl fmt::Display for RowAction {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Pay => Ok(()),
-            Self::Resend => write!(formatter, "unless an earlier run paid it"),
-            Self::Skip => write!(formatter, "skipped: an earlier run paid it"),
-            Self::Conflict { paid_amount } => write!(formatter, "an earlier run paid {paid_amount} instead"),
-        }
+        formatter.write_str(match self {
+            Self::Pay => "",
+            Self::Skip => "skipped: an earlier run paid it",
+            Self::Import => "skipped: the journal of an older release has it as paid",
+            Self::Hold => {
+                "an older release may have paid it, and no record in the ledger decides that; unless the payer's \
+                 statement shows the payment, make it in a new batch"
+            }
+        })
     }
 }
 
-pub fn print_preview(batch: &Batch, payouts: &[Payout], options: &NetworkArguments) -> Result<()> {
-    let (mut text, mut rows, mut payment_count, mut total_amount) = (String::new(), Vec::new(), 0, 0);
-    for (payout, key) in payouts.iter().zip(batch.assign_keys(payouts)) {
-        let action = RowAction::choose(batch, payout, key);
-        if matches!(action, RowAction::Pay | RowAction::Resend) {
-            payment_count += 1;
-            total_amount += u128::from(payout.amount);
-        }
-        writeln!(text, "{}", format!("{} {:>20}  {action}", payout.to, payout.amount).trim_end())?;
-        let mut row = json!(action);
-        (row["line"], row["to"], row["amount"]) =
-            (json!(payout.line), json!(payout.to), json!(payout.amount.to_string()));
-        rows.push(row);
+/// Serializes the items of an iterator as a sequence.
+struct Sequence<I>(I);
+
+impl<I: Iterator<Item: Serialize> + Clone> Serialize for Sequence<I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
     }
-    writeln!(text, "{payment_count} payments, {total_amount} minor units in total")?;
-    options.print(text, rows)
+}
+
+#[derive(Serialize)]
+struct PreviewJson {
+    action: &'static str,
+    line: u64,
+    to: AccountId,
+    amount: String,
+}
+
+pub fn print_preview(rows: &[PayoutRow], actions: &[RowAction], options: &NetworkArguments) -> Result<()> {
+    let text = fmt::from_fn(|formatter| {
+        let (mut payment_count, mut total_amount) = (0, 0);
+        for (PayoutRow { payment: Payment { to, amount }, .. }, action) in rows.iter().zip(actions) {
+            if *action == RowAction::Pay {
+                (payment_count, total_amount) = (payment_count + 1, total_amount + u128::from(*amount));
+                writeln!(formatter, "{to} {amount:>20}")?;
+            } else {
+                writeln!(formatter, "{to} {amount:>20}  {action}")?;
+            }
+        }
+        write!(formatter, "{payment_count} payments, {total_amount} minor units in total")
+    });
+    let json = rows.iter().zip(actions).map(|(PayoutRow { line, payment }, action)| {
+        let action = match action {
+            RowAction::Pay => "pay",
+            RowAction::Skip | RowAction::Import => "skip",
+            RowAction::Hold => "unresolved",
+        };
+        PreviewJson { action, line: *line, to: payment.to, amount: payment.amount.to_string() }
+    });
+    options.print_stream(text, Sequence(json))
 }
 
 #[derive(Default)]
 pub struct Summary {
-    pub batch_name: String,
-    pub paid_count: usize,
-    pub paid_amount: u128,
+    paid_count: usize,
+    paid_amount: u128,
+    /// The rows that another run paid.
     pub earlier_count: usize,
-    /// The line and the reason of each row that is not known to be paid.
-    pub failures: Vec<(u64, String)>,
+    /// The line and the index in `reasons` of each row that is not known to be paid.
+    failures: Vec<(u64, usize)>,
+    reasons: IndexSet<String>,
+}
+
+#[derive(Serialize)]
+struct FailureJson<'a> {
+    line: u64,
+    reason: &'a str,
+}
+
+#[derive(Serialize)]
+struct SummaryJson<'a, Failures> {
+    batch: &'a str,
+    paid_count: usize,
+    paid_amount: String,
+    earlier_count: usize,
+    failures: Failures,
 }
 
 impl Summary {
+    pub fn add_payment(&mut self, payment: Payment) {
+        self.paid_count += 1;
+        self.paid_amount += u128::from(payment.amount);
+    }
+
+    pub fn add_failure(&mut self, line: u64, reason: &str) {
+        let index = self.reasons.get_index_of(reason);
+        self.failures.push((line, index.unwrap_or_else(|| self.reasons.insert_full(reason.to_owned()).0)));
+    }
+
+    pub fn count_failures(&self) -> usize {
+        self.failures.len()
+    }
+
     /// Fails unless every row is paid.
-    pub fn print(self, row_count: usize, options: &NetworkArguments) -> Result<()> {
-        let Self { batch_name, paid_count, paid_amount, earlier_count, mut failures } = self;
-        failures.sort();
-        let mut text = format!("paid      {paid_count} of {row_count} rows, {paid_amount} minor units\n");
-        if earlier_count > 0 {
-            writeln!(text, "skipped   {earlier_count} rows that an earlier run paid")?;
-        }
-        writeln!(text, "batch     {batch_name}")?;
-        for (line, reason) in failures.iter().take(MAX_LISTED_FAILURES) {
-            writeln!(text, "line {line}: {reason}")?;
-        }
-        let json = json!({
-            "batch": batch_name,
-            "paid_count": paid_count,
-            "paid_amount": paid_amount.to_string(),
-            "earlier_count": earlier_count,
-            "failures": failures.iter().map(|(line, reason)| json!({ "line": line, "reason": reason })).collect::<Vec<_>>(),
+    pub fn print(mut self, batch_name: &str, options: &NetworkArguments) -> Result<()> {
+        self.failures.sort_unstable();
+        let Self { paid_count, paid_amount, earlier_count, ref failures, ref reasons } = self;
+        let (failure_count, row_count) = (failures.len(), paid_count + earlier_count + failures.len());
+        let failures =
+            failures.iter().map(|(line, index)| FailureJson { line: *line, reason: &reasons[*index] });
+        let text = fmt::from_fn(|formatter| {
+            writeln!(formatter, "paid      {paid_count} of {row_count} rows, {paid_amount} minor units")?;
+            if earlier_count > 0 {
+                writeln!(formatter, "skipped   {earlier_count} rows that another run paid")?;
+            }
+            write!(formatter, "batch     {}", escape_controls(batch_name))?;
+            (failures.clone().take(MAX_LISTED_FAILURES))
+                .try_for_each(|FailureJson { line, reason }| write!(formatter, "\nline {line}: {reason}"))
         });
-        options.print(text, json)?;
+        let json = SummaryJson {
+            batch: batch_name,
+            paid_count,
+            paid_amount: paid_amount.to_string(),
+            earlier_count,
+            failures: Sequence(failures.clone()),
+        };
+        options.print_stream(text, json)?;
         ensure!(
-            failures.is_empty(),
-            "{} of {row_count} rows are not confirmed as paid; running the command again is safe",
-            failures.len()
+            failure_count == 0,
+            "{failure_count} of {row_count} rows are not confirmed as paid; running the command again is safe"
         );
+        if paid_count == 0 {
+            print_notice(format_args!(
+                "nothing was paid: batch {batch_name:?} had already paid every row. If these are new payments, pass \
+                 a new name to --batch."
+            ));
+        }
         Ok(())
     }
 }

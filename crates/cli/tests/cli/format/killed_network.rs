@@ -10,7 +10,7 @@ use mojave_client::{Client, ClientConfig};
 use mojave_fixtures::get_fixture_path;
 use mojave_types::{SignedRequest, Status, decode};
 
-use super::{LOCALNET_ARGUMENTS, PAYOUT_COMMAND, assert_disks_were_intact, run_tar, stop_localnet};
+use super::{LOCALNET_ARGUMENTS, assert_disks_were_intact, build_payout_command, run_tar, stop_localnet};
 use crate::support::{Background, Shell, lock_machine, split_words, wait_until};
 
 const WALLET_COUNT: usize = 12;
@@ -106,19 +106,26 @@ fn network_killed_under_load_keeps_every_outcome_and_pays_nothing_twice() {
     assert_confirmed_outcomes_hold(&client, &requests);
 
     let statuses = resend_requests(&client, &requests);
-    shell.run(PAYOUT_COMMAND);
+    let (wallets, expected_balances): (Vec<_>, Vec<_>) =
+        compute_balances(&requests, &statuses).into_iter().unzip();
+    let read_balances = || wallets.iter().map(|wallet| shell.get_balance(wallet)).collect::<Vec<_>>();
+    let (balances_before_payout, payout_command) = (read_balances(), build_payout_command(&shell));
     let assert_resends_change_nothing = || {
         assert_eq!(resend_requests(&client, &requests), statuses);
-        assert_eq!(shell.run(PAYOUT_COMMAND)["earlier_count"], PAYOUT_COUNT);
-        for (wallet, expected) in compute_balances(&requests, &statuses) {
-            assert_eq!(shell.get_balance(&wallet), expected, "the balance of {wallet}");
-        }
+        shell.expect_error(&payout_command, "mojave protocol activate 3");
+        assert_eq!(read_balances(), balances_before_payout);
     };
     assert_resends_change_nothing();
     shell.run("protocol activate 2");
     assert_resends_change_nothing();
     wait_until_sealed(&shell);
     assert_resends_change_nothing();
+
+    shell.run("protocol activate 3");
+    shell.run(&payout_command);
+    assert_eq!(shell.run(&payout_command)["earlier_count"], PAYOUT_COUNT);
+    assert_eq!(resend_requests(&client, &requests), statuses);
+    assert_eq!(read_balances(), expected_balances);
 
     let audit = shell.run("audit --accounts");
     assert_eq!(audit["held"], audit["supply"]);

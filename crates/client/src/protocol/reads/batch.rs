@@ -137,6 +137,7 @@ impl Batch {
             (Query::Tickets { .. }, _) => matches!(answer, Answer::Tickets(_)),
             (Query::Event(_), _) => matches!(answer, Answer::Event(_)),
             (Query::UnsoldSeats { .. }, _) => matches!(answer, Answer::UnsoldSeats(_)),
+            (Query::PayoutBatch { .. }, _) => matches!(answer, Answer::PayoutBatch { .. }),
             (Query::Ownership, _) => matches!(answer, Answer::Ownership(_)),
             (Query::Control, _) => matches!(answer, Answer::Control(_)),
             (Query::Ticket { .. } | Query::Accounts { .. } | Query::Header, _) => false,

@@ -152,7 +152,7 @@ impl Generator<'_> {
         effect: TicketEffect,
     ) -> Result<()> {
         let kind = match request.request.operation {
-            Operation::Transfer { .. } => RequestKind::Transfer,
+            Operation::Transfer { .. } | Operation::Payout { .. } => RequestKind::Transfer,
             Operation::Purchase { .. } => RequestKind::Purchase,
             Operation::OpenAccount { .. }
             | Operation::IssueTickets { .. }

@@ -1,0 +1,64 @@
+//! What the ledger remembers of a named batch.
+
+use anyhow::{Result, ensure};
+use mojave_client::Client;
+use mojave_types::{
+    AccountId, Answer, PAYOUTS_PER_PAGE, PayoutBatch, PayoutBatchId, PayoutPage, ProtocolVersion, Query,
+    hash_value,
+};
+use unicode_normalization::UnicodeNormalization;
+
+/// Names that differ only in surrounding whitespace or in their Unicode normalization form are one batch.
+pub fn derive_batch_id(name: &str) -> PayoutBatchId {
+    let digest = hash_value("mojave/payout-batch:", &name.trim().nfc().collect::<String>());
+    PayoutBatchId(std::array::from_fn(|index| digest.0[index]))
+}
+
+pub fn require_payout_protocol(client: &Client) -> Result<()> {
+    let (active, required) =
+        (client.get_control_view().wait()?.system_config.protocol_version, ProtocolVersion::V3);
+    ensure!(
+        active >= required,
+        "payout files need protocol {required}, but the network runs protocol {active}; nothing was paid. Its \
+         operator must run `mojave protocol activate {required}`"
+    );
+    Ok(())
+}
+
+#[derive(Default)]
+pub struct LedgerBatch {
+    /// They may be older than the later pages, while another run pays.
+    pub totals: PayoutBatch,
+    pub pages: Vec<PayoutPage>,
+}
+
+impl LedgerBatch {
+    pub fn read(client: &Client, payer: AccountId, batch: PayoutBatchId) -> Result<Self> {
+        let read_pages = |first_page: usize| {
+            let query = Query::PayoutBatch { payer, batch, first_page: first_page as u32 };
+            let extract = |answer| match answer {
+                Answer::PayoutBatch { batch, pages } => Some((batch, pages)),
+                _ => None,
+            };
+            client.read_with(query, extract).wait()
+        };
+        let (totals, mut pages) = read_pages(0)?;
+        while pages.len() < totals.page_count as usize {
+            let (later_totals, later_pages) = read_pages(pages.len())?;
+            ensure!(
+                later_totals.manifest_hash == totals.manifest_hash && !later_pages.is_empty(),
+                "another run is paying this batch from another file; run the command again when it has ended"
+            );
+            pages.extend(later_pages);
+        }
+        Ok(Self { totals, pages })
+    }
+
+    pub fn is_paid(&self, index: u32) -> bool {
+        self.pages.get((index / PAYOUTS_PER_PAGE) as usize).is_some_and(|page| page.is_paid(index))
+    }
+
+    pub fn list_paid_indexes(&self) -> impl Iterator<Item = u32> {
+        (0..self.pages.len() as u32 * PAYOUTS_PER_PAGE).filter(|index| self.is_paid(*index))
+    }
+}

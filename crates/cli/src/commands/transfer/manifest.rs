@@ -1,0 +1,52 @@
+//! A manifest gives each index of a batch its payment. The ledger has only its hash.
+//!
+//! The saved copies are a cache: without one, a file that was reordered is refused, and nothing is paid twice.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use mojave_crypto::Digest;
+use mojave_types::{decode, encode, hash_value};
+
+use super::payout_file::Payment;
+use crate::output_file::write_file;
+
+fn truncate_digest(digest: Digest) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
+pub fn hash_payment(payment: Payment) -> u64 {
+    truncate_digest(hash_value("mojave/payout-payment:", &payment))
+}
+
+/// Returns the checksum of a batch that has made exactly `payments`, in any order.
+pub fn compute_checksum(payments: impl Iterator<Item = Payment>) -> u64 {
+    payments.map(hash_payment).fold(0, u64::wrapping_add)
+}
+
+pub struct Manifest {
+    pub payments: Vec<Payment>,
+    pub hash: u64,
+}
+
+fn get_manifest_path(directory: &Path, hash: u64) -> PathBuf {
+    directory.join(format!("{hash:016x}.manifest"))
+}
+
+impl Manifest {
+    pub fn new(payments: Vec<Payment>) -> Self {
+        Self { hash: truncate_digest(hash_value("mojave/payout-manifest:", &payments)), payments }
+    }
+
+    /// Returns `None` unless `directory` has an intact copy.
+    pub fn load(directory: &Path, hash: u64) -> Option<Self> {
+        let payments = decode(&std::fs::read(get_manifest_path(directory, hash)).ok()?).ok()?;
+        Some(Self::new(payments)).filter(|manifest| manifest.hash == hash)
+    }
+
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        write_file(&get_manifest_path(directory, self.hash), &encode(&self.payments))
+    }
+}

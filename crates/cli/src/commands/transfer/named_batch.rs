@@ -1,0 +1,110 @@
+//! Previews or pays the rows of a file as a named batch.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use super::ledger_batch::{LedgerBatch, derive_batch_id, require_payout_protocol};
+use super::old_journal::{OldJournals, RecordReader};
+use super::payout_file::PayoutRow;
+use super::report::{Summary, print_preview};
+use super::schedule::{RowAction, Schedule};
+use super::sender::Sender;
+use crate::logging::print_notice;
+use crate::session::Session;
+
+pub struct NamedBatch<'a> {
+    pub session: &'a Session,
+    /// The value of `--from`.
+    pub signer: &'a str,
+    pub name: &'a str,
+    pub path: &'a Path,
+    pub rows: &'a [PayoutRow],
+    /// It has one subdirectory per payer, for manifests and the journals of older releases.
+    pub journal_directory: PathBuf,
+    /// The value of `--amend`.
+    pub must_exist: bool,
+}
+
+impl NamedBatch<'_> {
+    fn build_schedule(&self, records: &RecordReader) -> Result<(LedgerBatch, Schedule)> {
+        let RecordReader { client, payer, .. } = *records;
+        require_payout_protocol(client)?;
+        let batch = LedgerBatch::read(client, payer, derive_batch_id(self.name))?;
+        let directory = self.journal_directory.join(payer.to_string());
+        let describe_file = || format!("cannot pay {} as batch {:?}", self.path.display(), self.name);
+        let mut schedule = Schedule::new(self.rows, &batch, &directory).with_context(describe_file)?;
+        if schedule.list_rows(RowAction::Pay).next().is_none() {
+            return Ok((batch, schedule));
+        }
+        let journals = OldJournals::list(&directory, self.path, client.network().id, payer)?;
+        if let Some(old_batch) = journals.find_batch(self.name)? {
+            let old_payments = records.resolve_payments(&old_batch, self.rows)?;
+            schedule.add_old_payments(self.rows, old_payments).with_context(describe_file)?;
+        } else if batch.totals.paid_count == 0 {
+            ensure!(
+                !self.must_exist,
+                "there is no batch to amend: account {payer} has paid nothing as {:?}. Nothing was paid. Check the \
+                 name, or leave out --amend to pay every row",
+                self.name
+            );
+            journals.require_no_unnamed_copy(self.rows).with_context(describe_file)?;
+        }
+        Ok((batch, schedule))
+    }
+
+    pub fn print_preview(&self) -> Result<()> {
+        let Session { client, names, options } = self.session;
+        let records = RecordReader { client, payer: names.resolve_account(self.signer)?, secret_key: None };
+        print_preview(self.rows, &self.build_schedule(&records)?.1.actions, options)
+    }
+
+    pub fn pay_rows(&self) -> Result<()> {
+        let Session { client, names, options } = self.session;
+        let (payer, ref secret_key) = names.load_signer(self.signer)?;
+        let (batch, schedule) =
+            self.build_schedule(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
+        if schedule.list_rows(RowAction::Pay).count() == self.rows.len() {
+            self.check_funds(payer)?;
+        }
+        if schedule.actions.iter().any(|action| matches!(action, RowAction::Pay | RowAction::Import))
+            && let Err(error) = schedule.manifest.save(&self.journal_directory.join(payer.to_string()))
+        {
+            print_notice(format_args!(
+                "warning: {error:#}; a later run of this batch will refuse a file whose paid rows have moved. See \
+                 --journal-directory."
+            ));
+        }
+        let (batch_id, base_checksum) = (derive_batch_id(self.name), batch.totals.checksum);
+        let mut summary = Summary::default();
+        Sender { client, payer, secret_key, batch_id, base_checksum, rows: self.rows, schedule: &schedule }
+            .send_all(&mut summary);
+        // A ledger that was restored during the run has lost payments that it had confirmed.
+        let confirmed_count = self.rows.len() - summary.count_failures();
+        if confirmed_count == self.rows.len() {
+            let paid_count = (LedgerBatch::read(client, payer, batch_id)
+                .map(|batch| batch.totals.paid_count))
+            .context("cannot confirm the payments; running the command again is safe")?;
+            ensure!(
+                paid_count as usize >= confirmed_count,
+                "the ledger confirmed {confirmed_count} payments, but now has {paid_count}; run the command again"
+            );
+        }
+        summary.print(self.name, options)
+    }
+
+    /// A concurrent run of the batch lowers the balance too, so a low balance counts only if the batch is still new.
+    fn check_funds(&self, payer: mojave_types::AccountId) -> Result<()> {
+        let client = &self.session.client;
+        let account =
+            client.get_account(payer).wait()?.with_context(|| format!("account {payer} does not exist"))?;
+        let total: u128 = self.rows.iter().map(|row| u128::from(row.payment.amount)).sum();
+        ensure!(
+            total <= account.balance.into()
+                || LedgerBatch::read(client, payer, derive_batch_id(self.name))?.totals.paid_count > 0,
+            "the file pays {total}, but the balance is {}; nothing was paid",
+            account.balance
+        );
+        Ok(())
+    }
+}

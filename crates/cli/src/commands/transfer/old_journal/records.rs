@@ -1,0 +1,177 @@
+//! Checks a journal against the ledger's request records, which overrule it until they expire.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use mojave_client::{Client, ClientError};
+use mojave_crypto::{Digest, SecretKey};
+use mojave_types::{AccountId, Operation, Refusal, Request, RequestKey, Status};
+
+use super::super::payout_file::{Payment, PayoutRow};
+use super::batch::{JournaledPayment, OldBatch, PaymentKey, PaymentStatus};
+
+/// The most payments that an older release had in flight. Payments that are further apart executed in order.
+const OLD_WINDOW_SIZE: usize = 4096;
+
+#[derive(Default)]
+pub struct OldPayments {
+    pub paid: Vec<Payment>,
+    /// They may have been made, and no record can tell.
+    pub unresolved: Vec<Payment>,
+}
+
+/// What the ledger says about a request id. The highest value among the ids of a payment holds for the payment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    NotPaid,
+    Expired,
+    OtherAmount,
+    Paid,
+}
+
+pub struct RecordReader<'a> {
+    pub client: &'a Client,
+    pub payer: AccountId,
+    /// Without it nothing is sent, and a request that is still in flight counts as not paid.
+    pub secret_key: Option<&'a SecretKey>,
+}
+
+fn classify_record(request: &Request, digest: Digest, status: Status) -> Evidence {
+    match status {
+        Status::Rejected(_) => Evidence::NotPaid,
+        _ if digest == request.compute_digest() => Evidence::Paid,
+        _ => Evidence::OtherAmount,
+    }
+}
+
+impl RecordReader<'_> {
+    /// Returns `None` for a request without a record.
+    fn look_up_requests(&self, requests: &[&Request]) -> Result<Vec<Option<Evidence>>> {
+        let lookups: Vec<_> = requests.iter().map(|request| self.client.look_up(request.key)).collect();
+        let classify_lookup = |(request, lookup): (&&Request, mojave_client::Pending<_>)| match lookup.wait()
+        {
+            Ok(None) => Ok(None),
+            Ok(Some(mojave_client::RequestRecord { record, .. })) => {
+                let is_final = record.status.is_final();
+                let status =
+                    if is_final { record.status } else { self.client.prove(request.key).wait()?.status() };
+                Ok(Some(classify_record(request, record.digest, status)))
+            }
+            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => Ok(Some(Evidence::Expired)),
+            Err(error) => Err(error.into()),
+        };
+        requests.iter().zip(lookups).map(classify_lookup).collect()
+    }
+
+    /// Ends `requests`, which may be in flight, by sending an expired request under each id, and reads their records.
+    fn cancel_requests(
+        &self,
+        requests: &[&Request],
+        secret_key: &SecretKey,
+    ) -> Result<Vec<Option<Evidence>>> {
+        let submit_expired = |request: &&Request| {
+            let expired = Request { expires_at_ms: Some(0), ..Request::clone(request) };
+            self.client.submit(expired.sign(self.client.network(), secret_key))
+        };
+        for submission in requests.iter().map(submit_expired).collect::<Vec<_>>() {
+            match submission.wait() {
+                Ok(_) | Err(ClientError::IdConflict(_) | ClientError::Refused(Refusal::OutcomeUnknown)) => {}
+                // The payer is at its quota of frozen ids, which stops the original request too.
+                Err(ClientError::Timeout { last_refusal: Some(Refusal::RecordUnavailable) }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.look_up_requests(requests)
+    }
+
+    fn read_evidence(
+        &self,
+        batch: &OldBatch,
+        payments: &[(PaymentKey, JournaledPayment)],
+        may_be_in_flight: bool,
+    ) -> Result<Vec<Evidence>> {
+        let mut requests = Vec::new();
+        for (index, (key, payment)) in payments.iter().enumerate() {
+            requests.extend(batch.list_request_ids(*key, payment).into_iter().map(|id| {
+                let operation = Operation::Transfer { to: key.0, amount: payment.amount };
+                (
+                    index,
+                    Request { key: RequestKey { account: self.payer, id }, expires_at_ms: None, operation },
+                )
+            }));
+        }
+        let mut records =
+            self.look_up_requests(&Vec::from_iter(requests.iter().map(|(_, request)| request)))?;
+        if let Some(secret_key) = self.secret_key.filter(|_| may_be_in_flight) {
+            let absent: Vec<_> = (0..records.len()).filter(|position| records[*position].is_none()).collect();
+            let absent_requests = Vec::from_iter(absent.iter().map(|position| &requests[*position].1));
+            for (position, record) in absent.iter().zip(self.cancel_requests(&absent_requests, secret_key)?) {
+                records[*position] = record;
+            }
+        }
+        let mut evidence = vec![Evidence::NotPaid; payments.len()];
+        for ((index, _), record) in requests.iter().zip(records) {
+            evidence[*index] = evidence[*index].max(record.unwrap_or(Evidence::NotPaid));
+        }
+        Ok(evidence)
+    }
+
+    /// Returns the payments of `batch`, whose file now has `rows`. No other can execute afterwards.
+    pub fn resolve_payments(&self, batch: &OldBatch, rows: &[PayoutRow]) -> Result<OldPayments> {
+        let (mut paid, unconfirmed): (Vec<_>, Vec<_>) =
+            (batch.payments.iter().map(|(key, payment)| (*key, *payment)))
+                .partition(|(_, payment)| payment.status == PaymentStatus::Paid);
+        let mut old = OldPayments::default();
+        let describe_error = "cannot check the journal of an older release; nothing was paid";
+
+        // A restore loses the newest payments, so a whole window without a loss vouches for all before it.
+        paid.sort_by_key(|(_, payment)| std::cmp::Reverse(payment.line_index));
+        let mut is_checking = true;
+        for payments in paid.chunks(OLD_WINDOW_SIZE) {
+            let mut evidence = vec![Evidence::Paid; payments.len()];
+            if is_checking {
+                evidence = self.read_evidence(batch, payments, false).context(describe_error)?;
+                is_checking = evidence.contains(&Evidence::NotPaid);
+            }
+            old.add_payments(payments, evidence, Evidence::Paid);
+        }
+        for payments in unconfirmed.chunks(OLD_WINDOW_SIZE) {
+            let evidence = self.read_evidence(batch, payments, true).context(describe_error)?;
+            old.add_payments(payments, evidence, Evidence::Expired);
+        }
+        // An outdated copy of a journal lacks later payments, but the first run's ids follow from its first line.
+        let mut occurrences = BTreeMap::new();
+        let mut unplanned =
+            rows.iter().filter_map(|PayoutRow { payment: Payment { to, amount }, .. }| {
+                let key =
+                    (*to, *occurrences.entry(*to).and_modify(|occurrence| *occurrence += 1).or_insert(0));
+                (!batch.payments.contains_key(&key)).then(|| (key, batch.create_first_payment(*amount)))
+            });
+        loop {
+            let payments: Vec<_> = unplanned.by_ref().take(OLD_WINDOW_SIZE).collect();
+            let evidence = self.read_evidence(batch, &payments, false).context(describe_error)?;
+            if evidence.iter().all(|evidence| *evidence <= Evidence::Expired) {
+                return Ok(old);
+            }
+            old.add_payments(&payments, evidence, Evidence::NotPaid);
+        }
+    }
+}
+
+impl OldPayments {
+    /// `journal_evidence` holds for a payment whose records have expired.
+    fn add_payments(
+        &mut self,
+        payments: &[(PaymentKey, JournaledPayment)],
+        evidence: Vec<Evidence>,
+        journal_evidence: Evidence,
+    ) {
+        for (&((to, _), JournaledPayment { amount, .. }), evidence) in payments.iter().zip(evidence) {
+            match if evidence == Evidence::Expired { journal_evidence } else { evidence } {
+                Evidence::NotPaid => {}
+                Evidence::Paid => self.paid.push(Payment { to, amount }),
+                Evidence::Expired | Evidence::OtherAmount => self.unresolved.push(Payment { to, amount }),
+            }
+        }
+    }
+}

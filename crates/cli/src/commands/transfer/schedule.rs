@@ -1,0 +1,167 @@
+//! Matches the rows of a file with the payments that its batch has made, and decides what a run does with each.
+
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+
+use super::ledger_batch::LedgerBatch;
+use super::manifest::{Manifest, compute_checksum};
+use super::old_journal::OldPayments;
+use super::payout_file::{Payment, PayoutRow};
+
+const MAX_LISTED_PAYMENTS: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowAction {
+    Pay,
+    /// The ledger has it as paid.
+    Skip,
+    /// An older release paid it. The run marks its index as paid, and moves no money.
+    Import,
+    /// An older release may have paid it, and the record of that request has expired.
+    Hold,
+}
+
+pub struct Schedule {
+    pub manifest: Manifest,
+    /// Per row of the file, its index in the manifest.
+    pub indexes: Vec<u32>,
+    /// Per row of the file.
+    pub actions: Vec<RowAction>,
+}
+
+/// Pairs each of `payments` with another equal row among `candidates`, preferring earlier candidates. It fails if
+/// one has none.
+fn match_rows<T>(
+    rows: &[PayoutRow],
+    candidates: impl Iterator<Item = usize>,
+    mut payments: Vec<(Payment, T)>,
+) -> Result<Vec<(usize, T)>> {
+    if payments.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut candidates: Vec<usize> = candidates.collect();
+    candidates.sort_by_key(|row_index| rows[*row_index].payment);
+    payments.sort_by_key(|(payment, _)| *payment);
+    let mut candidates = candidates.into_iter().peekable();
+    let (mut matches, mut missing_payments, mut unmatched_rows) = (Vec::new(), Vec::new(), Vec::new());
+    for (payment, value) in payments {
+        while let Some(row_index) = candidates.next_if(|row_index| rows[*row_index].payment < payment) {
+            unmatched_rows.push(row_index);
+        }
+        match candidates.next_if(|row_index| rows[*row_index].payment == payment) {
+            Some(row_index) => matches.push((row_index, value)),
+            None => missing_payments.push(payment),
+        }
+    }
+    if missing_payments.is_empty() {
+        return Ok(matches);
+    }
+    unmatched_rows.extend(candidates);
+    let describe_payment = |Payment { to, amount }: &Payment| match unmatched_rows
+        .iter()
+        .map(|row_index| &rows[*row_index])
+        .find(|row| row.payment.to == *to)
+    {
+        Some(row) => format!("line {}: an earlier run paid {amount} instead", row.line),
+        None => format!("no row has the payment of {amount} to {to}"),
+    };
+    let lines: Vec<_> = missing_payments.iter().take(MAX_LISTED_PAYMENTS).map(describe_payment).collect();
+    bail!(
+        "the file lacks or changes {} of the payments of the batch; nothing was paid. Restore those rows, or pass \
+         a new name if every row is a new payment\n{}",
+        missing_payments.len(),
+        lines.join("\n")
+    )
+}
+
+impl Schedule {
+    /// Fails unless the file has every payment of `batch`. `directory` has the saved manifests.
+    pub fn new(rows: &[PayoutRow], batch: &LedgerBatch, directory: &Path) -> Result<Self> {
+        let manifest = Manifest::new(rows.iter().map(|row| row.payment).collect());
+        let (totals, payments) = (batch.totals, &manifest.payments);
+        let mut indexes: Vec<u32> = (0..rows.len() as u32).collect();
+        let has_paid_rows_in_order = || {
+            batch.list_paid_indexes().all(|index| (index as usize) < payments.len())
+                && compute_checksum(batch.list_paid_indexes().map(|index| payments[index as usize]))
+                    == totals.checksum
+        };
+        let manifest = if manifest.hash == totals.manifest_hash || has_paid_rows_in_order() {
+            manifest
+        } else if totals.paid_count as usize == rows.len()
+            && compute_checksum(payments.iter().copied()) == totals.checksum
+        {
+            return Ok(Self { manifest, indexes, actions: vec![RowAction::Skip; rows.len()] });
+        } else if let Some(previous) = Manifest::load(directory, totals.manifest_hash) {
+            drop(manifest);
+            amend_manifest(rows, batch, previous.payments, &mut indexes)?
+        } else {
+            bail!(
+                "the batch has made {} payments, which this file lacks, changes or has in other rows; nothing was \
+                 paid. Use the file of its last run with any new rows at the end, or copy {:016x}.manifest from the \
+                 machine of that run to {}. Pass a new name if every row is a new payment",
+                totals.paid_count,
+                totals.manifest_hash,
+                directory.display()
+            );
+        };
+        let choose_action =
+            |index: &u32| if batch.is_paid(*index) { RowAction::Skip } else { RowAction::Pay };
+        Ok(Self { manifest, actions: indexes.iter().map(choose_action).collect(), indexes })
+    }
+
+    pub fn list_rows(&self, action: RowAction) -> impl Iterator<Item = usize> + Clone {
+        (0..self.actions.len()).filter(move |row_index| self.actions[*row_index] == action)
+    }
+
+    /// Protects the rows that an older release has or may have paid. Among equal rows, those that the ledger has as
+    /// paid are the imported ones, because a run imports before it pays.
+    pub fn add_old_payments(&mut self, rows: &[PayoutRow], old: OldPayments) -> Result<()> {
+        let attach_unit =
+            |payments: Vec<Payment>| payments.into_iter().map(|payment| (payment, ())).collect();
+        let candidates = self.list_rows(RowAction::Skip).chain(self.list_rows(RowAction::Pay));
+        let paid_rows = match_rows(rows, candidates, attach_unit(old.paid))?;
+        self.replace_actions(paid_rows, RowAction::Import);
+        let candidates = self.list_rows(RowAction::Pay).chain(self.list_rows(RowAction::Skip));
+        let unresolved_rows = match_rows(rows, candidates, attach_unit(old.unresolved))?;
+        self.replace_actions(unresolved_rows, RowAction::Hold);
+        Ok(())
+    }
+
+    fn replace_actions(&mut self, matches: Vec<(usize, ())>, action: RowAction) {
+        for (row_index, ()) in matches {
+            if self.actions[row_index] == RowAction::Pay {
+                self.actions[row_index] = action;
+            }
+        }
+    }
+}
+
+/// Keeps the paid indexes of `payments`, and gives the other rows the lowest free ones. It rewrites `indexes`.
+fn amend_manifest(
+    rows: &[PayoutRow],
+    batch: &LedgerBatch,
+    mut payments: Vec<Payment>,
+    indexes: &mut [u32],
+) -> Result<Manifest> {
+    let mut paid_payments = Vec::new();
+    for index in batch.list_paid_indexes() {
+        let Some(payment) = payments.get(index as usize) else {
+            bail!("index {index} of the batch is paid, but its manifest has {} payments", payments.len());
+        };
+        paid_payments.push((*payment, index));
+    }
+    let mut is_paid = vec![false; rows.len()];
+    for (row_index, index) in match_rows(rows, 0..rows.len(), paid_payments)? {
+        (indexes[row_index], is_paid[row_index]) = (index, true);
+    }
+    payments.resize(payments.len().max(rows.len()), rows[0].payment);
+    let free_indexes = (0..).filter(|index| !batch.is_paid(*index));
+    for (row_index, index) in (0..rows.len()).filter(|row_index| !is_paid[*row_index]).zip(free_indexes) {
+        (indexes[row_index], payments[index as usize]) = (index, rows[row_index].payment);
+    }
+    Ok(Manifest::new(payments))
+}
