@@ -165,8 +165,7 @@ impl Attack<'_> {
     fn check_invariants(&mut self) -> Result<(), String> {
         let world = &*self.world;
         let now = world.cluster.agenda.now;
-        // A peer that asks for a snapshot leases the log after it, for longer than this phase lasts.
-        let should_release_logs = !world.has_snapshot_leases && now >= world.workload.traffic_paused_until;
+        let should_release_logs = now >= world.workload.traffic_paused_until;
         for node in world.cluster.nodes.iter().filter(|node| node.is_honest()) {
             let id @ ValidatorId { shard, .. } = node.id();
             let correct =

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use mojave_crypto::Work;
+use mojave_storage::memory::ReadCounts;
 use mojave_types::Micros;
 use mojave_types::storage::Job;
 use mojave_validator::Completion;
@@ -11,6 +12,20 @@ use mojave_validator::Completion;
 const FRAME_COST_PS: u64 = 300_000;
 /// Encryption and copies, per byte of a frame or of a log record.
 const BYTE_COST_PS: u64 = 700;
+
+/// One read of a file in the page cache, with its share of opening the file, and each byte with its checksum.
+const FILE_CALL_COST_PS: u64 = 2_500_000;
+const FILE_BYTE_COST_PS: u64 = 300;
+/// A point read or the start of a scan in RocksDB, and each row of a scan.
+const SEEK_COST_PS: u64 = 5_000_000;
+const ROW_COST_PS: u64 = 200_000;
+
+fn compute_read_cost_ps(counts: ReadCounts) -> u64 {
+    counts.file_call_count * FILE_CALL_COST_PS
+        + counts.file_bytes * FILE_BYTE_COST_PS
+        + counts.seek_count * SEEK_COST_PS
+        + counts.scanned_row_count * ROW_COST_PS
+}
 
 /// Returns the cost of one operation in picoseconds, on a 3 GHz core.
 fn get_cost_ps(work: Work) -> u64 {
@@ -28,12 +43,17 @@ fn get_cost_ps(work: Work) -> u64 {
 /// Accumulates the cost of the calling thread's work since its creation.
 pub struct CpuMeter {
     initial_counts: [u64; Work::ALL.len()],
+    initial_reads: ReadCounts,
     io_cost_ps: u64,
 }
 
 impl CpuMeter {
     pub fn start() -> Self {
-        Self { initial_counts: Work::ALL.map(Work::get_count), io_cost_ps: 0 }
+        Self {
+            initial_counts: Work::ALL.map(Work::get_count),
+            initial_reads: ReadCounts::get_total(),
+            io_cost_ps: 0,
+        }
     }
 
     pub fn add_io(&mut self, frame_count: u64, byte_count: u64) {
@@ -44,7 +64,8 @@ impl CpuMeter {
         let counts = Work::ALL.into_iter().zip(self.initial_counts);
         let cost_ps: u64 =
             counts.map(|(work, initial)| (work.get_count() - initial) * get_cost_ps(work)).sum();
-        (cost_ps + self.io_cost_ps) / 1_000_000
+        let read_cost_ps = compute_read_cost_ps(ReadCounts::get_total() - self.initial_reads);
+        (cost_ps + read_cost_ps + self.io_cost_ps) / 1_000_000
     }
 }
 

@@ -124,11 +124,11 @@ impl World {
         self.run_until("the final reads", Self::is_settled)?;
         for shard in self.cluster.network.shards() {
             // State sync does not copy the archive, so replacing the disks of correct validators may lose old blocks.
-            let has_archive = !self
-                .cluster
-                .nodes
-                .iter()
-                .any(|node| node.id().shard == shard && node.role.is_none() && node.was_wiped);
+            // The history check has every block all the same, from the first validator that certified it.
+            let has_archive = !self.cluster.nodes.iter().any(|node| {
+                let expires_blocks = node.config.tuning.archive_retention_ms < u64::MAX;
+                node.id().shard == shard && node.role.is_none() && (node.was_wiped || expires_blocks)
+            });
             if has_archive && self.get_height(shard) > Height(0) {
                 self.cluster.clients[0].fetch_blocks(
                     shard,

@@ -120,6 +120,8 @@ impl Scenario {
             // The default caches exceed the bound on the heap.
             let cache = &mut tuning.cache;
             [cache.account_bytes, cache.record_bytes, cache.row_bytes, cache.version_bytes] = [4 << 20; 4];
+            // A faulty peer can hold a lease for good. The default allowance for that exceeds the log of a whole run.
+            tuning.sync.max_leased_log_bytes = 32 << 10;
         }
         tuning.archive_retention_ms = u64::MAX;
         if self.has_small_limits {

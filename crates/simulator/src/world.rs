@@ -43,7 +43,6 @@ pub struct World {
     pub(crate) leader_scheduler: Option<LeaderScheduler>,
     pub(crate) step_faults: Option<StepFaults>,
     pub(crate) ledger_time: LedgerTimeMonitor,
-    pub(crate) has_snapshot_leases: bool,
 }
 
 impl World {
@@ -57,7 +56,6 @@ impl World {
             leader_scheduler: None,
             step_faults: None,
             ledger_time: LedgerTimeMonitor::default(),
-            has_snapshot_leases: false,
             cluster,
         }
     }
@@ -184,14 +182,8 @@ impl World {
                 step_faults.observe_steps(&mut self.cluster, node, shard, &message);
             }
         }
-        match &message {
-            PeerMessage::Consensus(Message::Batch(batch)) => {
-                self.ledger_time.observe_batch(batch, self.cluster.agenda.now)
-            }
-            PeerMessage::Sync(
-                mojave_sync::Message::GetOffer { .. } | mojave_sync::Message::GetManifest { .. },
-            ) => self.has_snapshot_leases = true,
-            _ => {}
+        if let PeerMessage::Consensus(Message::Batch(batch)) = &message {
+            self.ledger_time.observe_batch(batch, self.cluster.agenda.now);
         }
         if let Some(filter) = &mut self.filter {
             to = to

@@ -9,6 +9,14 @@ use mojave_types::*;
 use crate::faulty_author::FaultyAuthor;
 use crate::support::{SECOND, Script, TestResult, get_validator_id};
 
+/// This many transfers fill a batch.
+const FULL_BATCH_ITEM_COUNT: usize = 3000;
+
+fn create_full_batch(script: &Script) -> Batch {
+    let create_item = |_| Item::Request(script.sign_transfer(0, 5, 0));
+    Batch::new(encode(&(0..FULL_BATCH_ITEM_COUNT).map(create_item).collect::<Vec<_>>()))
+}
+
 #[test]
 fn every_certified_block_fits_in_a_reply_frame() -> TestResult {
     let mut script = Script::start_quiet(1)?;
@@ -25,17 +33,32 @@ fn every_certified_block_fits_in_a_reply_frame() -> TestResult {
         author.propose(&mut script, round, vec![batch.digest(); MAX_BATCHES_PER_VERTEX]);
     }
     script.run_for(5 * SECOND)?;
-    // If the payload budget has kept those vertices from being ordered, only this makes a block at `first_height`.
-    script.transfer(0, 5, 1)?;
-    script.send_raw(0, get_validator_id(0, 1), &ClientMessage::GetBlocks { id: 1, first_height });
-    script.run_for(SECOND)?;
-    let frame_bytes = encode(script.list_raw_replies(0).next().unwrap()).len();
-    let entry_count = script.get_blocks(ShardId(0))[first_height.0 as usize - 1].entries.len();
-    assert!(
-        frame_bytes <= MAX_REPLY_FRAME_BYTES,
-        "{} bytes per peer made one block of {entry_count} entries, whose reply has {frame_bytes} bytes",
-        author.sent_bytes
-    );
+    // The payload budget refuses that burst, so the author continues with full batches at a rate that it allows.
+    for _ in 0..4 {
+        let batch = create_full_batch(&script);
+        author.broadcast(&mut script, Message::Batch(batch.clone()));
+        let round = author.get_newest_round() + 1;
+        author.propose(&mut script, round, vec![batch.digest()]);
+        script.transfer(0, 5, 1)?;
+        script.run_for(2 * SECOND)?;
+    }
+
+    let mut max_entry_count = 0;
+    for (index, first_height) in first_height.iter_through(script.get_height(ShardId(0))).enumerate() {
+        script.send_raw(0, get_validator_id(0, 1), &ClientMessage::GetBlocks { id: 1, first_height });
+        script.run_for(SECOND)?;
+        let reply = script.list_raw_replies(0).nth(index).unwrap();
+        let ServerMessage::Blocks { blocks, .. } = reply else { panic!("expected blocks, got {reply:?}") };
+        let entry_count = decode::<CertifiedBlock>(&blocks[0]).unwrap().entries.len();
+        let frame_bytes = encode(reply).len();
+        assert!(
+            frame_bytes <= MAX_REPLY_FRAME_BYTES,
+            "{} bytes per peer made one block of {entry_count} entries, whose reply has {frame_bytes} bytes",
+            author.sent_bytes
+        );
+        max_entry_count = max_entry_count.max(entry_count);
+    }
+    assert!(max_entry_count >= FULL_BATCH_ITEM_COUNT, "the largest block has {max_entry_count} entries");
     Ok(())
 }
 
@@ -69,5 +92,8 @@ fn block_of_the_largest_commit_fits_in_an_archive_record() -> TestResult {
     });
     let block_bytes = execution.blocks[0].entries.as_bytes().len();
     assert!(block_bytes <= MAX_RECORD_BYTES, "{BATCH_COUNT} batches of {per_batch} made {block_bytes} bytes");
+    let sizes: Vec<_> = execution.blocks.iter().map(|block| block.entries.as_bytes().len()).collect();
+    assert!(sizes.iter().sum::<usize>() > MAX_REPLY_FRAME_BYTES, "one reply holds the commit: {sizes:?}");
+    assert!(sizes.iter().all(|size| *size < MAX_REPLY_FRAME_BYTES / 2), "blocks of {sizes:?} bytes");
     Ok(())
 }

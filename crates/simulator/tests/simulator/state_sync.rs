@@ -50,7 +50,7 @@ fn a_download_of_a_hundred_times_every_lease_and_retention_is_not_repeated() -> 
         (tuning.sync.lease_timeout, tuning.sync.min_retention) = (RETENTION, RETENTION);
         tuning.archive_retention_ms = RETENTION / MILLISECOND;
         tuning.sync.max_leased_log_bytes = 50_000;
-        tuning.sync.max_bulk_bytes_per_s = 1200;
+        tuning.sync.max_bulk_bytes_per_s = 150;
     };
     let mut script = Script::start(scenario)?;
     script.inject_fault(Fault::Crash(LAGGARD))?;
@@ -68,8 +68,8 @@ fn a_download_of_a_hundred_times_every_lease_and_retention_is_not_repeated() -> 
     assert!(duration >= 100 * RETENTION, "the download took only {duration} microseconds");
     let get_log_bytes = |node| script.get_status(node).map_or(0, |status| status.log_bytes);
     assert!(get_log_bytes(0) < get_log_bytes(LAGGARD) / 5, "the peers kept their logs");
-    // The history check needs the archives. A validator whose blocks differ halts, which fails the run.
-    assert_rejoins_with_one_snapshot(&mut script)
+    assert_rejoins_with_one_snapshot(&mut script)?;
+    script.finish()
 }
 
 #[test]
