@@ -11,7 +11,7 @@ use crate::storage::Partition;
 use crate::{BucketId, Height, RequestKey, ShardId};
 
 /// It is above the size of every page.
-const MAX_PAGE_BYTES: usize = 4096;
+pub const MAX_PAGE_BYTES: usize = 4096;
 
 /// `bucket (2, big-endian) || request id (16) || sender (16)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -139,11 +139,17 @@ pub struct Volume {
     pub root: Digest,
 }
 
+/// It changes whenever a file is written or replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileVersion(pub Digest);
+
 /// The volumes of one validator, named by their roots. Every method may block.
 pub trait VolumeStore: Send + Sync {
     fn create_file(&self) -> Box<dyn VolumeFile>;
     /// Returns the size of a volume, or `None` if it is missing.
     fn get_size_bytes(&self, root: &Digest) -> Option<u64>;
+    /// Returns `None` if the volume is missing. It reads no contents.
+    fn get_version(&self, root: &Digest) -> Option<FileVersion>;
     /// Returns `None` if the volume is missing, too short or unreadable.
     fn read_range(&self, root: &Digest, offset: u64, length: usize) -> Option<Vec<u8>>;
     fn list_roots(&self) -> Vec<Digest>;

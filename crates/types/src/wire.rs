@@ -131,7 +131,7 @@ pub struct ValidatorStatus {
     pub supported_protocol: ProtocolVersion,
     /// The protocol version under which it executes its next commit.
     pub active_protocol: ProtocolVersion,
-    /// False while it recovers, syncs or catches up.
+    /// False while it recovers, syncs, catches up or lacks disk space.
     pub is_ready: bool,
     pub round: Round,
     pub executed_height: Height,
@@ -150,7 +150,7 @@ pub struct ValidatorStatus {
     pub log_bytes: u64,
     /// An estimate of what a validator with an empty disk must download before it is ready.
     pub snapshot_bytes: u64,
-    /// The volumes of sealed records that it has yet to download from its committee.
+    /// The volumes of sealed records that it has yet to check or to repair.
     pub missing_volume_count: u64,
     /// The volumes of its shard that it has not found in the archive.
     pub unarchived_volume_count: u64,

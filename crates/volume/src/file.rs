@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, MerklePath, MerkleTree, hash_leaf};
-use mojave_types::volume::{Page, ProvenPages, VolumeFile, VolumeKey, VolumeStore};
+use mojave_types::volume::{MAX_PAGE_BYTES, Page, ProvenPages, VolumeFile, VolumeKey, VolumeStore};
 use mojave_types::{decode, encode};
 
 /// A page takes no further row from this size on. Like `FANOUT`, it determines the root.
@@ -59,6 +59,15 @@ impl VolumeWriter {
             self.finish_page(key);
         }
         Page::append_row(&mut self.page, &key, value);
+    }
+
+    /// Appends the rows of the verified `node` from the page that starts at `cursor`. Returns the end of its last page.
+    pub fn append_pages(&mut self, node: &ProvenPages, mut cursor: VolumeKey) -> VolumeKey {
+        for page in node.iter_from(cursor) {
+            page.iter_rows().for_each(|(key, value)| self.append_row(key, value));
+            cursor = page.end;
+        }
+        cursor
     }
 
     fn finish_page(&mut self, end: VolumeKey) {
@@ -158,6 +167,12 @@ pub fn read_pages_with(
             (path, pointers) = (lower_path, vec![pointers[index]]);
         }
     }
-    let proven = ProvenPages { pages: pointers.iter().map(read_child).collect::<Option<_>>()?, path };
+    // The pages of a node are adjacent.
+    let lengths = pointers.iter().map(|page| page.length as usize);
+    let total_length = lengths.clone().sum::<usize>().min(FANOUT * MAX_PAGE_BYTES);
+    let bytes = read_range(pointers.first()?.offset, total_length)?;
+    let mut remainder = bytes.as_slice();
+    let pages = lengths.map(|length| Some(remainder.split_off(..length)?.to_vec())).collect::<Option<_>>()?;
+    let proven = ProvenPages { pages, path };
     proven.verify(root, key).then_some(proven)
 }

@@ -1,77 +1,67 @@
-//! Fetches the witnesses of sealed records: from the disk or one validator of the sealing shard, and then
-//! from all of its validators.
+//! Fetches the witnesses of sealed records from one source at a time: the own disk, and then the validators of the
+//! sealing shard.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mojave_types::volume::{ProvenPages, RecordWitness, SealedRange, VolumeKey};
-use mojave_types::{BucketId, CommitteeSize, Micros, RequestKey, ValidatorId, ValidatorIndex};
+use mojave_types::{BucketId, CommitteeSize, Micros, RequestKey, ValidatorId, ValidatorSet};
 
 use crate::file::Extent;
 use crate::message::{Message, PageRequest};
 use crate::output::{Outbox, Output};
-use crate::server::Server;
 
-const FIRST_SOURCE_TIMEOUT: Micros = 200_000;
-const COMMITTEE_TIMEOUT: Micros = 1_000_000;
-/// This many look-ups that timed out still accept a reply, so they succeed under any delay.
-const MAX_TIMED_OUT_LOOKUPS: usize = 4096;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    AskedOne(ValidatorId),
-    AskedAll,
-    TimedOut,
-}
+/// The next source is asked after this time. A look-up fails when f+1 were silent, or all have been asked.
+const SOURCE_TIMEOUT: Micros = 400_000;
+/// This many look-ups that have failed still accept a reply, so they succeed under any delay.
+const MAX_FAILED_LOOKUPS: usize = 4096;
 
 struct Lookup {
     bucket: BucketId,
     key: RequestKey,
     range: SealedRange,
-    phase: Phase,
-    deadline: Micros,
+    /// The members of the sealing shard that were asked.
+    asked_peers: ValidatorSet,
+    timeout_count: usize,
+    /// The last source and its deadline. It is `None` after a failure.
+    awaited: Option<(ValidatorId, Micros)>,
 }
 
-/// The caller bounds the rate of look-ups, and thereby the number of those that have not timed out.
+/// The caller bounds the number of look-ups that have not ended.
 pub(crate) struct Lookups {
     id: ValidatorId,
     committee_size: CommitteeSize,
     lookups: BTreeMap<VolumeKey, Lookup>,
     deadlines: BTreeSet<(Micros, VolumeKey)>,
-    timed_out: VecDeque<VolumeKey>,
-    started_count: usize,
+    failed_keys: VecDeque<VolumeKey>,
+    /// Per peer, its requests without a valid reply. The lowest is asked next, which avoids slow and faulty ones.
+    unanswered_counts: BTreeMap<ValidatorId, u64>,
 }
 
 impl Lookups {
     pub fn new(id: ValidatorId, committee_size: CommitteeSize) -> Self {
-        let (lookups, deadlines, timed_out) = Default::default();
-        Self { id, committee_size, lookups, deadlines, timed_out, started_count: 0 }
+        let (lookups, deadlines, failed_keys, unanswered_counts) = Default::default();
+        Self { id, committee_size, lookups, deadlines, failed_keys, unanswered_counts }
     }
 
+    /// Returns the request for the own disk, unless the record is being looked up already. The caller must pass its
+    /// result to [`Self::handle_reply`].
     pub fn start(
         &mut self,
-        (bucket, key): (BucketId, RequestKey),
+        bucket: BucketId,
+        key: RequestKey,
         range: SealedRange,
-        server: &mut Server,
-        outbox: &mut Outbox,
         now: Micros,
-    ) {
-        let request =
-            PageRequest { root: range.root, key: VolumeKey::new(bucket, key), extent: Extent::Page };
-        if self.lookups.get(&request.key).is_some_and(|lookup| lookup.phase != Phase::TimedOut) {
-            return;
+    ) -> Option<PageRequest> {
+        let volume_key = VolumeKey::new(bucket, key);
+        if self.lookups.get(&volume_key).is_some_and(|lookup| lookup.awaited.is_some()) {
+            return None;
         }
-        let mut source = self.id;
-        if !server.start_read(self.id, request, outbox) {
-            self.started_count += 1;
-            let offset = 1 + self.started_count % (self.committee_size.0 - 1);
-            let index = ValidatorIndex(((self.id.index.index() + offset) % self.committee_size.0) as u8);
-            source = ValidatorId { shard: range.shard, index };
-            outbox.send(source, Message::GetPages(request));
-        }
-        let deadline = now.saturating_add(FIRST_SOURCE_TIMEOUT);
-        self.deadlines.insert((deadline, request.key));
+        let deadline = now.saturating_add(SOURCE_TIMEOUT);
+        self.deadlines.insert((deadline, volume_key));
+        let (asked_peers, awaited) = (ValidatorSet::default(), Some((self.id, deadline)));
         self.lookups
-            .insert(request.key, Lookup { bucket, key, range, phase: Phase::AskedOne(source), deadline });
+            .insert(volume_key, Lookup { bucket, key, range, asked_peers, timeout_count: 0, awaited });
+        Some(PageRequest { root: range.root, key: volume_key, extent: Extent::Page })
     }
 
     pub fn handle_reply(
@@ -82,41 +72,54 @@ impl Lookups {
         outbox: &mut Outbox,
         now: Micros,
     ) {
-        let Some(&Lookup { bucket, key, range, phase, deadline }) = self.lookups.get(&volume_key) else {
+        let Some(&Lookup { bucket, key, range, awaited, .. }) = self.lookups.get(&volume_key) else {
             return;
         };
         let is_valid = |proof: &ProvenPages| proof.is_single_page() && proof.verify(&range.root, volume_key);
         if let Some(proof) = proof.filter(is_valid) {
             self.lookups.remove(&volume_key);
-            self.deadlines.remove(&(deadline, volume_key));
+            if let Some((_, deadline)) = awaited {
+                self.deadlines.remove(&(deadline, volume_key));
+            }
+            self.unanswered_counts.entry(from).and_modify(|count| *count = count.saturating_sub(1));
             let witness = Some(RecordWitness { bucket, key, end_ms: range.end_ms, proof });
             outbox.0.push(Output::LookedUp { bucket, key, witness });
-        } else if phase == Phase::AskedOne(from) {
-            self.advance_phase(volume_key, outbox, now);
+        } else if awaited.is_some_and(|(source, _)| source == from) {
+            self.ask_next_source(volume_key, outbox, now);
         }
     }
 
-    fn advance_phase(&mut self, volume_key: VolumeKey, outbox: &mut Outbox, now: Micros) {
+    fn ask_next_source(&mut self, volume_key: VolumeKey, outbox: &mut Outbox, now: Micros) {
         let lookup = self.lookups.get_mut(&volume_key).expect("a look-up with a deadline is not removed");
-        self.deadlines.remove(&(lookup.deadline, volume_key));
-        if let Phase::AskedOne(_) = lookup.phase {
-            (lookup.phase, lookup.deadline) = (Phase::AskedAll, now.saturating_add(COMMITTEE_TIMEOUT));
-            self.deadlines.insert((lookup.deadline, volume_key));
-            let request = PageRequest { root: lookup.range.root, key: volume_key, extent: Extent::Page };
-            let members = self.committee_size.members().iter();
-            for to in members.map(|index| ValidatorId { shard: lookup.range.shard, index }) {
-                if to != self.id {
-                    outbox.send(to, Message::GetPages(request));
-                }
-            }
-            return;
+        if let Some((_, deadline)) = lookup.awaited.take() {
+            self.deadlines.remove(&(deadline, volume_key));
+            lookup.timeout_count += usize::from(deadline <= now);
         }
-        lookup.phase = Phase::TimedOut;
+        let size = self.committee_size.0;
+        // The distance breaks ties, so that validators do not all prefer the same peer.
+        let get_rank = |peer: &ValidatorId| {
+            let distance = (peer.index.index() + size - self.id.index.index()) % size;
+            (self.unanswered_counts.get(peer).copied().unwrap_or(0), distance)
+        };
+        let members = self.committee_size.members().iter();
+        let next_peer = members
+            .map(|index| ValidatorId { shard: lookup.range.shard, index })
+            .filter(|peer| *peer != self.id && !lookup.asked_peers.contains(peer.index))
+            .min_by_key(get_rank);
+        if let Some(peer) = next_peer.filter(|_| lookup.timeout_count <= self.committee_size.max_faulty()) {
+            let deadline = now.saturating_add(SOURCE_TIMEOUT);
+            lookup.asked_peers.insert(peer.index);
+            lookup.awaited = Some((peer, deadline));
+            self.deadlines.insert((deadline, volume_key));
+            *self.unanswered_counts.entry(peer).or_default() += 1;
+            let request = PageRequest { root: lookup.range.root, key: volume_key, extent: Extent::Page };
+            return outbox.send(peer, Message::GetPages(request));
+        }
         outbox.0.push(Output::LookedUp { bucket: lookup.bucket, key: lookup.key, witness: None });
-        self.timed_out.push_back(volume_key);
-        if self.timed_out.len() > MAX_TIMED_OUT_LOOKUPS
-            && let Some(oldest) = self.timed_out.pop_front()
-            && self.lookups.get(&oldest).is_some_and(|lookup| lookup.phase == Phase::TimedOut)
+        self.failed_keys.push_back(volume_key);
+        if self.failed_keys.len() > MAX_FAILED_LOOKUPS
+            && let Some(oldest) = self.failed_keys.pop_front()
+            && self.lookups.get(&oldest).is_some_and(|lookup| lookup.awaited.is_none())
         {
             self.lookups.remove(&oldest);
         }
@@ -126,7 +129,7 @@ impl Lookups {
         while let Some(&(deadline, volume_key)) = self.deadlines.first()
             && deadline <= now
         {
-            self.advance_phase(volume_key, outbox, now);
+            self.ask_next_source(volume_key, outbox, now);
         }
     }
 

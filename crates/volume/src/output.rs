@@ -2,11 +2,14 @@
 
 use mojave_crypto::Digest;
 use mojave_types::storage::Job;
-use mojave_types::volume::{ProvenPages, RecordWitness};
+use mojave_types::volume::{FileVersion, ProvenPages, RecordWitness};
 use mojave_types::{BucketId, Height, RequestKey, ValidatorId};
 
+use crate::check::CheckResult;
 use crate::file::VolumeWriter;
+use crate::inventory::StoredFile;
 use crate::message::{Message, PageRequest};
+use crate::server::PageRead;
 
 pub enum Output {
     Send {
@@ -36,7 +39,7 @@ pub struct Completion(pub(crate) JobResult);
 /// A volume after one step of writing it.
 pub(crate) enum Progress<Cursor> {
     Partial(Box<VolumeWriter>, Cursor),
-    Committed(Digest),
+    Committed(StoredFile),
 }
 
 /// The first record that a seal has not read.
@@ -50,7 +53,9 @@ pub(crate) struct SealCursor {
 pub(crate) enum JobResult {
     Sealed(Progress<SealCursor>),
     Repaired(Progress<usize>),
-    Read { requester: ValidatorId, request: PageRequest, proof: Option<ProvenPages> },
+    Read(Vec<PageRead>),
+    Inspected(Vec<(StoredFile, Option<FileVersion>)>),
+    Checked(StoredFile, CheckResult),
     ReadForRepair { request: PageRequest, nodes: Vec<ProvenPages> },
     Deleted,
 }

@@ -7,6 +7,7 @@ use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
 use mojave_types::{CommitteeSize, Micros, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff};
 
 use crate::file::{Extent, FANOUT, VolumeWriter, read_pages};
+use crate::inventory::StoredFile;
 use crate::message::{Message, PageRequest};
 use crate::output::{Completion, JobResult, Outbox, Output, Progress};
 
@@ -149,27 +150,21 @@ impl Repair {
             (std::mem::replace(download, Download::new(root, end)).writer, self.store.clone());
         outbox.run(move || {
             let mut writer = writer.unwrap_or_else(|| Box::new(VolumeWriter::new(&*store)));
-            let mut key = cursor;
-            for node in &nodes {
-                for page in node.iter_from(key) {
-                    page.iter_rows().for_each(|(key, value)| writer.append_row(key, value));
-                    key = page.end;
-                }
-            }
+            nodes.iter().fold(cursor, |cursor, node| writer.append_pages(node, cursor));
             JobResult::Repaired(match end {
-                VolumeKey::MAX => Progress::Committed(writer.commit()),
+                VolumeKey::MAX => Progress::Committed(StoredFile::inspect(&store, writer.commit())),
                 _ => Progress::Partial(writer, nodes.len()),
             })
         });
     }
 
-    /// Returns the root of the volume after its last page. A partial `progress` has the number of written nodes.
-    pub fn handle_written(&mut self, progress: Progress<usize>, now: Micros) -> Option<Digest> {
+    /// Returns the file after its last page. A partial `progress` has the number of written nodes.
+    pub fn handle_written(&mut self, progress: Progress<usize>, now: Micros) -> Option<StoredFile> {
         match progress {
-            Progress::Committed(root) => {
+            Progress::Committed(file) => {
                 self.failure_count = 0;
-                self.missing_roots.retain(|missing_root| *missing_root != root);
-                self.download.take().map(|_| root)
+                self.missing_roots.retain(|root| *root != file.root);
+                self.download.take().map(|_| file)
             }
             Progress::Partial(writer, node_count) => {
                 let download = self.download.as_mut()?;

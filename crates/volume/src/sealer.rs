@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use mojave_crypto::Digest;
 use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition, SharedReader, StateReader};
 use mojave_types::volume::{SealTask, SharedVolumeStore, VolumeKey};
 use mojave_types::{Height, Micros};
 
 use crate::file::VolumeWriter;
+use crate::inventory::StoredFile;
 use crate::output::{JobResult, Outbox, Progress, SealCursor};
 
 /// A step ends after this many records, about 1 MB, so that other jobs wait little for it.
@@ -23,6 +23,7 @@ fn create_scan_key(partition: Partition, time_ms: u64) -> Vec<u8> {
 fn run_step(
     task: &SealTask,
     state: &dyn StateReader,
+    store: &SharedVolumeStore,
     mut writer: Box<VolumeWriter>,
     mut cursor: SealCursor,
 ) -> Progress<SealCursor> {
@@ -46,7 +47,7 @@ fn run_step(
         record_count += SCAN_COST_RECORDS;
         cursor.source_index += usize::from(cursor.row_key.is_none());
     }
-    Progress::Committed(writer.commit())
+    Progress::Committed(StoredFile::inspect(store, writer.commit()))
 }
 
 struct Build {
@@ -98,15 +99,15 @@ impl Sealer {
             let (task, state, store) = (build.task.clone(), self.state.clone(), self.store.clone());
             outbox.run(move || {
                 let writer = writer.unwrap_or_else(|| Box::new(VolumeWriter::new(&*store)));
-                JobResult::Sealed(run_step(&task, &*state, writer, cursor))
+                JobResult::Sealed(run_step(&task, &*state, &store, writer, cursor))
             });
         }
     }
 
-    /// Returns the height of the seal and the root of its volume after the last step.
-    pub fn handle_step(&mut self, progress: Progress<SealCursor>) -> Option<(Height, Digest)> {
+    /// Returns the height of the seal and the file of its volume after the last step.
+    pub fn handle_step(&mut self, progress: Progress<SealCursor>) -> Option<(Height, StoredFile)> {
         match progress {
-            Progress::Committed(root) => Some((self.build.take()?.task.height, root)),
+            Progress::Committed(file) => Some((self.build.take()?.task.height, file)),
             Progress::Partial(writer, cursor) => {
                 let build = self.build.as_mut()?;
                 let elapsed = self.duration / build.task.sources.len() as u64 * cursor.source_index as u64;

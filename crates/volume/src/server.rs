@@ -1,97 +1,84 @@
-//! The volumes on this validator's disk, and reads of pages from them, within a budget per requester.
+//! Reads pages from this validator's disk. Its own look-ups and those of its peers share the reads in a fair queue.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use mojave_crypto::Digest;
-use mojave_types::volume::{SharedVolumeStore, VolumeKey};
-use mojave_types::{Micros, RateLimiters, ValidatorId};
+use mojave_types::volume::{ProvenPages, SharedVolumeStore};
+use mojave_types::{FairClass, FairQueue, ValidatorId};
 
 use crate::file::{Extent, read_pages};
-use crate::message::{Message, PageRequest};
+use crate::message::PageRequest;
 use crate::output::{JobResult, Outbox};
 
-/// A peer may cause this many reads of a page per second. A read of a node counts as `NODE_COST` of them.
-const PEER_READS_PER_S: u64 = 500;
-const PEER_BURST_READS: u64 = 100;
-const NODE_COST: u64 = 10;
-const MAX_PENDING_READS_PER_PEER: usize = 32;
+/// A job takes no further request from this cost on. A page costs 1, and an index node a whole job.
+const JOB_COST: u64 = 64;
+const MAX_QUEUED_BYTES: usize = 4096 * size_of::<PageRequest>();
+/// The share of this validator's own clients, relative to that of one peer.
+const OWN_WEIGHT: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Requester {
+    Own,
+    Peer(ValidatorId),
+}
+
+impl FairClass for Requester {
+    fn get_weight(&self) -> u32 {
+        if *self == Self::Own { OWN_WEIGHT } else { 1 }
+    }
+}
+
+/// `proof` is `None` if the volume is missing or damaged.
+pub(crate) struct PageRead {
+    pub requester: Requester,
+    pub request: PageRequest,
+    pub proof: Option<ProvenPages>,
+}
 
 pub(crate) struct Server {
-    id: ValidatorId,
-    pub store: SharedVolumeStore,
-    pub stored_roots: BTreeSet<Digest>,
-    /// The stored volumes in which a read has failed.
-    pub damaged_roots: BTreeSet<Digest>,
-    budgets: RateLimiters<ValidatorId>,
-    pending_read_counts: BTreeMap<ValidatorId, usize>,
+    store: SharedVolumeStore,
+    queue: FairQueue<Requester, PageRequest>,
+    /// One job runs at a time, so that the queue decides the order.
+    is_busy: bool,
+}
+
+fn get_cost(request: &PageRequest) -> u64 {
+    match request.extent {
+        Extent::Page => 1,
+        Extent::Node => JOB_COST,
+    }
 }
 
 impl Server {
-    pub fn open(id: ValidatorId, store: SharedVolumeStore) -> Self {
-        Self {
-            id,
-            stored_roots: store.list_roots().into_iter().collect(),
-            store,
-            damaged_roots: BTreeSet::new(),
-            budgets: RateLimiters::new(PEER_READS_PER_S, PEER_BURST_READS),
-            pending_read_counts: BTreeMap::new(),
-        }
+    pub fn new(store: SharedVolumeStore) -> Self {
+        Self { store, queue: FairQueue::new(1, MAX_QUEUED_BYTES), is_busy: false }
     }
 
-    pub fn has_intact(&self, root: &Digest) -> bool {
-        self.stored_roots.contains(root) && !self.damaged_roots.contains(root)
+    /// Returns the requests that were dropped to make room.
+    pub fn push(&mut self, requester: Requester, request: PageRequest) -> Vec<(Requester, PageRequest)> {
+        self.queue.push(requester, request, size_of::<PageRequest>(), get_cost(&request))
     }
 
-    pub fn handle_request(
-        &mut self,
-        from: ValidatorId,
-        request: PageRequest,
-        outbox: &mut Outbox,
-        now: Micros,
-    ) {
-        let cost = match request.extent {
-            Extent::Page => 1,
-            Extent::Node if from.shard == self.id.shard => NODE_COST,
-            Extent::Node => return,
-        };
-        // No page covers `VolumeKey::MAX`, so reading it would look like damage.
-        if request.key == VolumeKey::MAX
-            || self.pending_read_counts.get(&from).is_some_and(|count| *count >= MAX_PENDING_READS_PER_PEER)
-            || !self.budgets.try_spend(from, cost, now)
-        {
+    pub fn poll(&mut self, outbox: &mut Outbox) {
+        if self.is_busy || self.queue.is_empty() {
             return;
         }
-        if !self.start_read(from, request, outbox) {
-            outbox.send(from, Message::Pages { request, proof: None });
+        let (mut requests, mut cost) = (Vec::new(), 0);
+        while cost < JOB_COST
+            && let Some((requester, request)) = self.queue.pop()
+        {
+            cost += get_cost(&request);
+            requests.push((requester, request));
         }
-    }
-
-    /// Returns false if the volume is not stored.
-    pub fn start_read(&mut self, requester: ValidatorId, request: PageRequest, outbox: &mut Outbox) -> bool {
-        let is_stored = self.stored_roots.contains(&request.root);
-        if is_stored {
-            *self.pending_read_counts.entry(requester).or_default() += 1;
-            let store = self.store.clone();
-            outbox.run(move || {
+        self.is_busy = true;
+        let store = self.store.clone();
+        outbox.run(move || {
+            let read_request = |(requester, request): (Requester, PageRequest)| {
                 let proof = read_pages(&*store, &request.root, request.key, request.extent);
-                JobResult::Read { requester, request, proof }
-            });
-        }
-        is_stored
+                PageRead { requester, request, proof }
+            };
+            JobResult::Read(requests.into_iter().map(read_request).collect())
+        });
     }
 
-    pub fn finish_read(&mut self, requester: ValidatorId) {
-        self.pending_read_counts.entry(requester).and_modify(|count| *count -= 1);
-    }
-
-    pub fn delete_volumes(&mut self, is_selected: impl FnMut(&Digest) -> bool, outbox: &mut Outbox) {
-        for root in self.stored_roots.extract_if(.., is_selected) {
-            self.damaged_roots.remove(&root);
-            let store = self.store.clone();
-            outbox.run(move || {
-                store.delete_volume(&root);
-                JobResult::Deleted
-            });
-        }
+    pub fn finish_job(&mut self) {
+        self.is_busy = false;
     }
 }

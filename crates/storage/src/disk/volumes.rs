@@ -2,11 +2,12 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use mojave_crypto::Digest;
-use mojave_types::volume::{VolumeFile, VolumeStore};
+use mojave_crypto::{Digest, hash_bulk};
+use mojave_types::encode;
+use mojave_types::volume::{FileVersion, VolumeFile, VolumeStore};
 use tempfile::NamedTempFile;
 
 use super::error::{Context, OrStop, Result};
@@ -33,12 +34,19 @@ impl DiskVolumes {
 
 impl VolumeStore for DiskVolumes {
     fn create_file(&self) -> Box<dyn VolumeFile> {
+        // The directory may have been deleted with its volumes.
+        files::create_directory(&self.directory).or_stop();
         let file = NamedTempFile::new_in(&self.directory).context("create a file in", &self.directory);
         Box::new(DiskVolumeFile(file.or_stop()))
     }
 
     fn get_size_bytes(&self, root: &Digest) -> Option<u64> {
         Some(self.get_path(root).metadata().ok()?.len())
+    }
+
+    fn get_version(&self, root: &Digest) -> Option<FileVersion> {
+        let file = self.get_path(root).metadata().ok()?;
+        Some(FileVersion(hash_bulk(&encode(&(file.ino(), file.len(), file.ctime(), file.ctime_nsec())))))
     }
 
     fn read_range(&self, root: &Digest, offset: u64, length: usize) -> Option<Vec<u8>> {

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_crypto::Digest;
-use mojave_types::volume::{VolumeFile, VolumeStore};
+use mojave_crypto::{Digest, hash_bulk};
+use mojave_types::volume::{FileVersion, VolumeFile, VolumeStore};
 
 use super::Shared;
 use super::reads::count_file_read;
 
-pub(super) type Volumes = BTreeMap<Digest, Arc<[u8]>>;
+pub(super) type Volumes = BTreeMap<Digest, (Arc<[u8]>, FileVersion)>;
 
 pub(super) struct MemoryVolumes(pub Shared<Volumes>);
 
@@ -24,12 +24,16 @@ impl VolumeStore for MemoryVolumes {
     }
 
     fn get_size_bytes(&self, root: &Digest) -> Option<u64> {
-        Some(self.0.lock().get(root)?.len() as u64)
+        Some(self.0.lock().get(root)?.0.len() as u64)
+    }
+
+    fn get_version(&self, root: &Digest) -> Option<FileVersion> {
+        Some(self.0.lock().get(root)?.1)
     }
 
     fn read_range(&self, root: &Digest, offset: u64, length: usize) -> Option<Vec<u8>> {
         count_file_read(1, length);
-        Some(self.0.lock().get(root)?.get(usize::try_from(offset).ok()?..)?.get(..length)?.to_vec())
+        Some(self.0.lock().get(root)?.0.get(usize::try_from(offset).ok()?..)?.get(..length)?.to_vec())
     }
 
     fn list_roots(&self) -> Vec<Digest> {
@@ -47,6 +51,7 @@ impl VolumeFile for MemoryVolumeFile {
     }
 
     fn commit(self: Box<Self>, root: &Digest) {
-        self.volumes.lock().insert(*root, self.bytes.into());
+        let version = FileVersion(hash_bulk(&self.bytes));
+        self.volumes.lock().insert(*root, (self.bytes.into(), version));
     }
 }

@@ -11,7 +11,7 @@ use mojave_volume::{Message, Output, VolumeService};
 const BUCKETS: [BucketId; 2] = [BucketId(2), BucketId(4)];
 /// Each bucket has one record per millisecond up to 40,000, and these are sealed.
 const SEALED_TIMES_MS: std::ops::Range<u64> = 1000..31_000;
-const SECOND: Micros = 1_000_000;
+pub const SECOND: Micros = 1_000_000;
 
 fn create_key(time_ms: u64) -> RequestKey {
     RequestKey { account: AccountId([9; 16]), id: RequestId::new(time_ms, 0) }
@@ -34,21 +34,24 @@ impl ChangeSet for Records {
 }
 
 /// Two shards of four. Validator `index` is member `index % 4` of shard `index / 4`, and shard 0 has sealed a volume.
-struct Cluster {
-    network: Network,
-    disks: Vec<MemoryDisk>,
-    services: Vec<VolumeService>,
-    flushed_height: Height,
-    now: Micros,
+pub struct Cluster {
+    pub network: Network,
+    pub disks: Vec<MemoryDisk>,
+    pub services: Vec<VolumeService>,
+    pub flushed_height: Height,
+    pub now: Micros,
     delay: Micros,
     /// This validator alters every page that it sends.
     liar_index: Option<usize>,
+    /// This validator sends nothing.
+    pub silent_index: Option<usize>,
+    pub message_count: usize,
     messages: BTreeMap<Micros, Vec<(usize, usize, Message)>>,
-    sealed_roots: Vec<Digest>,
+    pub sealed_roots: Vec<Digest>,
     lookup_results: Vec<Option<RecordWitness>>,
 }
 
-fn get_id(index: usize) -> ValidatorId {
+pub fn get_id(index: usize) -> ValidatorId {
     ValidatorId { shard: ShardId(index as u16 / 4), index: ValidatorIndex(index as u8 % 4) }
 }
 
@@ -56,8 +59,14 @@ fn open_service(network: &Network, index: usize, disk: &MemoryDisk) -> VolumeSer
     VolumeService::open(network, get_id(index), disk.open().store, disk.open().volumes)
 }
 
+pub fn create_task(start_ms: u64) -> SealTask {
+    let sources =
+        BUCKETS.map(|bucket| SealSource { bucket, partition: Partition::for_genesis(bucket), start_ms });
+    SealTask { height: Height(5), end_ms: SEALED_TIMES_MS.end, sources: sources.into() }
+}
+
 impl Cluster {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let network = Network::new(testing::build_genesis(2, 4)).unwrap();
         let disks = vec![MemoryDisk::new(vec![Box::new(Records)]); 8];
         let services =
@@ -72,17 +81,13 @@ impl Cluster {
             now,
             delay,
             liar_index,
+            silent_index: None,
+            message_count: 0,
             messages,
             sealed_roots,
             lookup_results,
         };
-        let sources = BUCKETS.map(|bucket| SealSource {
-            bucket,
-            partition: Partition::for_genesis(bucket),
-            start_ms: SEALED_TIMES_MS.start,
-        });
-        let task =
-            Arc::new(SealTask { height: Height(5), end_ms: SEALED_TIMES_MS.end, sources: sources.into() });
+        let task = Arc::new(create_task(SEALED_TIMES_MS.start));
         cluster.services[..4].iter_mut().for_each(|service| service.set_tasks(Some(&task), &Arc::default()));
         cluster.run_for(15 * SECOND);
         assert_eq!(cluster.sealed_roots, [cluster.sealed_roots[0]; 4]);
@@ -90,23 +95,36 @@ impl Cluster {
         cluster
     }
 
-    fn list_volume(&mut self, index: usize) {
+    pub fn list_volume(&mut self, index: usize) {
         let volume = Volume { height: Height(5), end_ms: SEALED_TIMES_MS.end, root: self.sealed_roots[0] };
         self.services[index].set_tasks(None, &Arc::new(vec![volume]));
     }
 
-    fn wipe_disk(&mut self, index: usize) {
+    pub fn wipe_disk(&mut self, index: usize) {
         self.disks[index].wipe();
+        self.restart_service(index);
+    }
+
+    /// Replaces the volume's file behind the service, or deletes it.
+    pub fn write_file(&self, index: usize, bytes: Option<&[u8]>) {
+        let (store, root) = (self.disks[index].open().volumes, self.sealed_roots[0]);
+        let Some(bytes) = bytes else { return store.delete_volume(&root) };
+        let mut file = store.create_file();
+        file.append(bytes);
+        file.commit(&root);
+    }
+
+    pub fn restart_service(&mut self, index: usize) {
         self.services[index] = open_service(&self.network, index, &self.disks[index]);
         self.list_volume(index);
     }
 
-    fn read_file(&self, index: usize) -> Option<Vec<u8>> {
+    pub fn read_file(&self, index: usize) -> Option<Vec<u8>> {
         let (store, root) = (self.disks[index].open().volumes, self.sealed_roots[0]);
         store.read_range(&root, 0, store.get_size_bytes(&root)? as usize)
     }
 
-    fn run_for(&mut self, duration: Micros) {
+    pub fn run_for(&mut self, duration: Micros) {
         for now in (self.now..self.now + duration).step_by(5000) {
             for (from, to, message) in self.messages.remove(&now).unwrap_or_default() {
                 self.services[to].handle_message(get_id(from), message, now);
@@ -118,7 +136,9 @@ impl Cluster {
                         Output::Run(job) | Output::ReadArchive(job) => service.handle_completion(job(), now),
                         Output::Sealed { root, .. } => self.sealed_roots.push(root),
                         Output::LookedUp { witness, .. } => self.lookup_results.push(witness),
+                        Output::Send { .. } if self.silent_index == Some(index) => {}
                         Output::Send { to, mut message } => {
+                            self.message_count += 1;
                             if let Message::Pages { proof: Some(proof), .. } = &mut message {
                                 proof.pages[0][80] ^= u8::from(self.liar_index == Some(index));
                             }
@@ -133,7 +153,7 @@ impl Cluster {
     }
 
     /// Returns, per result of the look-up, whether it had the record.
-    fn look_up(&mut self, index: usize, time_ms: u64, duration: Micros) -> Vec<Option<bool>> {
+    pub fn look_up(&mut self, index: usize, time_ms: u64, duration: Micros) -> Vec<Option<bool>> {
         let (key, root) = (create_key(time_ms), self.sealed_roots[0]);
         let range = SealedRange { start_ms: 0, end_ms: SEALED_TIMES_MS.end, shard: ShardId(0), root };
         self.services[index].look_up(BUCKETS[1], key, range, self.now);
@@ -190,9 +210,7 @@ fn look_up_and_repair_succeed_when_every_reply_outlasts_its_timeout() {
 #[test]
 fn damaged_volume_is_read_from_peers_and_repaired() {
     let mut cluster = Cluster::start();
-    let mut file = cluster.disks[0].open().volumes.create_file();
-    file.append(&cluster.read_file(0).unwrap()[1..]);
-    file.commit(&cluster.sealed_roots[0]);
+    cluster.write_file(0, Some(&cluster.read_file(0).unwrap()[1..]));
     assert_eq!(cluster.look_up(0, 2000, 2 * SECOND), [Some(true)]);
     assert!(cluster.read_file(0) == cluster.read_file(1));
 }
@@ -213,7 +231,11 @@ fn volume_is_deleted_only_when_a_current_state_no_longer_lists_it() {
     let mut cluster = Cluster::start();
     cluster.services[0] = open_service(&cluster.network, 0, &cluster.disks[0]);
     cluster.services[0].poll(Height(0), false, cluster.now);
-    assert!(cluster.services[0].take_outputs().is_empty());
+    for output in cluster.services[0].take_outputs() {
+        let Output::Run(job) = output else { panic!("expected only jobs") };
+        cluster.services[0].handle_completion(job(), cluster.now);
+    }
+    assert!(cluster.read_file(0).is_some());
     cluster.run_for(SECOND);
     assert_eq!([0, 1].map(|index| cluster.read_file(index).is_some()), [false, true]);
 }
