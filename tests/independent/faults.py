@@ -196,25 +196,34 @@ class FaultInjector:
             self._cluster.wait_until_zero(name, "mojave_missing_volumes")
 
     def start_archiver(self) -> None:
-        """From here on, the archive has the only copy of most volumes. It becomes unreadable once."""
+        """The archive becomes unreadable once. Then it has the only copy of the old volumes, which must return."""
         cluster = self._cluster
-        old_roots = {root for name in VALIDATORS for root in cluster.list_volumes(name)}
+        old_roots = {name: cluster.list_volumes(name) for name in VALIDATORS}
         cluster.start_processes([ARCHIVER])
         for _ in range(3):
             time.sleep(self._random.uniform(0.1, 0.8))
             names = [ARCHIVER, *self._pick_one_per_committee()]
             cluster.kill_processes(names)
             cluster.start_processes(names)
-        cluster.wait_until(
-            lambda: all(old_roots.isdisjoint(cluster.list_volumes(name)) for name in VALIDATORS), "deleted volumes"
-        )
+        cluster.wait_until_ready(VALIDATORS)
+        for name in VALIDATORS:
+            cluster.wait_until_zero(name, "mojave_unarchived_volumes")
+        archived_roots = {path.name for path in cluster.archive_directory.glob("*/volumes/*")}
         # The archiver would recreate its directory.
         cluster.kill_processes([ARCHIVER])
         renamed_directory = cluster.archive_directory.rename(cluster.directory / "renamed-archive")
         self._wait_for_progress()
         renamed_directory.rename(cluster.archive_directory)
         cluster.kill_processes(VALIDATORS + SERVERS)
+        deleted_roots = {name: roots & archived_roots for name, roots in old_roots.items()}
+        assert all(deleted_roots.values()), "every validator has an archived volume"
+        for name, roots in deleted_roots.items():
+            for root in roots:
+                (cluster.get_data_directory(name) / "volumes" / root).unlink()
         cluster.start_processes([ARCHIVER, *VALIDATORS, *SERVERS])
+        cluster.wait_until(
+            lambda: all(roots <= cluster.list_volumes(name) for name, roots in deleted_roots.items()), "repaired volumes"
+        )
         self._wait_for_progress()
 
     def fail_disk_writes(self) -> None:

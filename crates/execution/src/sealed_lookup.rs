@@ -23,10 +23,16 @@ impl<'a> SealedLookup<'a> {
         self.state.seals.get_volumes()
     }
 
-    /// Returns whether `bucket` is active, has sealed the id of `key`, and no witness of it was fetched. It reads no rows.
+    /// Returns whether `bucket` is active and has sealed the id of `key`. It reads no rows.
+    #[inline]
+    pub fn is_sealed(&self, bucket: BucketId, key: RequestKey) -> bool {
+        self.find_sealed(bucket, key).is_some()
+    }
+
+    /// Returns whether the id is sealed, and no witness of it was fetched.
     #[inline]
     pub fn lacks_witness(&self, bucket: BucketId, key: RequestKey) -> bool {
-        self.find_sealed(bucket, key).is_some() && self.state.witnesses.find_fetched(bucket, key).is_none()
+        self.is_sealed(bucket, key) && self.state.witnesses.find_fetched(bucket, key).is_none()
     }
 
     /// Returns the range from which a witness must be fetched before the record of `key` is known. It scans the store.

@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock};
 use mojave_types::{ClientId, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
-use mojave_validator::{Effect, HaltCause};
+use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 
+use super::disk_watch::DiskWatch;
 use super::input::Input;
 use super::jobs::JobThreads;
 use super::metrics::Sample;
@@ -38,6 +39,7 @@ pub(super) struct EventLoop {
     /// The epoch whose revoked credentials the endpoint has.
     applied_epoch: Option<Epoch>,
     monitor: Option<Monitor>,
+    disk_watch: DiskWatch,
     buffer: Vec<u8>,
 }
 
@@ -48,6 +50,7 @@ impl EventLoop {
         clock: Clock,
         jobs: JobThreads,
         monitor: Option<Monitor>,
+        disk_watch: DiskWatch,
     ) -> Self {
         Self {
             endpoint,
@@ -57,6 +60,7 @@ impl EventLoop {
             clock_offset: ClockOffset::default(),
             applied_epoch: None,
             monitor,
+            disk_watch,
             buffer: Vec::new(),
         }
     }
@@ -65,6 +69,9 @@ impl EventLoop {
         loop {
             let now = self.clock.now();
             self.follow_wall_clock(now);
+            if let Some(space) = self.disk_watch.poll_space(now) {
+                self.protocol.get_validator().set_disk_space(space, now);
+            }
             for input in inputs.try_iter() {
                 match input {
                     Input::Completion(completion) => {
@@ -82,6 +89,8 @@ impl EventLoop {
                 monitor.answer_requests(|| Sample {
                     status: self.protocol.get_validator().get_status(now),
                     transport: self.endpoint.get_statistics(),
+                    disk_pressure: self.protocol.get_validator().get_disk_pressure(),
+                    disk_available_bytes: self.disk_watch.space.available_bytes,
                     wall_time_ms: read_wall_clock() / 1000,
                 });
             }
@@ -105,9 +114,9 @@ impl EventLoop {
 
     fn receive_frames(&mut self) -> Result<()> {
         let Self { endpoint, protocol, clock, .. } = self;
-        let timeout = protocol
-            .get_deadline()
-            .map(|deadline| Duration::from_micros(deadline.saturating_sub(clock.now())));
+        let delay =
+            protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
+        let timeout = Some(Duration::from_micros(delay.min(MAX_POLL_INTERVAL)));
         let mut arrival_time = None;
         let mut malformed_clients = Vec::<ClientId>::new();
         let mut handle_event = |event: Event<'_>| {

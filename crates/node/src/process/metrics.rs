@@ -4,6 +4,7 @@ use std::fmt;
 
 use mojave_network::Statistics;
 use mojave_types::{ValidatorId, ValidatorStatus};
+use mojave_validator::DiskPressure;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -17,6 +18,8 @@ const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000
 pub(super) struct Sample {
     pub status: ValidatorStatus,
     pub transport: Statistics,
+    pub disk_pressure: DiskPressure,
+    pub disk_available_bytes: u64,
     pub wall_time_ms: u64,
 }
 
@@ -32,10 +35,14 @@ pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
 
 impl Collector for Sample {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Self { status, transport, wall_time_ms } = self;
+        let Self { status, transport, disk_pressure, disk_available_bytes, wall_time_ms } = self;
         #[rustfmt::skip]
         let gauges = [
-            ("ready", "1 unless the validator is recovering, syncing or catching up.", status.is_ready.into()),
+            ("ready", "1 unless the validator is recovering, catching up or out of disk space.", status.is_ready.into()),
+            ("intact", "1 if it is ready and has every volume. Replace a disk only while all other members are intact.",
+                (status.is_ready && status.missing_volume_count == 0).into()),
+            ("disk_pressure", "0 normally, 1 as a warning, 2 while it refuses requests, 3 while it pauses.", *disk_pressure as u64),
+            ("disk_available_bytes", "The free space of the data directory's file system.", *disk_available_bytes),
             ("round", "The current consensus round.", status.round.0),
             ("executed_height", "The newest executed block.", status.executed_height.0),
             ("certified_height", "The newest certified block.", status.certified_height.0),
@@ -47,7 +54,7 @@ impl Collector for Sample {
             ("dag_bytes", "The size of the DAG in memory.", status.dag_bytes),
             ("log_bytes", "The size of the write-ahead log.", status.log_bytes),
             ("snapshot_bytes", "An estimate of the size of the live state.", status.snapshot_bytes),
-            ("missing_volumes", "Volumes of sealed records that are not repaired yet.", status.missing_volume_count),
+            ("missing_volumes", "Volumes that are missing, damaged or not checked yet.", status.missing_volume_count),
             ("pending_requests", "Admitted requests that are not committed.", status.pending_request_count),
             ("unacknowledged_segments", "The backlog of all channels.", status.unacknowledged_segment_count),
             ("max_commit_gap_milliseconds", "The longest stall since the start.", status.max_commit_gap_ms),

@@ -1,5 +1,6 @@
 //! The validator process: its start-up, threads and shutdown.
 
+mod disk_watch;
 mod event_loop;
 mod faults;
 mod input;
@@ -22,6 +23,7 @@ use mojave_types::Network;
 use mojave_types::storage::{DiskCondition, Log};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 
+use self::disk_watch::DiskWatch;
 use self::event_loop::EventLoop;
 pub use self::event_loop::StopReason;
 use self::faults::FaultyValidator;
@@ -149,7 +151,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     } else {
         Box::new(validator)
     };
-    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor).run(&input_receiver)?;
+    let disk_watch = DiskWatch::open(&options.data_directory)?;
+    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch).run(&input_receiver)?;
     tracing::info!("stopped");
     Ok(reason)
 }

@@ -109,7 +109,7 @@ async fn get_readiness(State(sampler): State<Sampler>) -> Result<&'static str, F
     let is_ready = sampler.take_sample().await?.status.is_ready;
     is_ready
         .then_some("ready\n")
-        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, syncing or catching up\n"))
+        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, catching up or out of disk space\n"))
 }
 
 async fn get_metrics(State(sampler): State<Sampler>) -> Result<impl IntoResponse, Failure> {

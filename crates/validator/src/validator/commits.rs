@@ -116,6 +116,9 @@ impl Validator {
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
         self.clients.notify_watchers(&block, refusals, &mut self.outbox);
         self.pipeline.chain.append(tip, block, &events);
+        self.sealed
+            .replays
+            .index_newest_block(&self.pipeline.chain, &self.pipeline.executor().borrow_sealed());
         let (clients, mut context) = self.borrow_clients(now);
         clients.restart_moved_watches(&events, &mut context);
 

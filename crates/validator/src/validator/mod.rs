@@ -1,6 +1,7 @@
 //! The validator's components, and which of them handles each input.
 
 mod commits;
+mod disk;
 mod turn;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use crate::commit_time::CommitTime;
 use crate::config::{Config, Storage};
 use crate::confirmations::Confirmations;
 use crate::cost::{self, Cost};
+use crate::disk_space::{DiskGuard, DiskPressure};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
@@ -34,7 +36,8 @@ use crate::sealed_records::SealedRecords;
 use crate::statistics::Statistics;
 
 /// A shell passes in the events that have arrived, calls [`Self::poll`], and carries out [`Self::take_effects`].
-/// It also polls at [`Self::next_deadline`] and whenever more of the log has become durable.
+/// It also polls at [`Self::next_deadline`] and whenever more of the log has become durable. To notice damaged
+/// files while idle, it polls at least every [`crate::MAX_POLL_INTERVAL`].
 pub struct Validator {
     config: Arc<Config>,
     log: Box<dyn Log>,
@@ -52,6 +55,7 @@ pub struct Validator {
 
     peer_budgets: PeerBudgets,
     readiness: Readiness,
+    disk: DiskGuard,
     stall_timer: StallTimer,
     commit_time: CommitTime,
     statistics: Statistics,
@@ -93,6 +97,7 @@ impl Validator {
             clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             peer_budgets: PeerBudgets::new(),
             readiness: Readiness::default(),
+            disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
@@ -122,6 +127,7 @@ impl Validator {
     pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
         let budget_kind = BudgetKind::for_message(&message);
         if from != self.config.id
+            && self.disk.accepts_message(&message)
             && self.config.network.get_validator(from).is_some()
             && message.is_allowed(from.shard == self.config.id.shard)
             && budget_kind.is_none_or(|kind| self.peer_budgets.has_credit(from, kind, now))
@@ -183,7 +189,14 @@ impl Validator {
             }
             _ => {}
         }
-        if let Some(message) = self.sealed.defer_if_sealed(client, message, self.pipeline.executor(), now) {
+        let executor = self.pipeline.executor();
+        if let Some(message) = self.sealed.defer_if_sealed(client, message, executor, &mut self.outbox) {
+            self.dispatch_client_message(client, message, now);
+        }
+    }
+
+    fn dispatch_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
+        if !self.refuse_if_disk_is_full(client, &message) {
             let (clients, mut context) = self.borrow_clients(now);
             clients.handle_message(client, message, &mut context);
         }
@@ -271,7 +284,8 @@ impl Validator {
             active_protocol: executor.get_system_config().protocol_version,
             is_ready: consensus.is_ready
                 && self.readiness.can_report_height
-                && self.readiness.admits_requests(),
+                && self.readiness.admits_requests()
+                && self.disk.pressure < DiskPressure::Refusing,
             round: consensus.round,
             executed_height: executor.get_height(),
             certified_height: self.pipeline.chain.get_height(),

@@ -7,6 +7,7 @@ use super::Validator;
 use crate::effect::{HaltCause, JobQueue, JobResult};
 use crate::message::PeerMessage;
 use crate::payload::{Payload, STREAMED_BATCH_REQUESTS};
+use crate::pipeline::Pipeline;
 
 impl Validator {
     pub fn poll(&mut self, now: Micros) {
@@ -99,18 +100,20 @@ impl Validator {
         }
     }
 
-    /// Returns whether it handled deferred client messages.
+    /// Returns whether it handled deferred client messages, or has more to start.
     fn poll_volumes(&mut self, now: Micros) -> bool {
+        let Pipeline { state, chain, .. } = &mut self.pipeline;
+        let status = self.consensus.get_status();
+        let active_round = status.is_active.then_some(status.round);
+        let has_queued = !self.sync.is_replacing_store()
+            && self.sealed.serve_queue(active_round, &state.executor, chain, &mut self.outbox, now);
         let flushed_height = self.sync.get_certificate().map(|certificate| certificate.header.height);
         self.sealed.volumes.poll(flushed_height.unwrap_or_default(), self.readiness.is_ready, now);
-        let executor = &mut self.pipeline.state.executor;
-        let messages = self.sealed.process_outputs(executor, &mut self.mempool, &mut self.outbox);
+        self.sealed.process_outputs(&mut state.executor, &mut self.mempool, &mut self.outbox);
+        let messages = self.sealed.take_resumed();
         let has_messages = !messages.is_empty();
-        for (client, message) in messages {
-            let (clients, mut context) = self.borrow_clients(now);
-            clients.handle_message(client, message, &mut context);
-        }
-        has_messages
+        messages.into_iter().for_each(|(client, message)| self.dispatch_client_message(client, message, now));
+        has_messages || has_queued
     }
 
     fn poll_archive(&mut self, now: Micros) {

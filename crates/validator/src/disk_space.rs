@@ -1,0 +1,88 @@
+//! What a validator stops doing as its disk fills, so that no write fails.
+
+use mojave_types::Micros;
+
+use crate::message::PeerMessage;
+
+/// The reserve for the log, a flush and a volume, besides twice the state for compaction and state sync.
+const BASE_RESERVE_BYTES: u64 = 1 << 30;
+
+/// The file system of the data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub available_bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskPressure {
+    #[default]
+    Normal,
+    /// The validator has logged a warning.
+    Warning,
+    /// It refuses new requests and repairs no volume. It still executes what others order.
+    Refusing,
+    /// It also ignores its peers, as in a partition, so that it writes nothing more.
+    Paused,
+}
+
+#[derive(Default)]
+pub(crate) struct DiskGuard {
+    pub pressure: DiskPressure,
+    next_tick_at: Micros,
+}
+
+impl DiskGuard {
+    /// `state_bytes` is the size of the live state.
+    pub fn update(&mut self, space: DiskSpace, state_bytes: u64) {
+        let DiskSpace { available_bytes, capacity_bytes } = space;
+        let needed_bytes = BASE_RESERVE_BYTES.saturating_add(state_bytes.saturating_mul(2));
+        let reserve_bytes = needed_bytes.min(capacity_bytes / 5);
+        let thresholds = [
+            (DiskPressure::Paused, reserve_bytes / 4),
+            (DiskPressure::Refusing, reserve_bytes),
+            (DiskPressure::Warning, needed_bytes.saturating_mul(8).min(capacity_bytes / 3)),
+        ];
+        // A level ends a quarter above its threshold, so that temporary files do not toggle it.
+        let is_reached = |&(pressure, bytes): &(DiskPressure, u64)| {
+            available_bytes < if pressure <= self.pressure { bytes + bytes / 4 } else { bytes }
+        };
+        let pressure =
+            thresholds.into_iter().find(is_reached).map_or(DiskPressure::Normal, |(pressure, _)| pressure);
+        if std::mem::replace(&mut self.pressure, pressure) == pressure {
+            return;
+        }
+        match pressure {
+            DiskPressure::Normal => tracing::info!(available_bytes, "the disk has enough space again"),
+            DiskPressure::Warning => tracing::warn!(
+                available_bytes,
+                reserve_bytes,
+                "the disk is filling; new requests are refused below reserve_bytes"
+            ),
+            DiskPressure::Refusing => {
+                tracing::error!(
+                    available_bytes,
+                    reserve_bytes,
+                    "the disk is nearly full; refusing new requests"
+                )
+            }
+            DiskPressure::Paused => {
+                tracing::error!(available_bytes, "the disk is full; leaving consensus until space is freed")
+            }
+        }
+    }
+
+    /// A paused validator still serves its volumes, which may be the last copies.
+    pub fn accepts_message(&self, message: &PeerMessage) -> bool {
+        self.pressure < DiskPressure::Paused || matches!(message, PeerMessage::Volume(_))
+    }
+
+    /// Returns true once per `interval` while requests are refused. History only expires as ledger time advances.
+    pub fn poll_tick(&mut self, interval: Micros, now: Micros) -> bool {
+        let is_due = self.pressure == DiskPressure::Refusing && self.next_tick_at <= now;
+        if is_due {
+            self.next_tick_at = now.saturating_add(interval);
+        }
+        is_due
+    }
+}
