@@ -47,12 +47,12 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
     }
     let format = AmountFormat { decimals: arguments.decimals, rounding: arguments.round };
     let mut names = IndexSet::new();
-    let transfers =
-        read_rows(&arguments.file, Columns { accounts: &columns[..2], amount: columns[2], format }, |row| {
-            let [sender, receiver] =
-                [0, 1].map(|index| names.insert_full(row.accounts[index].to_owned()).0 as u32);
-            Ok(ReplayedTransfer { sender, receiver, amount: row.amount })
-        })?;
+    let columns = Columns { accounts: &columns[..2], amount: columns[2], format, is_account: &|_| true };
+    let transfers = read_rows(&arguments.file, columns, |row| {
+        let [sender, receiver] =
+            [0, 1].map(|index| names.insert_full(row.accounts[index].to_owned()).0 as u32);
+        Ok(ReplayedTransfer { sender, receiver, amount: row.amount })
+    })?;
     Ok((names, transfers))
 }
 

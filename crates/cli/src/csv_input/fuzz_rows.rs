@@ -22,13 +22,18 @@ fn build_samples() -> Vec<Vec<u8>> {
 }
 
 fn parse_payouts(input: &[u8]) -> Option<Vec<(String, Amount)>> {
-    let columns = Columns { accounts: &["to"], amount: "amount", format: AmountFormat::exact(DECIMALS) };
-    parse_rows("file", input, columns, |row| Ok((row.accounts[0].to_owned(), row.amount))).ok()
+    let columns = Columns {
+        accounts: &["to"],
+        amount: "amount",
+        format: AmountFormat::exact(DECIMALS),
+        is_account: &|_| true,
+    };
+    parse_rows("file", input.to_vec(), columns, |row| Ok((row.accounts[0].to_owned(), row.amount))).ok()
 }
 
 fn check_input(input: &[u8]) -> bool {
     let Some(rows) = parse_payouts(input) else { return false };
-    let text = decode_text(input).expect("an accepted file is text");
+    let text = decode_text(input.to_vec()).expect("an accepted file is text");
     if text.starts_with("to,amount,note\n") {
         let marker_count = rows.iter().filter(|(to, amount)| to == "marker" && *amount == 20_000).count();
         assert!(

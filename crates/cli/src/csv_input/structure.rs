@@ -1,6 +1,11 @@
-//! Detects records that parse, but not into the cells that their author meant. The CSV parser accepts any input.
+//! Detects amounts that an unquoted comma has split into several cells.
+//!
+//! Such a record has too many cells, unless its author also left out the last ones. Then only the other records can show
+//! whether the cell after the amount belongs to its column.
 
-use anyhow::{Result, bail, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
 
 use super::table::{Record, Table};
 use crate::amount_text::GROUP_SEPARATORS;
@@ -8,150 +13,173 @@ use crate::amount_text::GROUP_SEPARATORS;
 /// A column with one of these words in its name is not expected to hold bare numbers.
 const TEXT_COLUMN_WORDS: [&str; 9] =
     ["note", "memo", "comment", "description", "remark", "reason", "purpose", "name", "currency"];
-
-/// Fails unless each quoted cell is closed, and ends at its closing quote.
-pub fn check_quotes(source: &str, delimiter: char) -> Result<()> {
-    let mut rest = source;
-    loop {
-        if let Some(quoted) = rest.strip_prefix('"') {
-            let Some((_, after)) = quoted.split_once('"') else {
-                bail!("a quote is never closed; close it, or remove it");
-            };
-            // A doubled quote continues the cell.
-            rest = after;
-            if rest.starts_with('"') {
-                continue;
-            }
-            ensure!(
-                rest.split(delimiter).next().is_none_or(|suffix| suffix.trim().is_empty()),
-                "text follows the closing quote of a cell; quote the whole cell, and double the quotes inside it"
-            );
-        }
-        let Some((_, after)) = rest.split_once(delimiter) else { return Ok(()) };
-        rest = after;
-    }
-}
+/// Other text after an integer is more likely a note, as in `100 chairs`.
+const CURRENCY_NAMES: &str = "aud brl cad chf cny czk dkk eur gbp hkd huf inr jpy krw mxn nok nzd pln sek sgd usd zar \
+                              dollar dollars euro euros fr ft kr kč pound pounds rs zł";
+const CURRENCY_SYMBOLS: [char; 10] = ['$', '€', '£', '¥', '₹', '₩', '₽', '₺', '円', '元'];
 
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Also accepts signs, currency symbols, digit groups and exponents.
-fn is_number(text: &str) -> bool {
-    is_digits(&text.replace(|character: char| !character.is_alphanumeric(), "").replacen(['e', 'E'], "", 1))
+/// What a number has besides the digits of an integer.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct NumberShape {
+    has_fraction: bool,
+    has_unit: bool,
+    /// Such as `000`.
+    is_padded_zero: bool,
 }
 
-/// Returns whether `text` looks like the end of a grouped amount rather than a reference: `500.00` or `000`.
-fn is_last_group(text: &str) -> bool {
-    text == "000"
-        || text
-            .split_once('.')
-            .is_some_and(|(group, fraction)| group.len() == 3 && is_digits(group) && is_digits(fraction))
+/// Returns the leading digits and the shape of a cell such as `500`, `500.00` or `500 EUR`.
+fn parse_number(cell: &str) -> Option<(&str, NumberShape)> {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let rest = cell.trim_start_matches(is_digit);
+    let digits = Some(&cell[..cell.len() - rest.len()]).filter(|digits| !digits.is_empty())?;
+    let fraction = rest.strip_prefix('.').filter(|fraction| fraction.starts_with(is_digit));
+    let unit = fraction.unwrap_or(rest).trim_start_matches(is_digit).trim_start();
+    let is_currency = || {
+        let word = unit.split([' ', '.']).next().unwrap_or_default().to_lowercase();
+        word.contains(CURRENCY_SYMBOLS) || CURRENCY_NAMES.split(' ').any(|name| name == word)
+    };
+    let shape = NumberShape {
+        has_fraction: fraction.is_some(),
+        has_unit: !unit.is_empty(),
+        is_padded_zero: digits.len() > 1 && digits.bytes().all(|byte| byte == b'0'),
+    };
+    (unit.is_empty() || (fraction.is_some() && !unit.contains(is_digit)) || is_currency())
+        .then_some((digits, shape))
 }
 
-/// How a record's amount and the next cell could be one number that an unquoted comma has split.
+/// How a record's amount and the next cells could be one number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Split {
     /// `2,500` or `2,50`, which could also be an amount and a reference.
     Possible,
-    /// `2,500.00`, `2,000` or `1,250,000`.
-    Likely,
+    /// `2,500.00`, `2,000`, `2,50 €` or `1,250,000`. Its last group is `offset` cells after the amount.
+    Likely { offset: usize, shape: NumberShape },
 }
 
 pub struct StructureCheck<'a> {
     table: &'a Table<'a>,
     amount_index: usize,
     has_decimals: bool,
+    pub record_count: usize,
     /// Whether all records have the same number of cells.
     is_rectangular: bool,
-    /// Whether any record cannot be split, and whether one of those has a number after its amount.
-    has_unsplit_record: bool,
-    is_next_column_numeric: bool,
+    /// The records that cannot be split. The next two fields describe them.
+    unsplit_count: usize,
+    /// The shapes in the two columns after the amount, by offset.
+    shapes: BTreeSet<(usize, NumberShape)>,
+    /// The numbers of leading digits in the column after the amount.
+    digit_counts: BTreeSet<usize>,
 }
 
 impl<'a> StructureCheck<'a> {
-    pub fn new(table: &'a Table<'a>, amount_index: usize, has_decimals: bool) -> Self {
-        let is_rectangular = table.records.windows(2).all(|pair| pair[0].cells.len() == pair[1].cells.len());
+    /// Reads all records, and fails if there are more than `max_record_count`.
+    pub fn new(
+        table: &'a Table<'a>,
+        amount_index: usize,
+        has_decimals: bool,
+        max_record_count: usize,
+    ) -> Result<Self> {
+        let (shapes, digit_counts, mut first_cell_count) = (BTreeSet::new(), BTreeSet::new(), None);
         let mut check = Self {
             table,
             amount_index,
             has_decimals,
-            is_rectangular,
-            has_unsplit_record: false,
-            is_next_column_numeric: table.indexes.contains(&(amount_index + 1)),
+            record_count: 0,
+            is_rectangular: true,
+            unsplit_count: 0,
+            shapes,
+            digit_counts,
         };
-        for record in &table.records {
+        table.visit_records(|record| {
+            check.record_count += 1;
+            ensure!(
+                check.record_count <= max_record_count,
+                "it has more than the limit of {max_record_count} rows; split it"
+            );
+            check.is_rectangular &=
+                *first_cell_count.get_or_insert(record.count_cells()) == record.count_cells();
             if check.find_split(record).is_none() {
-                check.has_unsplit_record = true;
-                check.is_next_column_numeric |= record.cells.get(amount_index + 1).is_some_and(is_number);
+                check.add_unsplit_record(record);
+            }
+            Ok(())
+        })?;
+        Ok(check)
+    }
+
+    fn add_unsplit_record(&mut self, record: &Record) {
+        self.unsplit_count += 1;
+        for offset in [1, 2] {
+            let cell = record.get_cell(self.amount_index + offset).trim_start_matches(['-', '+']);
+            if let Some((digits, shape)) = parse_number(cell) {
+                self.shapes.insert((offset, shape));
+                self.digit_counts.extend((offset == 1).then_some(digits.len()));
             }
         }
-        check
     }
 
     fn find_split(&self, record: &Record) -> Option<Split> {
-        let (amount, next) = (record.cells.get(self.amount_index)?, record.cells.get(self.amount_index + 1)?);
-        let (group, fraction) = next.split_once('.').unwrap_or((next, "0"));
+        let [amount, next, third] = [0, 1, 2].map(|offset| record.get_cell(self.amount_index + offset));
+        let (group, shape) = parse_number(next).filter(|(group, _)| group.len() <= 3)?;
         let unsigned = amount.trim_start_matches('+').replace(GROUP_SEPARATORS, ".");
-        if !(is_digits(&unsigned.replace('.', "")) && is_digits(group) && is_digits(fraction)) {
+        if !is_digits(&unsigned.replace('.', "")) || !record.source.contains(&format!("{amount},{next}")) {
             return None;
         }
         let is_first_group = unsigned.len() <= 3 && is_digits(&unsigned) && !unsigned.starts_with('0');
         let is_whole = unsigned.split('.').skip(1).all(|group| group.len() == 3);
-        let has_third_group = record.cells.get(self.amount_index + 2).is_some_and(is_last_group);
-        let split = match group.len() {
-            3 if is_first_group && is_last_group(next) => Split::Likely,
-            2 | 3 if is_first_group && group == next && has_third_group => Split::Likely,
-            3 if is_first_group => Split::Possible,
-            1 | 2 if self.has_decimals && is_whole && group == next => Split::Possible,
-            _ => return None,
-        };
-        record.source.contains(&format!("{amount},{next}")).then_some(split)
+        if let Some((third_group, third_shape)) = parse_number(third)
+            && is_first_group
+            && (group, third_group.len()) == (next, 3)
+            && group.len() > 1
+            && third_shape != NumberShape::default()
+        {
+            return Some(Split::Likely { offset: 2, shape: third_shape });
+        }
+        let is_fraction = self.has_decimals && is_whole && !shape.has_fraction;
+        (if group.len() == 3 { is_first_group } else { is_fraction }).then(|| {
+            if shape == NumberShape::default() { Split::Possible } else { Split::Likely { offset: 1, shape } }
+        })
+    }
+
+    /// Returns whether a short integer after the amount is unexpected in the column `column_name`.
+    fn is_integer_unexpected(&self, column_name: &str) -> bool {
+        match (self.digit_counts.first(), self.digit_counts.len()) {
+            _ if self.table.indexes.contains(&(self.amount_index + 1)) => false,
+            (None, _) => {
+                self.unsplit_count > 0 || TEXT_COLUMN_WORDS.iter().any(|word| column_name.contains(word))
+            }
+            // At least half of the records have longer references, all of one length.
+            (Some(4..), 1) => 2 * self.unsplit_count >= self.record_count,
+            _ => false,
+        }
     }
 
     pub fn check_record(&self, record: &Record) -> Result<()> {
-        self.check_lines(record)?;
-        let (cell_count, column_count) = (record.cells.len(), self.table.header.cells.len());
+        let (cell_count, column_count) = (record.count_cells(), self.table.header.count_cells());
         let split = self.find_split(record);
         // Some programs end every row with a delimiter.
         let has_trailing_delimiter = self.is_rectangular
             && split.is_none()
-            && record.cells.iter().skip(column_count).all(str::is_empty);
+            && record.list_cells().skip(column_count).all(str::is_empty);
         ensure!(
             cell_count <= column_count || has_trailing_delimiter,
             "it has {cell_count} fields, but the header has {column_count}; quote values that contain {:?}",
             self.table.delimiter
         );
-        let next_column =
-            self.table.header.cells.get(self.amount_index + 1).unwrap_or_default().to_lowercase();
-        let is_ambiguous = split.is_some_and(|split| {
-            let expects_text =
-                self.has_unsplit_record || TEXT_COLUMN_WORDS.iter().any(|word| next_column.contains(word));
-            next_column.is_empty()
-                || (!self.is_next_column_numeric && (split == Split::Likely || expects_text))
-        });
-        ensure!(
-            !is_ambiguous,
-            "{},{} may be one amount or two cells; put the amount in quotes",
-            &record.cells[self.amount_index],
-            &record.cells[self.amount_index + 1]
-        );
-        Ok(())
-    }
-
-    /// Fails if stray quotes have made several rows into one record.
-    pub fn check_lines(&self, record: &Record) -> Result<()> {
-        check_quotes(record.source, self.table.delimiter)?;
-        let is_row = |text: &&str| {
-            let cells: Vec<_> = text.split(self.table.delimiter).collect();
-            self.table.indexes.iter().all(|index| *index < cells.len()) && is_number(cells[self.amount_index])
+        let Some(split) = split else { return Ok(()) };
+        let column_name = self.table.header.get_cell(self.amount_index + 1).to_lowercase();
+        let is_ambiguous = match split {
+            Split::Possible => self.is_integer_unexpected(&column_name),
+            Split::Likely { offset, shape } => !self.shapes.contains(&(offset, shape)),
         };
-        if let Some(text) = record.cells.iter().flat_map(|cell| cell.lines().skip(1)).find(is_row) {
-            bail!("a quoted cell contains the row {text:?}; remove the stray quotes");
-        }
         ensure!(
-            !record.source.contains('\n') || record.source.lines().filter(is_row).count() < 2,
-            "a quoted cell joins several rows; remove the stray quotes"
+            !is_ambiguous && !column_name.is_empty(),
+            "{},{} may be one amount or two cells; put the amount in quotes",
+            record.get_cell(self.amount_index),
+            record.get_cell(self.amount_index + 1)
         );
         Ok(())
     }

@@ -1,108 +1,174 @@
-//! Finds the delimiter and the header of a CSV file, and splits the rest into records.
+//! Finds the delimiter and the header of a CSV file, and reads its records one at a time.
+
+use std::io::{Read, Take};
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{Reader, ReaderBuilder, StringRecord, Trim};
+use csv::{Reader, ReaderBuilder, StringRecord};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// The header is searched in this many rows.
 const MAX_HEADER_ROWS: usize = 50;
+/// It includes the empty lines before the record.
+pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// The first bytes of a ZIP archive (.xlsx, .ods) and of an OLE file (.xls).
 const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 
+#[derive(Clone, Default)]
 pub struct Record<'a> {
     /// The line of the file on which the record starts, from 1.
     pub line: u64,
     /// The record as the file has it.
     pub source: &'a str,
-    pub cells: StringRecord,
+    cells: StringRecord,
+}
+
+impl Record<'_> {
+    pub fn count_cells(&self) -> usize {
+        self.cells.len()
+    }
+
+    /// Returns the trimmed cell, which is empty if the record ends before it.
+    pub fn get_cell(&self, index: usize) -> &str {
+        self.cells.get(index).unwrap_or_default().trim()
+    }
+
+    pub fn list_cells(&self) -> impl Iterator<Item = &str> {
+        self.cells.iter().map(str::trim)
+    }
+
+    fn find_columns(&self, name: &str) -> Vec<usize> {
+        let name = name.trim().to_lowercase();
+        (0..self.count_cells()).filter(|index| self.get_cell(*index).to_lowercase() == name).collect()
+    }
+}
+
+/// Returns the text with `\n` as its line terminator. UTF-8 is converted in place.
+pub fn decode_text(mut bytes: Vec<u8>) -> Result<String> {
+    ensure!(
+        !WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)),
+        "it is a workbook or an archive; save the sheet as CSV UTF-8"
+    );
+    match encoding_rs::Encoding::for_bom(&bytes) {
+        Some((encoding, length)) if encoding == encoding_rs::UTF_8 => _ = bytes.drain(..length),
+        Some((encoding, length)) => {
+            let text = encoding.decode_without_bom_handling_and_without_replacement(&bytes[length..]);
+            bytes = text.context("it is not valid UTF-16; save it as CSV UTF-8")?.into_owned().into_bytes();
+        }
+        None => {}
+    }
+    if bytes.contains(&b'\r') {
+        let mut previous = 0;
+        bytes.retain_mut(|byte| {
+            let is_second_of_pair = (std::mem::replace(&mut previous, *byte), *byte) == (b'\r', b'\n');
+            *byte = if *byte == b'\r' { b'\n' } else { *byte };
+            !is_second_of_pair
+        });
+    }
+    let (bytes, invalid_offset) = match String::from_utf8(bytes) {
+        Ok(text) => match text.find('\0') {
+            None => return Ok(text),
+            Some(offset) => (text.into_bytes(), offset),
+        },
+        Err(error) => {
+            let offset = error.utf8_error().valid_up_to();
+            (error.into_bytes(), offset)
+        }
+    };
+    let line = bytes[..invalid_offset].split(|byte| *byte == b'\n').count();
+    bail!("line {line} is not UTF-8 text; save the file as CSV UTF-8")
+}
+
+struct RecordReader<'a> {
+    text: &'a str,
+    reader: Reader<Take<&'a [u8]>>,
+    record: Record<'a>,
+}
+
+impl<'a> RecordReader<'a> {
+    fn new(text: &'a str, delimiter: u8) -> Self {
+        let mut builder = ReaderBuilder::new();
+        let reader = builder
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true)
+            .from_reader(text.as_bytes().take(0));
+        Self { text, reader, record: Record::default() }
+    }
+
+    fn read_record(&mut self) -> Result<Option<&Record<'a>>> {
+        let start = self.reader.position().clone();
+        // The parser would buffer a record of any size.
+        self.reader.get_mut().set_limit(MAX_RECORD_BYTES as u64 + 1);
+        let result = self.reader.read_record(&mut self.record.cells);
+        let span = start.byte() as usize..self.reader.position().byte() as usize;
+        ensure!(
+            span.len() <= MAX_RECORD_BYTES,
+            "line {}: the row is longer than the limit of {MAX_RECORD_BYTES} bytes, or a quote is never closed",
+            start.line()
+        );
+        // The position is before any empty lines that precede the record.
+        let span = self.text.get(span).unwrap_or_default();
+        let source = span.trim_start_matches('\n');
+        self.record.line = start.line() + (span.len() - source.len()) as u64;
+        self.record.source = source.trim_end_matches('\n');
+        Ok(result?.then_some(&self.record))
+    }
+}
+
+/// Returns the delimiter and the index of the row that match the most columns.
+fn find_header(text: &str, columns: &[&str]) -> (u8, usize) {
+    let rank_rows = |delimiter| {
+        let mut reader = RecordReader::new(text, delimiter);
+        (0..MAX_HEADER_ROWS).map_while(move |index| {
+            let row = reader.read_record().ok()??;
+            let missing_count = columns.iter().filter(|column| row.find_columns(column).is_empty()).count();
+            Some(((missing_count, index, std::cmp::Reverse(row.count_cells())), (delimiter, index)))
+        })
+    };
+    let best = DELIMITERS.into_iter().flat_map(rank_rows).min_by_key(|(rank, _)| *rank);
+    best.map_or((DELIMITERS[0], 0), |(_, position)| position)
 }
 
 pub struct Table<'a> {
+    text: &'a str,
     pub delimiter: char,
     /// The records above the header.
     pub titles: Vec<Record<'a>>,
     pub header: Record<'a>,
     /// The index of each requested column.
     pub indexes: Vec<usize>,
-    /// The records below the header, without empty ones and repeated headers.
-    pub records: Vec<Record<'a>>,
-}
-
-pub fn decode_text(bytes: &[u8]) -> Result<String> {
-    ensure!(
-        !WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)),
-        "it is a workbook or an archive; save the sheet as CSV UTF-8"
-    );
-    let (text, _, has_errors) = encoding_rs::UTF_8.decode(bytes);
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let is_invalid = |character| character == '\0' || has_errors && character == char::REPLACEMENT_CHARACTER;
-    if let Some(index) = text.lines().position(|line| line.contains(is_invalid)) {
-        bail!("line {} is not UTF-8 text; save the file as CSV UTF-8", index + 1);
-    }
-    Ok(text)
-}
-
-fn open_reader(text: &str, delimiter: u8) -> Reader<&[u8]> {
-    let mut builder = ReaderBuilder::new();
-    builder
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .trim(Trim::All)
-        .from_reader(text.as_bytes())
-}
-
-fn list_matches(header: &StringRecord, column: &str) -> Vec<usize> {
-    let column = column.trim().to_lowercase();
-    (0..header.len()).filter(|index| header[*index].to_lowercase() == column).collect()
-}
-
-/// Returns the delimiter and the row that match the most columns, and that row's index.
-fn find_header(text: &str, columns: &[&str]) -> Option<(u8, usize, StringRecord)> {
-    let list_rows = |delimiter| {
-        let rows = open_reader(text, delimiter).into_records().take(MAX_HEADER_ROWS).map_while(Result::ok);
-        rows.enumerate().map(move |(index, row)| (delimiter, index, row))
-    };
-    DELIMITERS.into_iter().flat_map(list_rows).min_by_key(|(_, index, row)| {
-        let missing_count = columns.iter().filter(|column| list_matches(row, column).is_empty()).count();
-        (missing_count, *index, std::cmp::Reverse(row.len()))
-    })
-}
-
-fn split_records(text: &str, delimiter: u8) -> Result<Vec<Record<'_>>> {
-    let (mut reader, mut records) = (open_reader(text, delimiter), Vec::new());
-    loop {
-        let (start, mut cells) = (reader.position().clone(), StringRecord::new());
-        if !reader.read_record(&mut cells)? {
-            return Ok(records);
-        }
-        // The position is before any empty lines that precede the record.
-        let span = text.get(start.byte() as usize..reader.position().byte() as usize).unwrap_or_default();
-        let source = span.trim_start_matches('\n');
-        let line = start.line() + (span.len() - source.len()) as u64;
-        records.push(Record { line, source: source.trim_end_matches('\n'), cells });
-    }
 }
 
 impl<'a> Table<'a> {
     /// Column names match without regard to case.
     pub fn parse(text: &'a str, columns: &[&str]) -> Result<Self> {
-        let (delimiter, header_index, _) = find_header(text, columns).context("it is empty")?;
-        let mut records = split_records(text, delimiter)?.into_iter();
-        let titles = records.by_ref().take(header_index).collect();
-        let header = records.next().context("it is empty")?;
-        let find_column = |column: &&str| match list_matches(&header.cells, column)[..] {
+        let (delimiter, header_index) = find_header(text, columns);
+        let mut reader = RecordReader::new(text, delimiter);
+        let mut read_record = || reader.read_record()?.cloned().context("it is empty");
+        let titles = (0..header_index).map(|_| read_record()).collect::<Result<_>>()?;
+        let header = read_record()?;
+        let find_column = |column: &&str| match header.find_columns(column)[..] {
             [index] => Ok(index),
             [] => bail!(
                 "no header row has a column {column:?}; the closest row is {:?}",
-                Vec::from_iter(&header.cells)
+                Vec::from_iter(header.list_cells())
             ),
             _ => bail!("the header has several columns named {column:?}"),
         };
         let indexes = columns.iter().map(find_column).collect::<Result<_>>()?;
-        let has_data =
-            |record: &Record| record.cells != header.cells && !record.cells.iter().all(str::is_empty);
-        let records = records.filter(has_data).collect();
-        Ok(Self { delimiter: delimiter.into(), titles, header, indexes, records })
+        Ok(Self { text, delimiter: delimiter.into(), titles, header, indexes })
+    }
+
+    /// Visits the records below the header, without empty ones and repeated headers.
+    pub fn visit_records(&self, mut visit: impl FnMut(&Record) -> Result<()>) -> Result<()> {
+        let mut reader = RecordReader::new(self.text, self.delimiter as u8);
+        while let Some(record) = reader.read_record()? {
+            let has_data =
+                !record.list_cells().all(str::is_empty) && !record.list_cells().eq(self.header.list_cells());
+            if record.line > self.header.line && has_data {
+                visit(record)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -7,8 +7,9 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 fn parse_payouts(bytes: &[u8]) -> Result<Vec<(String, Amount)>> {
-    let columns = Columns { accounts: &["to"], amount: "amount", format: AmountFormat::exact(2) };
-    parse_rows("file", bytes, columns, |row| Ok((row.accounts[0].to_owned(), row.amount)))
+    let is_account = &|text: &str| text.len() == 1;
+    let columns = Columns { accounts: &["to"], amount: "amount", format: AmountFormat::exact(2), is_account };
+    parse_rows("file", bytes.to_vec(), columns, |row| Ok((row.accounts[0].to_owned(), row.amount)))
 }
 
 #[test]
@@ -79,6 +80,80 @@ fn errors_name_the_cause() {
         let message = format!("{:#}", parse_payouts(bytes).expect_err(expected));
         assert!(message.contains(expected), "expected {expected:?}, got {message:?}");
     }
+}
+
+#[test]
+fn split_amount_is_refused_whatever_follows_it() {
+    let amounts = [
+        "2,500.00",
+        "2,500.5",
+        "2,000",
+        "2,500",
+        "12,50",
+        "2500,00",
+        "2,500.00 EUR",
+        "2,500.00€",
+        "2,500 usd",
+        "12,50 €",
+        "2,500.00 pesos",
+    ];
+    let layouts = [
+        ("invoice", "1001", ""),
+        ("note", "rent", ""),
+        ("date", "2027-03-01", ""),
+        ("invoice,currency", "1001,EUR", ",EUR"),
+        ("currency,note", "EUR,rent", ",EUR"),
+    ];
+    for (amount, (columns, cells, suffix)) in
+        amounts.iter().flat_map(|amount| layouts.map(|layout| (amount, layout)))
+    {
+        let text = format!("to,amount,{columns}\nb,7,{cells}\na,{amount}{suffix}\nc,8.25,{cells}");
+        let message = parse_payouts(text.as_bytes()).expect_err(&text).to_string();
+        assert!(message.starts_with("1 of 3 rows") && message.contains("line 3"), "{text}: {message}");
+    }
+    for text in ["to,amount,invoice\nb,7,101\na,2,500.00", "to,amount,x,y\nb,7,1001,5\na,1,250,000.00 EUR"] {
+        assert!(parse_payouts(text.as_bytes()).expect_err(text).to_string().contains("may be one amount"));
+    }
+}
+
+#[test]
+fn numbers_and_notes_after_the_amount_are_read() {
+    let files = [
+        "to,amount,invoice\na,2,101\nb,3,102",
+        "to,amount,invoice\na,2,998\nb,3,999\nc,4,1000",
+        "to,amount,invoice\na,2,500\nb,3.5,7\nc,4,10234",
+        "to,amount,price\na,2,500.00 EUR\nb,3,1200.50 EUR",
+        "to,amount,note\na,2,100 chairs\nb,3,12 March",
+        "to,amount,date\na,2,12.03.2027\nb,3,1/3/2027",
+        "to,amount,note,date\na,2,\"first line\nsecond line\",2027-03-01",
+        "to,amount,note,date\na,2,\"first line\nsecond line\",01.03.2027",
+        "to,amount,note,date\na,2,\"first line\nsecond, and last, line\",01/03/2027",
+        "to,amount,note,invoice,fee\na,2,\"first line\nx\",1001,5",
+        "to,amount,note,date\na,2,\"Main Street 5\nBerlin, 10115\",2027-03-01",
+        "to;amount;note;date\na;2;\"one\ntwo\nthree\";20270301",
+    ];
+    for text in files {
+        assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
+    }
+    let short_row = b"to,amount,note,date\na,2,\"deposit\nb,200,rent\"";
+    assert!(parse_payouts(short_row).unwrap_err().to_string().contains("contains the row"));
+}
+
+#[test]
+fn input_past_a_limit_is_refused() {
+    let filler = "x".repeat(table::MAX_RECORD_BYTES);
+    assert!(parse_payouts(format!("to,amount,note\na,1,{}\nb,2", &filler[5..]).as_bytes()).is_ok());
+    for rest in [format!("a,1,{filler}"), format!("a,1,\"{filler}{filler}"), filler.replace('x', "\n\n")] {
+        let error = parse_payouts(format!("to,amount,note\nb,2\n{rest}\nc,3").as_bytes()).unwrap_err();
+        assert!(format!("{error:#}").contains("line 3: the row is longer than the limit"), "{error:#}");
+    }
+
+    let table = Table::parse("to,amount\na,1\nb,2\n\n", &["to", "amount"]).unwrap();
+    assert_eq!([1, 2].map(|limit| StructureCheck::new(&table, 1, false, limit).is_ok()), [false, true]);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(MAX_FILE_BYTES + 1).unwrap();
+    assert!(read_file(file.path()).unwrap_err().to_string().contains("limit of 512 MiB"));
 }
 
 #[test]

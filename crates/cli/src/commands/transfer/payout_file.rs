@@ -1,5 +1,6 @@
 //! Reads the payments of a CSV file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -30,8 +31,15 @@ pub fn read_payouts(
 ) -> Result<Vec<PayoutRow>> {
     let columns: Vec<&str> = columns.split(',').collect();
     ensure!(columns.len() == 2, "--columns must name 2 columns, got {columns:?}");
-    read_rows(path, Columns { accounts: &columns[..1], amount: columns[1], format }, |row| {
-        let payment = Payment { to: names.resolve_account(row.accounts[0])?, amount: row.amount };
-        Ok(PayoutRow { line: row.line, payment })
+    let is_account = &|text: &str| names.resolve_account(text).is_ok();
+    // Resolving a name reads its key file.
+    let mut named_accounts = BTreeMap::new();
+    read_rows(path, Columns { accounts: &columns[..1], amount: columns[1], format, is_account }, |row| {
+        let text = row.accounts[0];
+        let to = match named_accounts.get(text).copied().or_else(|| text.parse().ok()) {
+            Some(account) => account,
+            None => *named_accounts.entry(text.to_owned()).or_insert(names.resolve_account(text)?),
+        };
+        Ok(PayoutRow { line: row.line, payment: Payment { to, amount: row.amount } })
     })
 }
