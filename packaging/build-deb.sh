@@ -22,7 +22,7 @@ package=$work_directory/debian/mojave
 
 install -D -s -m 0755 "$binary" "$package/usr/bin/mojave"
 install -D -m 0644 "$root/packaging/mojave-host.service" "$package/lib/systemd/system/mojave-host.service"
-install -D -m 0644 "$root/packaging/mojave.default" "$package/etc/default/mojave"
+install -D -m 0640 "$root/packaging/mojave.default" "$package/etc/default/mojave"
 install -D -m 0644 -t "$package/usr/share/doc/mojave" "$root"/docs/*.md "$root/packaging/hosts.example.toml"
 install -D -m 0755 -t "$package/DEBIAN" "$root/packaging/postinst" "$root/packaging/prerm"
 echo /etc/default/mojave >"$package/DEBIAN/conffiles"

@@ -3,19 +3,21 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use mojave_client::{load_credential, save_credential};
-use mojave_crypto::{PublicKey, SecretKey};
+use mojave_crypto::{Digest, PublicKey, SecretKey};
 use mojave_network::read_wall_clock;
 use mojave_types::{
-    Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, Network, PlanAction, SignedCredential,
+    Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, Network, PlanAction, SignedCredential, hash_value,
 };
 use serde_json::json;
 
+use crate::logging::print_notice;
 use crate::session::{NetworkArguments, submit_action};
 
 /// Validators keep a revocation until its credential expires.
 const MAX_LIFETIME: Duration = Duration::from_hours(24 * 3653);
+const FILE_SUFFIX: &str = ".credential.key";
 
 /// Issue, show and revoke the credentials with which clients connect to a real network
 #[derive(clap::Args)]
@@ -54,22 +56,32 @@ enum Command {
     },
     /// Make every validator refuse a credential and close its connections
     Revoke {
-        /// The credential's file, or its key as `issue` printed it
-        #[arg(value_name = "FILE|KEY")]
+        /// The credential's file, NAME for NAME.credential.key, or its key with the checksum that `issue` printed
+        #[arg(value_name = "FILE|NAME|KEY")]
         target: String,
+        /// Accept a key without a checksum, as older releases printed it. A mistyped one revokes nothing
+        #[arg(long)]
+        unchecked: bool,
     },
 }
 
+/// Appends a checksum, which also differs between networks.
+fn format_checked_key(network_id: Digest, key: PublicKey) -> String {
+    format!("{key}-{}", hex::encode(&hash_value("mojave/credential-checksum:", &(network_id, key)).0[..4]))
+}
+
 fn print_credential(options: &NetworkArguments, path: &Path, credential: &Credential) -> Result<()> {
-    let Credential { name, client_key, expires_at_ms, .. } = credential;
+    let Credential { name, expires_at_ms, .. } = credential;
+    let key = format_checked_key(credential.network_id, credential.client_key);
     let expiry =
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(*expires_at_ms));
     let mut text =
-        format!("file      {}\nname      {name}\nkey       {client_key}\nexpires   {expiry}", path.display());
+        format!("file      {}\nname      {name}\nkey       {key}\nexpires   {expiry}", path.display());
     if credential.is_archiver {
         text += "\nrole      archiver";
     }
     let mut json = json!(credential);
+    json["key"] = json!(key);
     json["file"] = json!(path.to_string_lossy());
     options.print(text, json)
 }
@@ -108,7 +120,7 @@ fn issue_credential(
     );
     let network = options.load_network()?;
     let operator_key = load_operator_key(options, &network, signer)?;
-    let path = output.unwrap_or_else(|| format!("{name}.credential.key").into());
+    let path = output.unwrap_or_else(|| format!("{name}{FILE_SUFFIX}").into());
     let secret_key = SecretKey::from_seed(&rand::random());
     let expires_at_ms = compute_expiry_ms(lifetime);
     let credential = Credential {
@@ -139,17 +151,61 @@ fn show_credential(options: &NetworkArguments, file: Option<PathBuf>) -> Result<
     Ok(())
 }
 
-fn revoke_credential(mut options: NetworkArguments, signer: &str, target: &str) -> Result<()> {
+/// Returns the credential of `key` if the working directory has it under its default file name.
+fn find_local_credential(key: PublicKey, network: &Network) -> Option<Credential> {
+    let paths = std::fs::read_dir(".").ok()?.flatten().map(|entry| entry.path());
+    paths
+        .filter(|path| path.to_string_lossy().ends_with(FILE_SUFFIX))
+        .filter_map(|path| load_authentic_credential(&path, network).ok())
+        .find(|credential| credential.client_key == key)
+}
+
+/// Returns the key to revoke and its expiry. Validators accept any key, so `target` must prove that it has no typo.
+fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result<(PublicKey, u64)> {
+    let (key_text, checksum) =
+        target.split_once('-').map_or((target, None), |(key, checksum)| (key, Some(checksum)));
+    let Ok(key) = key_text.parse::<PublicKey>() else {
+        let paths = [PathBuf::from(target), format!("{target}{FILE_SUFFIX}").into()];
+        let Some(path) = paths.iter().find(|path| path.exists() && !path.is_dir()) else {
+            bail!(
+                "{target:?} is not a key of 64 hexadecimal digits, and neither it nor {} is a file",
+                paths[1].display()
+            );
+        };
+        let credential = load_authentic_credential(path, network)?;
+        return Ok((credential.client_key, credential.expires_at_ms));
+    };
+    ensure!(
+        key.is_registrable()
+            && (checksum.is_none() || target.eq_ignore_ascii_case(&format_checked_key(network.id, key))),
+        "the key {target} is mistyped or of another network; nothing was revoked"
+    );
+    if [network.genesis.planner_key, network.genesis.operator_key].contains(&key) {
+        return Ok((key, u64::MAX));
+    }
+    if let Some(credential) = find_local_credential(key, network) {
+        return Ok((key, credential.expires_at_ms));
+    }
+    if checksum.is_none() {
+        ensure!(
+            is_unchecked,
+            "the key {key} has no checksum, so it may be mistyped; nothing was revoked. Pass the credential's file, or \
+             the key that `credential show FILE` prints. If neither exists any more, add --unchecked"
+        );
+        print_notice("warning: the key is unchecked; confirm that validators now refuse its client");
+    }
+    Ok((key, compute_expiry_ms(MAX_LIFETIME)))
+}
+
+fn revoke_credential(
+    mut options: NetworkArguments,
+    signer: &str,
+    target: &str,
+    is_unchecked: bool,
+) -> Result<()> {
     let network = options.load_network()?;
     load_operator_key(&options, &network, signer)?;
-    let (key, expires_at_ms) = match target.parse::<PublicKey>() {
-        Ok(key) if key == network.genesis.planner_key => (key, u64::MAX),
-        Ok(key) => (key, compute_expiry_ms(MAX_LIFETIME)),
-        Err(_) => {
-            let credential = load_authentic_credential(target.as_ref(), &network)?;
-            (credential.client_key, credential.expires_at_ms)
-        }
-    };
+    let (key, expires_at_ms) = resolve_target(target, is_unchecked, &network)?;
     ensure!(key != network.genesis.operator_key, "the operator's key cannot be revoked");
     options.credential.set_default_path(options.get_names().get_key_path(signer));
     let session = options.connect()?;
@@ -162,7 +218,7 @@ pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
         Command::Issue { name, output, valid_for, archiver } => {
             issue_credential(&network, &from, name, output, valid_for, archiver)
         }
-        Command::Revoke { target } => revoke_credential(network, &from, &target),
+        Command::Revoke { target, unchecked } => revoke_credential(network, &from, &target, unchecked),
         Command::Show { file } => show_credential(&network, file),
     }
 }

@@ -7,7 +7,9 @@ use mojave_types::{RequestId, RequestKey};
 use serde_json::json;
 
 use crate::output_file::require_writable;
-use crate::session::{NetworkArguments, describe_entry, describe_status, write_proof};
+use crate::session::{
+    NetworkArguments, check_request_id, describe_entry, describe_status, parse_request_id, write_proof,
+};
 
 /// Look up the status of a request, and fetch its proof
 #[derive(clap::Args)]
@@ -15,6 +17,7 @@ pub struct Arguments {
     /// The sender: an account id or one of its keys
     account: String,
     /// The request id
+    #[arg(value_parser = parse_request_id)]
     id: RequestId,
     /// Wait for the final outcome and write its proof, for `mojave verify`
     #[arg(long, value_name = "FILE")]
@@ -25,6 +28,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
+    check_request_id(arguments.id, &session.client.network().genesis.parameters)?;
     let key = RequestKey { account: session.names.resolve_account(&arguments.account)?, id: arguments.id };
     arguments.proof.as_deref().map(require_writable).transpose()?;
     let Some(found) = session.client.look_up(key).wait()? else {

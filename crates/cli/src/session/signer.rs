@@ -10,13 +10,14 @@ use mojave_types::{Operation, Refusal, Request, RequestId, RequestKey, Status};
 use super::connection::Session;
 use super::outcome::describe_entry;
 use super::proof_file::write_proof;
+use super::request_id::{check_request_id, parse_request_id};
 use crate::output_file::require_writable;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Request")]
 pub struct SignerArguments {
     /// Repeat an earlier command under its request id, which executes it at most once
-    #[arg(long, global = true, value_name = "REQUEST_ID")]
+    #[arg(long, global = true, value_name = "REQUEST_ID", value_parser = parse_request_id)]
     pub id: Option<RequestId>,
     /// Reject the request if it has not executed by this time, in milliseconds since the Unix epoch
     #[arg(long, global = true, value_name = "TIME")]
@@ -45,6 +46,7 @@ impl SignerArguments {
         let (account, secret_key) = session.names.load_signer(signer)?;
         self.proof.as_deref().map(require_writable).transpose()?;
         let id = self.id.unwrap_or_else(|| session.client.create_request_id());
+        check_request_id(id, &session.client.network().genesis.parameters)?;
         let request =
             Request { key: RequestKey { account, id }, expires_at_ms: self.expires_at_ms, operation };
         // It is printed first, so that it survives an interruption.

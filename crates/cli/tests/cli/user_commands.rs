@@ -36,6 +36,9 @@ fn check_transfers(shell: &Shell) {
     let id = outcome["id"].as_str().unwrap();
     assert_eq!(shell.run(&format!("{command} --id {id}"))["status"], "settled");
     shell.expect_error(&format!("{command}1 --id {id}"), "a different request was executed");
+    for prefix in [&format!("{command} --id"), "request treasury"] {
+        shell.expect_error(&format!("{prefix} {:032}", 1), "must be a UUIDv7");
+    }
     assert_eq!(shell.get_balance("alice"), 50_000);
     shell.expect_error("transfer --from bob --to alice --amount 1", "the balance is too low");
 

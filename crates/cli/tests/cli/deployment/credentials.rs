@@ -21,6 +21,35 @@ fn is_refused_by_all_shards(client: &Client, cause: CredentialError) -> bool {
     })
 }
 
+fn check_revocation_by_key(deployment: &Deployment, issue: &str, revoke: &str) {
+    let output = deployment.run_command(&format!("{issue} lost --output lost.key --json"));
+    let output: serde_json::Value = serde_json::from_str(&output).unwrap();
+    let [key, bare_key] = ["key", "client_key"].map(|field| output[field].as_str().unwrap());
+    let replace_digit = |text: &str, index: usize| {
+        format!("{}{}{}", &text[..index], if &text[index..=index] == "0" { 1 } else { 0 }, &text[index + 1..])
+    };
+    for index in (0..key.len()).step_by(7) {
+        deployment
+            .assert_command_fails(&format!("{revoke} {}", replace_digit(key, index)), "nothing was revoked");
+        let mistyped = replace_digit(bare_key, index % bare_key.len());
+        deployment.assert_command_fails(&format!("{revoke} {mistyped}"), "nothing was revoked");
+    }
+    deployment.assert_command_fails(&format!("{revoke} {bare_key}"), "--unchecked");
+    deployment.assert_command_fails(&format!("{revoke} shpo"), "shpo.credential.key");
+    deployment.run_command(&format!("{revoke} {key}"));
+    let client = connect_client(deployment, Some("lost.key"));
+    wait_until("every shard has the revocation", || {
+        is_refused_by_all_shards(&client, CredentialError::Revoked)
+    });
+
+    // The working directory has this file, so its key needs no checksum.
+    let old_key =
+        load_credential(deployment.root.path().join("old.credential.key")).unwrap().secret_key.public_key();
+    for target in ["old".to_owned(), old_key.to_string(), format!("{bare_key} --unchecked")] {
+        assert!(deployment.run_command(&format!("{revoke} {target}")).contains("revoked"));
+    }
+}
+
 #[test]
 fn real_network_requires_a_valid_credential() {
     let _lock = lock_machine();
@@ -68,6 +97,7 @@ fn real_network_requires_a_valid_credential() {
     let revoke = "credential revoke --network h1 --from operator.key";
     let operator_key = client.network().genesis.operator_key;
     deployment.assert_command_fails(&format!("{revoke} {operator_key}"), "cannot be revoked");
+    check_revocation_by_key(&deployment, issue, revoke);
     deployment.run_command(&format!("{revoke} shop.credential.key"));
     wait_until("every shard has the revocation", || {
         is_refused_by_all_shards(&client, CredentialError::Revoked)
