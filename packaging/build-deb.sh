@@ -21,11 +21,18 @@ trap 'rm -rf "$work_directory"' EXIT
 package=$work_directory/debian/mojave
 
 install -D -s -m 0755 "$binary" "$package/usr/bin/mojave"
-install -D -m 0644 "$root/packaging/mojave-host.service" "$package/lib/systemd/system/mojave-host.service"
-install -D -m 0640 "$root/packaging/mojave.default" "$package/etc/default/mojave"
+install -d "$package/lib/systemd/system" "$package/DEBIAN"
+for unit in "$root"/packaging/*.service; do
+    cat "$unit" "$root/packaging/sandbox.conf" >"$package/lib/systemd/system/${unit##*/}"
+done
+# These files hold tokens and S3 keys. systemd reads them as root.
+for defaults in "$root"/packaging/*.default; do
+    path=/etc/default/$(basename "$defaults" .default)
+    install -D -m 0640 "$defaults" "$package$path"
+    echo "$path" >>"$package/DEBIAN/conffiles"
+done
 install -D -m 0644 -t "$package/usr/share/doc/mojave" "$root"/docs/*.md "$root/packaging/hosts.example.toml"
 install -D -m 0755 -t "$package/DEBIAN" "$root/packaging/postinst" "$root/packaging/prerm"
-echo /etc/default/mojave >"$package/DEBIAN/conffiles"
 
 # dpkg-shlibdeps insists on a source package's control file.
 touch "$work_directory/debian/control"
