@@ -51,7 +51,7 @@ def test_history_has_the_hard_cases(history: History) -> None:
 
 def test_history_has_sealed_ids(history: History, cluster: Cluster) -> None:
     hops = history.group_feed_by_request()
-    counts = Counter(archived_volume=len(list(cluster.archive_directory.rglob("manifest"))))
+    counts = Counter(archived_volume=len(list(cluster.archive_directory.rglob("manifest-2"))))
     for answer in history.answers:
         submission = history.submissions[answer.digest]
         if answer.outcome is None or submission.kind != "valid":

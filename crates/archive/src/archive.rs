@@ -1,134 +1,184 @@
 //! The archive as its readers see it.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::Digest;
 use mojave_network::Clock;
-use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks};
+use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{AuthenticatedClient, CertifiedBlock, Height, Network, RateLimiter, ShardId, decode};
-use object_store::PutMode;
+use mojave_types::{AuthenticatedClient, CertifiedBlock, Height, Network, RateLimiter, ShardId};
 
-use crate::objects::{ArchiveLocation, Objects};
-use crate::segments::Segments;
+use crate::location::ArchiveLocation;
+use crate::objects::{DamagedObject, Objects, ignore_damage};
+use crate::segments::{ListingCache, Segments};
 use crate::volumes::ArchivedVolume;
 
-/// An empty object. It tells an archive that lacks a block from a wrong or unmounted location.
-const MARKER_NAME: &str = "format-1";
+/// Empty objects, one per format that was written. They tell an archive that lacks a block from a wrong or unmounted
+/// location.
+const MARKER_NAME: &str = "format-2";
+const OLD_MARKER_NAME: &str = "format-1";
+/// The archiver writes and lists it to test the store. Its directory has no other object.
+const PROBE_NAME: (&str, &str) = ("probe", "empty");
+const MIN_PROBE_DELAY: Duration = Duration::from_secs(2);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(600);
 const MAX_LOG_LINES_PER_S: u64 = 1;
 
 pub struct Archive {
     pub(crate) objects: Objects,
-    location: ArchiveLocation,
+    pub(crate) location: ArchiveLocation,
+    cache: ListingCache,
     clock: Clock,
     log_limiter: Mutex<RateLimiter>,
 }
 
-/// Decodes `encoded_blocks`, and checks their certificates, their contents and that they are a chain from `first_height`.
-pub(crate) fn verify_blocks(
-    network: &Network,
-    shard: ShardId,
-    first_height: Height,
-    encoded_blocks: &[Vec<u8>],
-) -> Result<Vec<CertifiedBlock>> {
-    let mut parent = None;
-    let verify_block = |(offset, bytes): (usize, &Vec<u8>)| {
-        let (block, height) = (decode::<CertifiedBlock>(bytes)?, first_height + offset as u64);
-        block.verify(network, &mut rand::rng())?;
-        let header = &block.certificate.header;
-        let is_linked = parent.replace(header.compute_hash()).is_none_or(|hash| hash == header.parent);
-        ensure!(
-            is_linked && (header.shard, header.height) == (shard, height),
-            "expected block {height} of shard {shard}, got one of another height or chain"
-        );
-        Ok(block)
-    };
-    encoded_blocks.iter().enumerate().map(verify_block).collect()
-}
-
 impl Archive {
-    /// It sends no request, so it succeeds while the storage is down.
+    /// It sends no request, so it succeeds while the store is down.
     pub fn open(location: &ArchiveLocation, network: Arc<Network>) -> Result<Self> {
+        let convert_pair = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
+            name.into_string().ok().zip(value.into_string().ok())
+        };
+        Self::open_with_variables(location, network, &std::env::vars_os().filter_map(convert_pair).collect())
+    }
+
+    /// Takes the `AWS_*` settings from `variables` instead of the environment.
+    pub fn open_with_variables(
+        location: &ArchiveLocation,
+        network: Arc<Network>,
+        variables: &BTreeMap<String, String>,
+    ) -> Result<Self> {
         Ok(Self {
-            objects: Objects::open(location, network)
+            objects: Objects::open(location, network, variables)
                 .with_context(|| format!("cannot open the archive {location}"))?,
             location: location.clone(),
+            cache: ListingCache::default(),
             clock: Clock::new(),
             log_limiter: Mutex::new(RateLimiter::new(MAX_LOG_LINES_PER_S, 1)),
         })
     }
 
-    /// Returns blocks from `first_height` that verify against genesis, or none if the archive lacks that height.
+    /// Returns consecutive blocks from `first_height` that verify against genesis, or none if the archive lacks that
+    /// height. It reads several segments at once.
     pub fn read_verified_blocks(
         &self,
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
-        let blocks = self.read_blocks(shard, first_height)?.map(|segment| segment.blocks).unwrap_or_default();
-        self.report_error(verify_blocks(&self.objects.network, shard, first_height, &blocks))
+        self.report_error(self.get_segments(shard).read_verified_range(first_height))
+    }
+
+    /// Checks that this network's archive is at the location, and that it can be listed and read.
+    pub fn probe_reading(&self) -> Result<()> {
+        let probe = || {
+            if let ArchiveLocation::Directory(path) = &self.location {
+                std::fs::read_dir(path).context("cannot open the directory")?;
+            }
+            self.objects.list_objects(PROBE_NAME.0, |_, _| None::<()>)?;
+            self.require_marker()
+        };
+        probe().with_context(|| format!("the archive {} is not readable", self.location))
+    }
+
+    /// Logs an error until [`Self::probe_reading`] succeeds. It serves readers that must start while the store is down.
+    pub fn probe_in_background(self: &Arc<Self>) {
+        let (archive, span) = (Arc::downgrade(self), tracing::Span::current());
+        std::thread::spawn(move || {
+            let (_span, mut delay) = (span.entered(), MIN_PROBE_DELAY);
+            // An archiver that starts at the same time has yet to write the marker.
+            std::thread::sleep(delay);
+            while let Some(Err(error)) = archive.upgrade().map(|archive| archive.probe_reading()) {
+                tracing::error!("{error:#}");
+                delay = (4 * delay).min(MAX_PROBE_DELAY);
+                std::thread::sleep(delay);
+            }
+        });
+    }
+
+    /// Checks that the store has every operation that archiving needs.
+    pub(crate) fn probe_writing(&self) -> Result<()> {
+        let (directory, file_name) = PROBE_NAME;
+        let probe = || {
+            if let ArchiveLocation::Directory(path) = &self.location
+                && let Some(parent) = path.parent()
+            {
+                ensure!(parent.is_dir(), "its parent directory {} does not exist", parent.display());
+            }
+            let name = format!("{directory}/{file_name}");
+            self.objects.write(&name, Default::default())?;
+            ensure!(
+                self.objects.read(&name, 0)?.is_some(),
+                "the store has accepted {name}, but does not return it"
+            );
+            let names = self.objects.list_objects(directory, |name, _| (name == file_name).then_some(()))?;
+            ensure!(!names.is_empty(), "the store has accepted {name}, but does not list it");
+            Ok(())
+        };
+        probe().with_context(|| format!("the archive {} is not usable", self.location))
+    }
+
+    /// Writes the marker of this format unless it exists, and returns whether the location had no marker at all.
+    pub(crate) fn create_marker(&self) -> Result<bool> {
+        if self.has_object(MARKER_NAME)? {
+            return Ok(false);
+        }
+        let is_new = !self.has_object(OLD_MARKER_NAME)?;
+        self.objects.write(MARKER_NAME, Default::default())?;
+        Ok(is_new)
+    }
+
+    fn has_object(&self, name: &str) -> Result<bool> {
+        Ok(ignore_damage(self.objects.read(name, 0))?.is_some())
+    }
+
+    fn require_marker(&self) -> Result<()> {
+        let has_marker = self.has_object(MARKER_NAME)? || self.has_object(OLD_MARKER_NAME)?;
+        ensure!(has_marker, "no archiver of network {} has written to it", self.objects.network.id);
+        Ok(())
     }
 
     pub(crate) fn get_segments(&self, shard: ShardId) -> Segments<'_> {
-        Segments { objects: &self.objects, shard }
+        Segments { objects: &self.objects, cache: &self.cache, shard }
     }
 
     pub(crate) fn get_volume(&self, root: Digest) -> ArchivedVolume<'_> {
         ArchivedVolume { objects: &self.objects, root }
     }
 
-    pub(crate) fn write_marker(&self) -> Result<()> {
-        self.objects.write(MARKER_NAME, Default::default(), PutMode::Create).map(drop)
-    }
-
-    fn require_marker(&self) -> Result<()> {
-        self.objects
-            .read(MARKER_NAME, None)?
-            .map(drop)
-            .context("no archiver of this network has written to it")
-    }
-
     fn report_error<T>(&self, result: Result<T>) -> Result<T, ArchiveError> {
         result.map_err(|error| {
-            let error = ArchiveError(format!("archive {}: {error:#}", self.location));
+            let message = format!("archive {}: {error:#}", self.location);
             if self.log_limiter.lock().unwrap_or_else(PoisonError::into_inner).try_spend(1, self.clock.now())
             {
-                tracing::warn!("{error}");
+                tracing::warn!("{message}");
             }
-            error
+            match error.is::<DamagedObject>() {
+                true => ArchiveError::Damaged(message),
+                false => ArchiveError::Unreachable(message),
+            }
         })
     }
 }
 
 impl ArchiveReader for Archive {
-    fn read_segment(
-        &self,
-        shard: ShardId,
-        first_height: Height,
-    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_segment(first_height))
+    fn read_segment(&self, shard: ShardId, id: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        self.report_error(self.get_segments(shard).read_segment(&(*id).into()))
     }
 
-    fn read_blocks(
+    fn find_blocks(
         &self,
         shard: ShardId,
         first_height: Height,
+        is_accepted: &dyn Fn(&AuthenticatedClient) -> bool,
     ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_blocks(first_height))
+        self.report_error(self.get_segments(shard).read_blocks(first_height, is_accepted))
     }
 
     fn find_next_segment(&self, shard: ShardId, height: Height) -> Result<Option<Height>, ArchiveError> {
         self.report_error(
             self.require_marker().and_then(|()| self.get_segments(shard).find_next_start(height)),
         )
-    }
-
-    fn check_volume(
-        &self,
-        root: &Digest,
-        reads_contents: bool,
-    ) -> Result<Option<AuthenticatedClient>, ArchiveError> {
-        self.report_error(self.get_volume(*root).check(reads_contents))
     }
 
     fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {

@@ -1,31 +1,14 @@
-//! Confirmed objects: an archiver's signature over the object's name and body, and then that body.
+//! Confirmed objects: an archiver's signature over the object's subject and body, and then that body.
+//!
+//! The subject says what the body is. In format 1 it is the object's name.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
 use mojave_types::{
     AuthenticatedClient, ClientCredential, Network, SignedCredential, decode, encode, hash_value,
 };
-use object_store::PutMode;
-
-use crate::objects::Objects;
-
-/// Unlike other errors, it lets the archiver replace the object.
-#[derive(Debug, thiserror::Error)]
-#[error("{0} is damaged, or was not written by an archiver of this network")]
-pub(crate) struct DamagedObject(pub String);
-
-/// Treats a damaged object like a missing one.
-pub(crate) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.is::<DamagedObject>() => {
-            tracing::warn!("{error}");
-            Ok(None)
-        }
-        result => result,
-    }
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Confirmation {
@@ -34,27 +17,32 @@ struct Confirmation {
     signature: Signature,
 }
 
-fn compute_message(network: &Network, name: &str, body: &[u8]) -> (Domain, Digest) {
-    (Domain::new("mojave/archive", &network.id), hash_value("mojave/archive:", &(name, hash_bulk(body))))
+fn compute_message(network: &Network, subject: &str, body_digest: Digest) -> (Domain, Digest) {
+    (Domain::new("mojave/archive", &network.id), hash_value("mojave/archive:", &(subject, body_digest)))
 }
 
 impl Confirmation {
-    fn sign(network: &Network, credential: &ClientCredential, name: &str, body: &[u8]) -> Self {
-        let (domain, digest) = compute_message(network, name, body);
+    /// Returns a digest of all the object's bytes, without hashing the body again.
+    fn compute_object_digest(&self, body_digest: Digest) -> Digest {
+        hash_value("mojave/archive-object:", &(self, body_digest))
+    }
+
+    fn sign(network: &Network, credential: &ClientCredential, subject: &str, body_digest: Digest) -> Self {
+        let (domain, digest) = compute_message(network, subject, body_digest);
         Self {
             credential: credential.signed.clone(),
             signature: credential.secret_key.sign(&domain, &digest),
         }
     }
 
-    fn verify(&self, network: &Network, name: &str, body: &[u8]) -> Option<AuthenticatedClient> {
+    fn verify(&self, network: &Network, subject: &str, body_digest: Digest) -> Option<AuthenticatedClient> {
         let key = match &self.credential {
             Some(signed) => signed.credential.is_archiver.then_some(signed.credential.client_key)?,
             None => network.genesis.operator_key,
         };
         let archiver =
             AuthenticatedClient::authenticate(network, Some(key), self.credential.as_ref()).ok()?;
-        let (domain, digest) = compute_message(network, name, body);
+        let (domain, digest) = compute_message(network, subject, body_digest);
         // A test network treats an invalid credential as an anonymous client, which has no key.
         archiver.key?.verify(&domain, &digest, &self.signature).then_some(archiver)
     }
@@ -65,7 +53,8 @@ pub(crate) fn authenticate_archiver(
     network: &Network,
     credential: &ClientCredential,
 ) -> Result<AuthenticatedClient> {
-    let archiver = Confirmation::sign(network, credential, "", &[]).verify(network, "", &[]);
+    let digest = Digest::default();
+    let archiver = Confirmation::sign(network, credential, "", digest).verify(network, "", digest);
     archiver.ok_or_else(|| {
         anyhow::anyhow!(
             "the archiver needs a credential of this network from `mojave credential issue --archiver`"
@@ -73,28 +62,34 @@ pub(crate) fn authenticate_archiver(
     })
 }
 
-pub(crate) fn read_confirmed<T: BorshDeserialize>(
-    objects: &Objects,
-    name: &str,
-) -> Result<Option<(T, AuthenticatedClient)>> {
-    let Some(bytes) = objects.read(name, None)? else { return Ok(None) };
-    let mut body = &bytes[..];
-    let confirmation = Confirmation::deserialize(&mut body).ok();
-    let archiver = confirmation.and_then(|confirmation| confirmation.verify(&objects.network, name, body));
-    let confirmed = archiver.and_then(|archiver| Some((decode(body).ok()?, archiver)));
-    ensure!(confirmed.is_some(), DamagedObject(name.to_owned()));
-    Ok(confirmed)
+pub(crate) struct Confirmed<T> {
+    pub value: T,
+    pub archiver: AuthenticatedClient,
+    pub object_digest: Digest,
 }
 
-/// Returns false if `mode` is `Create` and the object exists.
-pub(crate) fn write_confirmed(
-    objects: &Objects,
+/// Returns `None` unless an archiver has confirmed `bytes` for `subject`.
+pub(crate) fn decode_confirmed<T: BorshDeserialize>(
+    network: &Network,
+    subject: &str,
+    mut bytes: &[u8],
+) -> Option<Confirmed<T>> {
+    let confirmation = Confirmation::deserialize(&mut bytes).ok()?;
+    let body_digest = hash_bulk(bytes);
+    let archiver = confirmation.verify(network, subject, body_digest)?;
+    let object_digest = confirmation.compute_object_digest(body_digest);
+    Some(Confirmed { value: decode(bytes).ok()?, archiver, object_digest })
+}
+
+/// Returns the object's digest, and its bytes in two pieces.
+pub(crate) fn encode_confirmed(
+    network: &Network,
     credential: &ClientCredential,
-    name: &str,
+    subject: &str,
     value: &impl BorshSerialize,
-    mode: PutMode,
-) -> Result<bool> {
+) -> (Digest, [Bytes; 2]) {
     let body = encode(value);
-    let confirmation = Confirmation::sign(&objects.network, credential, name, &body);
-    objects.write(name, [encode(&confirmation), body].map(Bytes::from).into_iter().collect(), mode)
+    let body_digest = hash_bulk(&body);
+    let confirmation = Confirmation::sign(network, credential, subject, body_digest);
+    (confirmation.compute_object_digest(body_digest), [encode(&confirmation), body].map(Bytes::from))
 }

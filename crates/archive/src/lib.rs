@@ -4,12 +4,18 @@
 mod archive;
 mod archiver;
 mod confirmation;
+mod location;
 mod objects;
+mod s3;
 mod segments;
+#[cfg(feature = "testing")]
+pub mod testing;
 #[cfg(test)]
 mod tests;
+mod verification;
 mod volumes;
 
 pub use archive::Archive;
 pub use archiver::run_archiver;
-pub use objects::ArchiveLocation;
+pub use location::ArchiveLocation;
+pub use verification::{Gap, ShardReport, verify_shard};

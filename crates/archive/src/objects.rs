@@ -1,56 +1,46 @@
 //! Blocking access to one network's objects in a directory or an S3 bucket.
+//!
+//! It needs only three operations of a store: write a whole object, read a whole object, and list.
 
-use std::fmt;
-use std::ops::Range;
-use std::path::PathBuf;
-use std::str::FromStr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use futures_util::StreamExt;
 use mojave_types::Network;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use object_store::{Error, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::runtime::Runtime;
 
-/// Callers retry too, and a look-up is useless after a few seconds.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_RETRIES: usize = 2;
+use crate::location::ArchiveLocation;
+use crate::s3::build_client;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ArchiveLocation {
-    /// An absolute path.
-    Directory(PathBuf),
-    /// The `AWS_*` environment variables give the endpoint, the region and the keys.
-    S3 { bucket: String, prefix: String },
-}
+/// A read or a listing fails after this time without progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// The library shows no progress of an upload, so its timeout assumes a rate between these, which follows the link.
+const MAX_ASSUMED_BYTES_PER_S: u64 = 200_000;
+const MIN_ASSUMED_BYTES_PER_S: u64 = 3_000;
+const RATE_MARGIN: u64 = 4;
+const MAX_LISTED_OBJECTS: usize = 100_000;
 
-impl FromStr for ArchiveLocation {
-    type Err = anyhow::Error;
+/// The store has answered, but with other bytes than an archiver of this network has written.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is damaged, or was not written by an archiver of this network")]
+pub(crate) struct DamagedObject(pub String);
 
-    fn from_str(text: &str) -> Result<Self> {
-        match text.split_once("://") {
-            None => Ok(Self::Directory(std::path::absolute(text)?)),
-            Some(("s3", path)) => {
-                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                ensure!(!bucket.is_empty(), "the archive {text:?} names no bucket");
-                Ok(Self::S3 { bucket: bucket.to_owned(), prefix: Path::parse(prefix)?.into() })
-            }
-            Some(_) => bail!("the archive must be a directory or s3://BUCKET/PREFIX, got {text:?}"),
+/// Treats a damaged object like a missing one.
+pub(crate) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is::<DamagedObject>() => {
+            tracing::warn!("{error:#}");
+            Ok(None)
         }
-    }
-}
-
-impl fmt::Display for ArchiveLocation {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Directory(path) => path.display().fmt(formatter),
-            Self::S3 { bucket, prefix } => write!(formatter, "s3://{bucket}/{prefix}"),
-        }
+        result => result,
     }
 }
 
@@ -63,76 +53,129 @@ fn convert_directory(path: &std::path::Path) -> Result<Path> {
     Ok(Path::from_absolute_path(resolved)?)
 }
 
+fn explain_error(error: Error) -> anyhow::Error {
+    // A listing reports every status as a generic error.
+    let is_refusal = matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+        || error.to_string().contains("403 Forbidden");
+    // The message already includes its sources.
+    let hint = "; check the keys, their permissions, and that this machine's clock is within 15 minutes";
+    anyhow!("{error}{}", if is_refusal { hint } else { "" })
+}
+
 pub(crate) struct Objects {
     pub network: Arc<Network>,
     store: Box<dyn ObjectStore>,
     /// A directory needs it too. The library would otherwise queue its file operations on the blocking pool of the
-    /// caller's runtime, all of whose threads may be waiting in `block_on`.
-    runtime: Runtime,
+    /// caller's runtime, all of whose threads may be waiting in `wait_for`. It is `None` only during the drop.
+    runtime: Option<Runtime>,
+    assumed_bytes_per_s: AtomicU64,
 }
 
 impl Objects {
-    /// It sends no request, so it succeeds while the storage is down.
-    pub fn open(location: &ArchiveLocation, network: Arc<Network>) -> Result<Self> {
+    /// It sends no request, so it succeeds while the store is down.
+    pub fn open(
+        location: &ArchiveLocation,
+        network: Arc<Network>,
+        variables: &BTreeMap<String, String>,
+    ) -> Result<Self> {
         let (store, prefix): (Box<dyn ObjectStore>, _) = match location {
             // By default the library syncs neither files nor directories.
             ArchiveLocation::Directory(path) => {
                 (Box::new(LocalFileSystem::new().with_fsync(true)), convert_directory(path)?)
             }
             ArchiveLocation::S3 { bucket, prefix } => {
-                #[allow(deprecated, reason = "ring is the one TLS backend of this workspace")]
-                let provider = rustls::crypto::ring::default_provider();
-                // It fails only if a provider is installed already.
-                _ = provider.install_default();
-                let retry = RetryConfig {
-                    max_retries: MAX_RETRIES,
-                    retry_timeout: RETRY_TIMEOUT,
-                    ..RetryConfig::default()
-                };
-                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
-                (Box::new(store), Path::parse(prefix)?)
+                (Box::new(build_client(bucket, variables)?), Path::parse(prefix)?)
             }
         };
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name("archive-io").enable_all().build()?;
+        let runtime = Some(builder.worker_threads(1).thread_name("archive-io").enable_all().build()?);
         let prefix: Path = prefix.parts().chain([network.id.to_string().into()]).collect();
-        Ok(Self { network, store: Box::new(PrefixStore::new(store, prefix)), runtime })
+        let store = Box::new(PrefixStore::new(store, prefix));
+        Ok(Self { network, store, runtime, assumed_bytes_per_s: MAX_ASSUMED_BYTES_PER_S.into() })
     }
 
-    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        let _context = self.runtime.enter();
-        pollster::block_on(future)
+    fn wait_for<T>(&self, timeout: Duration, future: impl Future<Output = T>) -> Result<T> {
+        let _context = self.runtime.as_ref().map(Runtime::enter);
+        pollster::block_on(tokio::time::timeout(timeout, future))
+            .map_err(|_| anyhow!("the store has not answered within {} s", timeout.as_secs()))
     }
 
-    /// Returns the object or a `range` of it, or `None` if it does not exist.
-    pub fn read(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        match self.block_on(async { self.store.get_opts(&name.into(), options).await?.bytes().await }) {
-            Err(Error::NotFound { .. }) => Ok(None),
-            result => result.map(Some).with_context(|| format!("cannot read {name}")),
+    /// Returns `None` if the object does not exist. One of more than `max_bytes` is damaged, and is not downloaded.
+    pub fn read(&self, name: &str, max_bytes: u64) -> Result<Option<Bytes>> {
+        let read_object = || {
+            let object = match self.wait_for(PROGRESS_TIMEOUT, self.store.get(&name.into()))? {
+                Err(Error::NotFound { .. }) => return Ok(None),
+                result => result.map_err(explain_error)?,
+            };
+            let size_bytes = object.meta.size;
+            let describe_damage = || DamagedObject(format!("an object of over {max_bytes} bytes"));
+            ensure!(size_bytes <= max_bytes, describe_damage());
+            if matches!(object.payload, GetResultPayload::File(..)) {
+                return self.wait_for(PROGRESS_TIMEOUT, object.bytes())?.map(Some).map_err(explain_error);
+            }
+            let (mut chunks, mut bytes) = (object.into_stream(), Vec::with_capacity(size_bytes as usize));
+            while let Some(chunk) = self.wait_for(PROGRESS_TIMEOUT, chunks.next())? {
+                bytes.extend_from_slice(&chunk.map_err(explain_error)?);
+                ensure!(bytes.len() as u64 <= max_bytes, describe_damage());
+            }
+            Ok(Some(bytes.into()))
+        };
+        read_object().with_context(|| format!("cannot read {name}"))
+    }
+
+    /// Stores the object atomically and durably. `name` must determine `payload`, because a write that has failed may
+    /// still be applied at any later time.
+    pub fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
+        let (size_bytes, started_at) = (payload.content_length() as u64, Instant::now());
+        let assumed_rate = self.assumed_bytes_per_s.load(Ordering::Relaxed);
+        let timeout = PROGRESS_TIMEOUT + Duration::from_secs(size_bytes / assumed_rate);
+        let result = self.wait_for(timeout, self.store.put(&name.into(), payload));
+        // A small object says little about the rate.
+        if size_bytes >= assumed_rate && !matches!(result, Ok(Err(_))) {
+            let rate = (size_bytes as f64 / started_at.elapsed().as_secs_f64()) as u64 / RATE_MARGIN;
+            let rate = rate.clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S);
+            self.assumed_bytes_per_s.store(rate, Ordering::Relaxed);
         }
+        let result = result.and_then(|result| result.map_err(explain_error));
+        result.map(drop).with_context(|| format!("cannot write {name}"))
     }
 
-    /// Stores the object atomically and durably. Returns false if `mode` is `Create` and it exists.
-    pub fn write(&self, name: &str, payload: PutPayload, mode: PutMode) -> Result<bool> {
-        match self.block_on(self.store.put_opts(&name.into(), payload, mode.into())) {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            result => result.map(|_| true).with_context(|| format!("cannot write {name}")),
-        }
+    /// Returns what `parse_object` makes of the file name and size of each object in `directory`.
+    pub fn list_objects<T>(
+        &self,
+        directory: &str,
+        parse_object: impl Fn(&str, u64) -> Option<T>,
+    ) -> Result<Vec<T>> {
+        let list_objects = || {
+            let _context = self.runtime.as_ref().map(Runtime::enter);
+            let (mut objects, mut items) = (self.store.list(Some(&directory.into())), Vec::new());
+            while let Some(object) = self.wait_for(PROGRESS_TIMEOUT, objects.next())? {
+                let object = object.map_err(explain_error)?;
+                let name = object.location.as_ref().strip_prefix(directory).unwrap_or_default();
+                items.extend(parse_object(name.trim_start_matches('/'), object.size));
+                ensure!(items.len() <= MAX_LISTED_OBJECTS, "it has over {MAX_LISTED_OBJECTS} objects");
+            }
+            Ok(items)
+        };
+        list_objects().with_context(|| format!("cannot list {directory}"))
     }
 
-    pub fn copy(&self, source: &str, destination: &str) -> Result<()> {
-        let result = self.block_on(self.store.copy(&source.into(), &destination.into()));
-        result.with_context(|| format!("cannot copy {source} to {destination}"))
-    }
-
-    /// Returns the names in `directory` that are numbers, in ascending order.
-    pub fn list_numbers(&self, directory: &str) -> Result<Vec<u64>> {
-        let result = self.block_on(self.store.list_with_delimiter(Some(&directory.into())));
-        let list = result.with_context(|| format!("cannot list {directory}"))?;
-        let paths = list.objects.iter().map(|object| &object.location).chain(&list.common_prefixes);
-        let mut numbers: Vec<u64> = paths.filter_map(|path| path.filename()?.parse().ok()).collect();
+    /// Returns the subdirectories whose names are numbers, in ascending order.
+    pub fn list_directories(&self, directory: &str) -> Result<Vec<u64>> {
+        // The library returns nothing before the last page, and format 1 has 600 pages per year.
+        let (path, timeout) = (directory.into(), 30 * PROGRESS_TIMEOUT);
+        let result = self.wait_for(timeout, self.store.list_with_delimiter(Some(&path)));
+        let result = result.and_then(|result| result.map_err(explain_error));
+        let paths = result.with_context(|| format!("cannot list {directory}"))?.common_prefixes;
+        let mut numbers: Vec<u64> = paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect();
         numbers.sort_unstable();
         Ok(numbers)
+    }
+}
+
+impl Drop for Objects {
+    /// A file operation that has timed out may never return, and a runtime's own drop would wait for it.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

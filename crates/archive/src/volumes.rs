@@ -1,27 +1,31 @@
-//! Sealed volumes in the archive: the volume's file in parts of equal size, and a confirmed manifest.
+//! Sealed volumes in the archive: the volume's file in parts of equal size, and a manifest.
+//!
+//! The root determines every byte of both, and readers verify pages against it, so they need no confirmation.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use mojave_crypto::{Digest, hash_bulk};
 use mojave_types::volume::{ProvenPages, VolumeFile, VolumeKey};
-use mojave_types::{AuthenticatedClient, ClientCredential};
+use mojave_types::{decode, encode, hash_value};
 use mojave_volume::{Extent, VolumeWriter, read_pages_with};
-use object_store::PutMode;
 
-use crate::confirmation::{DamagedObject, read_confirmed, write_confirmed};
-use crate::objects::Objects;
+use crate::confirmation::decode_confirmed;
+use crate::objects::{DamagedObject, Objects};
 
 const PART_BYTES: usize = 4 << 20;
 /// It covers the root node.
 const TAIL_BYTES: usize = 24 << 10;
-/// It limits a read-back to 40 MB/s, since a validator's link also carries consensus.
-const PART_READ_INTERVAL: Duration = Duration::from_millis(100);
+/// It allows a volume of 500 GB.
+const MAX_MANIFEST_BYTES: u64 = 4 << 20;
 /// About two parts.
 const NODES_PER_READ: usize = 16;
+const MANIFEST_NAME: &str = "manifest-2";
+/// The confirmed manifest of format 1, whose parts are named by their indexes alone.
+const OLD_MANIFEST_NAME: &str = "manifest";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Manifest {
@@ -29,6 +33,8 @@ struct Manifest {
     /// The size of all parts. The file continues with `tail`.
     tail_offset: u64,
     tail: Vec<u8>,
+    #[borsh(skip)]
+    is_format_1: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -38,33 +44,52 @@ pub(crate) struct ArchivedVolume<'a> {
 }
 
 impl ArchivedVolume<'_> {
-    fn get_manifest_name(self) -> String {
-        format!("volumes/{}/manifest", self.root)
+    fn get_name(self, file_name: &str) -> String {
+        format!("volumes/{}/{file_name}", self.root)
     }
 
-    fn get_part_name(self, index: u64) -> String {
-        format!("volumes/{}/{index:06}", self.root)
-    }
-
-    pub fn check(self, reads_contents: bool) -> Result<Option<AuthenticatedClient>> {
-        let Some((manifest, archiver)) = read_confirmed::<Manifest>(self.objects, &self.get_manifest_name())?
-        else {
-            return Ok(None);
-        };
-        for (index, digest) in (0..).zip(manifest.part_digests).filter(|_| reads_contents) {
-            std::thread::sleep(PART_READ_INTERVAL);
-            let name = self.get_part_name(index);
-            let part = self.objects.read(&name, None)?;
-            ensure!(part.is_some_and(|part| hash_bulk(&part) == digest), DamagedObject(name));
+    fn get_part_name(self, manifest: &Manifest, index: usize) -> String {
+        match manifest.is_format_1 {
+            true => self.get_name(&format!("{index:06}")),
+            false => self.get_name(&format!("{index:06}-{}", manifest.part_digests[index])),
         }
-        Ok(Some(archiver))
+    }
+
+    fn compute_checksum(self, manifest: &Manifest) -> Digest {
+        hash_value("mojave/volume-manifest:", &(self.root, manifest))
+    }
+
+    fn read_manifest(self) -> Result<Option<Manifest>> {
+        let (name, old_name) = (self.get_name(MANIFEST_NAME), self.get_name(OLD_MANIFEST_NAME));
+        if let Some(bytes) = self.objects.read(&name, MAX_MANIFEST_BYTES)? {
+            let is_intact =
+                |(manifest, checksum): &(Manifest, Digest)| self.compute_checksum(manifest) == *checksum;
+            return Ok(Some(decode(&bytes).ok().filter(is_intact).ok_or(DamagedObject(name))?.0));
+        }
+        let Some(bytes) = self.objects.read(&old_name, MAX_MANIFEST_BYTES)? else { return Ok(None) };
+        let confirmed = decode_confirmed::<Manifest>(&self.objects.network, &old_name, &bytes);
+        Ok(Some(Manifest { is_format_1: true, ..confirmed.ok_or(DamagedObject(old_name))?.value }))
+    }
+
+    fn read_part(self, manifest: &Manifest, index: usize) -> Result<Bytes> {
+        let digest = manifest.part_digests.get(index).ok_or_else(|| DamagedObject(self.get_name("")))?;
+        let name = self.get_part_name(manifest, index);
+        let part = self.objects.read(&name, PART_BYTES as u64)?;
+        Ok(part.filter(|part| hash_bulk(part) == *digest).ok_or(DamagedObject(name))?)
+    }
+
+    /// Reads every byte, and returns the size of the volume's file.
+    pub fn check(self) -> Result<Option<u64>> {
+        let Some(manifest) = self.read_manifest()? else { return Ok(None) };
+        (0..manifest.part_digests.len()).try_for_each(|index| self.read_part(&manifest, index).map(drop))?;
+        Ok(Some(manifest.tail_offset.saturating_add(manifest.tail.len() as u64)))
     }
 
     /// Reads whole parts into `parts`, since some stores ignore ranges.
     fn read_range(
         self,
         manifest: &Manifest,
-        parts: &mut BTreeMap<u64, Vec<u8>>,
+        parts: &mut BTreeMap<u64, Bytes>,
         mut offset: u64,
         length: usize,
     ) -> Result<Vec<u8>> {
@@ -75,9 +100,7 @@ impl ArchivedVolume<'_> {
             let count = (end.min(manifest.tail_offset) - offset).min(part_bytes - start);
             let part = match parts.entry(index) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(
-                    self.objects.read(&self.get_part_name(index), None)?.unwrap_or_default().to_vec(),
-                ),
+                Entry::Vacant(entry) => entry.insert(self.read_part(manifest, index as usize)?),
             };
             bytes.extend_from_slice(part.get(start as usize..(start + count) as usize).unwrap_or_default());
             offset += count;
@@ -89,7 +112,7 @@ impl ArchivedVolume<'_> {
 
     /// Fails only if the first node is unreadable.
     pub fn read_nodes(self, mut key: VolumeKey) -> Result<Vec<ProvenPages>> {
-        let Some((manifest, _)) = read_confirmed::<Manifest>(self.objects, &self.get_manifest_name())? else {
+        let Some(manifest) = self.read_manifest()? else {
             return Ok(Vec::new());
         };
         let size_bytes = manifest.tail_offset.saturating_add(manifest.tail.len() as u64);
@@ -107,7 +130,7 @@ impl ArchivedVolume<'_> {
             nodes.push(node);
         }
         if nodes.is_empty() {
-            return Err(read_error.unwrap_or_else(|| DamagedObject(format!("volumes/{}", self.root)).into()));
+            return Err(read_error.unwrap_or_else(|| DamagedObject(self.get_name("")).into()));
         }
         Ok(nodes)
     }
@@ -139,20 +162,19 @@ impl PartWriter<'_> {
         while manifest.tail.len() >= min_bytes + TAIL_BYTES {
             let remainder = manifest.tail.split_off(PART_BYTES.min(manifest.tail.len() - TAIL_BYTES));
             let part = std::mem::replace(&mut manifest.tail, remainder);
-            let name = self.volume.get_part_name(manifest.part_digests.len() as u64);
             manifest.part_digests.push(hash_bulk(&part));
             manifest.tail_offset += part.len() as u64;
-            self.volume.objects.write(&name, part.into(), PutMode::Overwrite)?;
+            let name = self.volume.get_part_name(manifest, manifest.part_digests.len() - 1);
+            self.volume.objects.write(&name, part.into())?;
         }
         Ok(())
     }
 }
 
 /// Rebuilds the volume's file from its pages and stores it. `fetch_pages` must return verified pages, one of which
-/// covers its key. Only the root determines the parts, so overwriting those of another upload changes nothing.
+/// covers its key.
 pub(crate) fn store_volume(
     volume: ArchivedVolume,
-    credential: &ClientCredential,
     mut fetch_pages: impl FnMut(VolumeKey) -> Result<ProvenPages>,
 ) -> Result<()> {
     let (sender, file_contents) = mpsc::channel();
@@ -169,12 +191,6 @@ pub(crate) fn store_volume(
     let root = writer.commit();
     ensure!(root == volume.root, "the pages of volume {} rebuild to root {root}", volume.root);
     parts.write_parts(1)?;
-    write_confirmed(
-        volume.objects,
-        credential,
-        &volume.get_manifest_name(),
-        &parts.manifest,
-        PutMode::Overwrite,
-    )
-    .map(drop)
+    let bytes = encode(&(&parts.manifest, volume.compute_checksum(&parts.manifest)));
+    volume.objects.write(&volume.get_name(MANIFEST_NAME), bytes.into())
 }

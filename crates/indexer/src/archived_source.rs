@@ -1,19 +1,24 @@
 //! A block source that takes old blocks straight from the archive, which spares the validators.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
 
 use mojave_archive::Archive;
 use mojave_client::{Client, ClientError};
+use mojave_types::archive::ArchiveError;
 use mojave_types::{BlockHeader, CertifiedBlock, Height, ShardId};
 
 use crate::fetcher::BlockSource;
 
 /// The archive is likely to have the successor of a block of this age.
 const MIN_ARCHIVED_AGE: Duration = Duration::from_secs(10);
+/// A request to a hanging store takes a timeout, so after a failure only validators are asked for this time.
+const RETRY_DELAY: Duration = Duration::from_secs(60);
 
 pub struct ArchivedSource {
-    archive: Archive,
+    archive: Arc<Archive>,
+    failed_at: Mutex<Option<Instant>>,
     client: Client,
     /// Per shard, whether the last block was younger than `MIN_ARCHIVED_AGE`.
     is_current: Vec<AtomicBool>,
@@ -21,7 +26,23 @@ pub struct ArchivedSource {
 
 impl ArchivedSource {
     pub fn new(archive: Archive, client: Client) -> Self {
-        Self { archive, is_current: client.network().shards().map(|_| false.into()).collect(), client }
+        let (archive, is_current) =
+            (Arc::new(archive), client.network().shards().map(|_| false.into()).collect());
+        archive.probe_in_background();
+        Self { archive, failed_at: Mutex::default(), is_current, client }
+    }
+
+    /// The archive logs its errors, and validators may still have the blocks.
+    fn read_archived_blocks(&self, shard: ShardId, first_height: Height) -> Vec<CertifiedBlock> {
+        let lock_failure_time = || self.failed_at.lock().unwrap_or_else(PoisonError::into_inner);
+        if lock_failure_time().is_some_and(|time| time.elapsed() < RETRY_DELAY) {
+            return Vec::new();
+        }
+        let result = self.archive.read_verified_blocks(shard, first_height);
+        if let Err(ArchiveError::Unreachable(_)) = result {
+            *lock_failure_time() = Some(Instant::now());
+        }
+        result.unwrap_or_default()
     }
 }
 
@@ -30,8 +51,7 @@ impl BlockSource for ArchivedSource {
         let is_current = &self.is_current[shard.index()];
         let mut blocks = Vec::new();
         if !is_current.swap(false, Ordering::Relaxed) {
-            // The archive logs its errors, and validators may still have the blocks.
-            blocks = self.archive.read_verified_blocks(shard, first_height).unwrap_or_default();
+            blocks = self.read_archived_blocks(shard, first_height);
         }
         if blocks.is_empty() {
             blocks = self.client.fetch_blocks(shard, first_height)?;

@@ -96,6 +96,10 @@ impl Admission {
         result
     }
 
+    pub fn get_client(&self, token: Token) -> Option<&AuthenticatedClient> {
+        self.clients.get(&token)
+    }
+
     pub fn remove_client(&mut self, token: Token) {
         if let Some(expiry_ms) = self.clients.remove(&token).and_then(|client| client.expires_at_ms) {
             self.expiries_ms.remove(&(expiry_ms, token));

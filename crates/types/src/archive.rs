@@ -16,6 +16,29 @@ pub enum ArchiveRequest {
         root: Digest,
         key: VolumeKey,
     },
+    /// It gets no reply, and counts only on a connection with an archiver's credential.
+    Announce(Announcement),
+    /// Asks for the roots of all the shard's volumes.
+    GetVolumes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Announcement {
+    /// The archiver has stored this segment of the validator's shard.
+    Segment(SegmentId),
+    /// The archiver has read every byte of this volume back.
+    Volume(Digest),
+    /// The archiver has found its location empty.
+    NewArchive,
+}
+
+/// The name of a segment, which determines all its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SegmentId {
+    pub first_height: Height,
+    pub last_height: Height,
+    pub size_bytes: u64,
+    pub digest: Digest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,9 +50,10 @@ pub enum ArchiveReply {
         key: VolumeKey,
         nodes: Vec<ProvenPages>,
     },
+    Volumes(Vec<Digest>),
 }
 
-/// What one validator has not read back from the archive.
+/// What one validator does not know to be in the archive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Backlog {
     /// A validator without an archive reads nothing back, so its backlog is no sign of damage.
@@ -46,33 +70,36 @@ pub struct ConfirmedBlocks {
     pub archiver: AuthenticatedClient,
 }
 
-/// The archive is unreachable or an object is damaged. It does not mean that the data was never stored.
+/// Neither means that the data was never stored.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct ArchiveError(pub String);
+pub enum ArchiveError {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    Damaged(String),
+}
 
 /// Every method may block for long, and returns `None` for data that is not stored.
 pub trait ArchiveReader: Send + Sync {
-    /// Returns the segment that starts at exactly `first_height`, with one request.
-    fn read_segment(
+    /// Returns an announced segment, with one request and no listing.
+    fn read_segment(&self, shard: ShardId, id: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError>;
+    /// Returns the blocks from `first_height` to the end of any intact segment whose archiver `is_accepted`.
+    fn find_blocks(
         &self,
         shard: ShardId,
         first_height: Height,
+        is_accepted: &dyn Fn(&AuthenticatedClient) -> bool,
     ) -> Result<Option<ConfirmedBlocks>, ArchiveError>;
-    /// Returns the blocks from `first_height` to the end of their segment.
+    /// Returns the blocks from `first_height` to the end of any intact segment.
     fn read_blocks(
         &self,
         shard: ShardId,
         first_height: Height,
-    ) -> Result<Option<ConfirmedBlocks>, ArchiveError>;
+    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        self.find_blocks(shard, first_height, &|_| true)
+    }
     /// Returns the lowest height above `height` at which a segment starts.
     fn find_next_segment(&self, shard: ShardId, height: Height) -> Result<Option<Height>, ArchiveError>;
-    /// Returns the archiver that has confirmed the volume. With `reads_contents`, it also checks every byte.
-    fn check_volume(
-        &self,
-        root: &Digest,
-        reads_contents: bool,
-    ) -> Result<Option<AuthenticatedClient>, ArchiveError>;
     /// Returns verified index nodes of a volume, consecutive from the one that covers `key`, or none if the volume is not
     /// stored. Only a repair calls it.
     fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError>;

@@ -88,6 +88,8 @@ pub struct AuthenticatedClient {
     /// `None` for an anonymous client of a test network.
     pub key: Option<PublicKey>,
     pub expires_at_ms: Option<u64>,
+    /// Whether it has an archiver's credential or the operator's key.
+    pub is_archiver: bool,
     /// The operator's key is not, because nobody could undo it.
     is_revocable: bool,
 }
@@ -109,12 +111,14 @@ impl AuthenticatedClient {
             (Some(key), None) if key == genesis.operator_key || key == genesis.planner_key => None,
             // This includes a credential of another network, which the environment may name.
             _ if genesis.is_test_network => {
-                return Ok(Self { key: None, expires_at_ms: None, is_revocable: false });
+                return Ok(Self { key: None, expires_at_ms: None, is_archiver: false, is_revocable: false });
             }
             (None, None) => return Err(CredentialError::Missing),
             _ => return Err(CredentialError::Invalid),
         };
-        Ok(Self { key, expires_at_ms, is_revocable: key != Some(genesis.operator_key) })
+        let is_operator = key == Some(genesis.operator_key);
+        let is_archiver = signed.map_or(is_operator, |signed| signed.credential.is_archiver);
+        Ok(Self { key, expires_at_ms, is_archiver, is_revocable: !is_operator })
     }
 
     /// `revocations` is `SystemConfig::revoked_credentials`.

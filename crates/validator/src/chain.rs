@@ -11,7 +11,7 @@ use mojave_types::storage::BlockArchive;
 use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode};
 
 use crate::local_blocks::LocalBlocks;
-use crate::stored_blocks::{StoredBlocks, decode_certificate, has_contents};
+use crate::stored_blocks::{StoredBlocks, decode_certificate};
 
 /// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
 const MAX_RECENT_BLOCKS: usize = 64;
@@ -125,11 +125,6 @@ impl Chain {
     /// Returns the next height after `height` whose block waits in memory, where [`StoredBlocks`] does not find it.
     pub fn find_next_deferred_block(&self, height: Height) -> Option<Height> {
         self.blocks.find_next_deferred_height(height).filter(|_| self.archives_entries)
-    }
-
-    /// Returns an encoded `CertifiedBlock`, unless the archive lacks it or has only its certificate.
-    pub fn read_block(&self, height: Height) -> Option<Vec<u8>> {
-        self.blocks.read(height).filter(|block| has_contents(block))
     }
 
     /// Returns the oldest stored block that is not known to be archived.

@@ -1,12 +1,9 @@
 //! What a validator asks its shell to do.
 
 use mojave_consensus::Batch;
-use mojave_crypto::Digest;
 use mojave_execution::Prefetched;
 use mojave_types::storage::Job;
-use mojave_types::{
-    AuthenticatedClient, Certificate, ClientId, Height, ServerMessage, ShardId, ValidatorIndex, ValidatorSet,
-};
+use mojave_types::{Certificate, ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
 
 use crate::clients::StoredPage;
 use crate::cost::Cost;
@@ -73,7 +70,7 @@ pub(crate) enum JobResult {
     },
     Sync(mojave_sync::Completion),
     Volume(mojave_volume::Completion),
-    ReadBack(ReadBack),
+    ReadBack(crate::confirmations::ReadBack),
     /// The answer to a `PeerMessage::GetCertificate` from the disk.
     StoredCertificate {
         peer: ValidatorIndex,
@@ -86,12 +83,4 @@ pub(crate) enum JobResult {
         client: ClientId,
         reply: Option<Box<ServerMessage>>,
     },
-}
-
-/// What a job has found in the archive.
-pub(crate) enum ReadBack {
-    /// `segment` has the header hashes from `first_height` on, and the archiver that confirmed them.
-    Blocks { first_height: Height, segment: Option<(Vec<Digest>, AuthenticatedClient)> },
-    /// The roots that the archive has, each with the archiver that confirmed it.
-    Volumes(Vec<(Digest, AuthenticatedClient)>),
 }

@@ -2,13 +2,15 @@
 //!
 //! With an archive, a block waits in memory for its confirmation, after which only its certificate is written. That
 //! risks nothing, because the log can recompute a block until the next flush, and a flush first writes all that wait.
+//! Each block also has f+1 *keepers*, which write it whole in any case, so that the archive is not its only copy during
+//! the deletion delay.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use mojave_types::storage::{BlockArchive, BlockReader, Job};
-use mojave_types::{BlockHeader, Height};
+use mojave_types::{BlockHeader, CommitteeSize, Height, ValidatorIndex};
 
 /// An unconfirmed block is written whole once it is this old, or this much follows it.
 const MAX_DEFERRAL_MS: u64 = 10_000;
@@ -16,6 +18,8 @@ const MAX_DEFERRED_BYTES: usize = 64 << 20;
 /// Peers that replay the log need certificates, so those of archived blocks stay for this time and this many flushes.
 const MIN_RETENTION_MS: u64 = 60_000;
 const MIN_RETAINED_FLUSHES: usize = 4;
+/// The keepers rotate after this many blocks, which spreads the writes evenly.
+const KEEPER_TERM_BLOCKS: u64 = 256;
 
 struct DeferredBlock {
     height: Height,
@@ -27,19 +31,33 @@ struct DeferredBlock {
 pub(crate) struct LocalBlocks {
     disk: Box<dyn BlockArchive>,
     pub has_archive: bool,
+    /// This validator's position, if blocks have keepers.
+    pub keeper: Option<(ValidatorIndex, CommitteeSize)>,
     /// In ascending order of height.
     deferred: VecDeque<DeferredBlock>,
     deferred_bytes: usize,
-    /// No entries up to this height need to be kept.
+    /// The blocks up to this height were read back from the archive, or have no entries here.
     archived_height: Height,
+    /// The ledger time of the oldest of those that must not be deleted yet.
+    retained_from_ms: Option<u64>,
     /// The ledger times of the last flushes, oldest first.
     flush_times_ms: [u64; MIN_RETAINED_FLUSHES],
 }
 
 impl LocalBlocks {
     pub fn new(disk: Box<dyn BlockArchive>) -> Self {
-        let (deferred, deferred_bytes, archived_height, flush_times_ms) = Default::default();
-        Self { disk, has_archive: false, deferred, deferred_bytes, archived_height, flush_times_ms }
+        let (keeper, deferred, deferred_bytes, archived_height, retained_from_ms, flush_times_ms) =
+            Default::default();
+        Self {
+            disk,
+            has_archive: false,
+            keeper,
+            deferred,
+            deferred_bytes,
+            archived_height,
+            retained_from_ms,
+            flush_times_ms,
+        }
     }
 
     /// The first of `parts` is the certificate.
@@ -48,6 +66,9 @@ impl LocalBlocks {
         if !self.has_archive {
             return self.disk.append(height, ledger_time_ms, parts);
         }
+        if parts.len() == 1 && self.archived_height + 1 == height {
+            self.archived_height = height;
+        }
         let (certificate_size_bytes, bytes) = (parts[0].len(), parts.concat());
         self.deferred_bytes += bytes.len();
         self.deferred.push_back(DeferredBlock { height, ledger_time_ms, certificate_size_bytes, bytes });
@@ -55,13 +76,21 @@ impl LocalBlocks {
         self.write_deferred(|block| block.ledger_time_ms < oldest_time_ms);
     }
 
+    fn is_keeper(&self, height: Height) -> bool {
+        self.keeper.is_some_and(|(index, size)| {
+            let position =
+                (height.0 / KEEPER_TERM_BLOCKS + index.index() as u64) % size.members().len() as u64;
+            position < size.weak_quorum() as u64
+        })
+    }
+
     fn write_deferred(&mut self, is_due: impl Fn(&DeferredBlock) -> bool) {
         while let Some(block) =
             self.deferred.pop_front_if(|block| is_due(block) || self.deferred_bytes > MAX_DEFERRED_BYTES)
         {
             self.deferred_bytes -= block.bytes.len();
-            let is_archived = block.height <= self.archived_height;
-            let size_bytes = if is_archived { block.certificate_size_bytes } else { block.bytes.len() };
+            let omits_entries = block.height <= self.archived_height && !self.is_keeper(block.height);
+            let size_bytes = if omits_entries { block.certificate_size_bytes } else { block.bytes.len() };
             self.disk.append(block.height, block.ledger_time_ms, &[&block.bytes[..size_bytes]]);
         }
     }
@@ -70,8 +99,8 @@ impl LocalBlocks {
         self.archived_height
     }
 
-    pub fn set_archived_height(&mut self, height: Height) {
-        self.archived_height = height;
+    pub fn set_archived_height(&mut self, height: Height, retained_from_ms: Option<u64>) {
+        (self.archived_height, self.retained_from_ms) = (height, retained_from_ms);
         self.write_deferred(|block| block.height <= height);
     }
 
@@ -107,7 +136,7 @@ impl LocalBlocks {
     }
 
     /// Returns the job that must precede the flush at `ledger_time_ms`. It makes all blocks durable, and deletes those
-    /// that have expired or are archived.
+    /// that the archive has kept. Only without an archive do blocks expire after `retention_ms`.
     pub fn prepare_flush(&mut self, ledger_time_ms: u64, retention_ms: u64) -> Job<()> {
         self.write_deferred(|_| true);
         let mut oldest_time_ms = ledger_time_ms.saturating_sub(retention_ms);
@@ -115,7 +144,8 @@ impl LocalBlocks {
             let needed_from_ms = std::mem::replace(&mut self.flush_times_ms[0], ledger_time_ms)
                 .min(ledger_time_ms.saturating_sub(MIN_RETENTION_MS));
             self.flush_times_ms.rotate_left(1);
-            oldest_time_ms = oldest_time_ms.max(needed_from_ms.min(self.find_archived_time_ms()));
+            oldest_time_ms =
+                needed_from_ms.min(self.retained_from_ms.unwrap_or_else(|| self.find_archived_time_ms()));
         }
         self.disk.prepare_sync(oldest_time_ms)
     }

@@ -74,10 +74,6 @@ impl Inventory {
         }
     }
 
-    pub fn list_roots(&self) -> impl Iterator<Item = Digest> {
-        self.files.keys().copied()
-    }
-
     pub fn contains(&self, root: &Digest) -> bool {
         self.files.contains_key(root)
     }

@@ -34,8 +34,6 @@ pub struct VolumeService {
     /// The roots of those that the archive is not known to have, oldest first.
     unarchived_roots: Vec<Digest>,
     archived_roots: BTreeSet<Digest>,
-    /// The volumes that were on the disk when this process started.
-    initial_roots: BTreeSet<Digest>,
     /// The seal that is pending in the executed state.
     pending_task: Option<Arc<SealTask>>,
     /// The root of its volume, once that is durable.
@@ -56,7 +54,6 @@ impl VolumeService {
         Self {
             id,
             archived_roots: BTreeSet::new(),
-            initial_roots: inventory.list_roots().collect(),
             outbox: Outbox::default(),
             sealer: Sealer::new(state, store.clone(), seal_duration),
             inventory,
@@ -110,15 +107,15 @@ impl VolumeService {
         &self.unarchived_roots
     }
 
-    /// Returns false for a volume that an earlier process has stored, and has had time to read back.
-    pub fn is_new(&self, root: &Digest) -> bool {
-        !self.initial_roots.contains(root)
+    pub fn list_roots(&self) -> Vec<Digest> {
+        self.volumes.iter().map(|volume| volume.root).collect()
     }
 
     /// Removes the volume from the archiver's backlog. This validator keeps its copy.
     pub fn set_archived(&mut self, root: Digest) {
-        self.archived_roots.insert(root);
-        self.classify_volumes();
+        if let Some(index) = self.unarchived_roots.iter().position(|other| *other == root) {
+            self.archived_roots.insert(self.unarchived_roots.remove(index));
+        }
     }
 
     /// Returns a job that reads the pages of a few index nodes, from the one that covers `key`.

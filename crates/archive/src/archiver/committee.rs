@@ -1,6 +1,7 @@
 //! Blocking requests to single validators of one committee.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
@@ -9,20 +10,35 @@ use mojave_crypto::Digest;
 use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmulation, Peer};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest, Backlog};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{ClientMessage, Height, Lane, ServerMessage, ValidatorId, decode, encode};
+use mojave_types::{
+    ClientCredential, ClientMessage, Height, Lane, Network, ServerMessage, ShardId, ValidatorId,
+    ValidatorSet, decode, encode,
+};
 
-use super::shard::ShardContext;
+use crate::segments::verify_blocks;
 
 /// The timeout doubles whenever no validator has sent a volume's pages.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Committee {
+    network: Arc<Network>,
     endpoint: Endpoint,
     timeout: Duration,
     /// Per member, the time per page of its last reply, or `Duration::MAX` after a failure. The fastest is asked first.
     page_times: BTreeMap<ValidatorId, Duration>,
     backlogs: BTreeMap<ValidatorId, Backlog>,
+    /// Each member's last list of the shard's volumes.
+    volume_lists: BTreeMap<ValidatorId, Vec<Digest>>,
+}
+
+pub fn create_endpoint(
+    network: Arc<Network>,
+    credential: Option<ClientCredential>,
+    emulation: Option<LinkEmulation>,
+) -> Result<Endpoint> {
+    let (identity, limits) = (Identity::Client(credential), Limits::default());
+    Ok(Endpoint::new(EndpointConfig { network, identity, listener: None, emulation, limits })?)
 }
 
 /// Returns the valid and consecutive `nodes` from the one that covers `key`.
@@ -35,18 +51,20 @@ fn verify_nodes(root: &Digest, mut key: VolumeKey, nodes: Vec<ProvenPages>) -> V
 }
 
 impl Committee {
-    pub fn connect(context: &ShardContext, emulation: Option<LinkEmulation>) -> Result<Self> {
-        let network = context.get_network().clone();
-        let members = network.validators().filter(|id| id.shard == context.shard);
-        let page_times = members.map(|id| (id, Duration::ZERO)).collect();
-        let identity = Identity::Client(Some(context.credential.clone()));
-        let config =
-            EndpointConfig { network, identity, listener: None, emulation, limits: Limits::default() };
+    pub fn connect(
+        network: Arc<Network>,
+        shard: ShardId,
+        credential: Option<ClientCredential>,
+        emulation: Option<LinkEmulation>,
+    ) -> Result<Self> {
+        let members = network.validators().filter(|id| id.shard == shard);
         Ok(Self {
-            endpoint: Endpoint::new(config)?,
+            page_times: members.map(|id| (id, Duration::ZERO)).collect(),
+            endpoint: create_endpoint(network.clone(), credential, emulation)?,
+            network,
             timeout: MIN_TIMEOUT,
-            page_times,
             backlogs: BTreeMap::new(),
+            volume_lists: BTreeMap::new(),
         })
     }
 
@@ -67,6 +85,9 @@ impl Committee {
                     Ok(ServerMessage::Archive(ArchiveReply::Backlog(backlog))) => {
                         self.backlogs.insert(from, backlog);
                     }
+                    Ok(ServerMessage::Archive(ArchiveReply::Volumes(roots))) => {
+                        self.volume_lists.insert(from, roots);
+                    }
                     Ok(message) if reply.is_none() => reply = extract(from, message),
                     _ => {}
                 }
@@ -75,16 +96,60 @@ impl Committee {
         Ok(reply)
     }
 
+    pub fn send_to_all(&mut self, request: ArchiveRequest) {
+        let frame = encode(&ClientMessage::Archive(request));
+        self.page_times.keys().for_each(|id| self.endpoint.send(Peer::Validator(*id), Lane::Data, &frame));
+    }
+
     /// Asks every member, and returns the backlogs that have arrived after `duration`. Late ones count for the next call.
     pub fn collect_backlogs(&mut self, duration: Duration) -> Result<BTreeMap<ValidatorId, Backlog>> {
-        let frame = encode(&ClientMessage::Archive(ArchiveRequest::GetBacklog));
-        self.page_times.keys().for_each(|id| self.endpoint.send(Peer::Validator(*id), Lane::Data, &frame));
+        self.send_to_all(ArchiveRequest::GetBacklog);
         self.receive_reply(duration, |_, _| None::<()>)?;
         Ok(std::mem::take(&mut self.backlogs))
     }
 
+    /// Returns the number of members that have answered an `ArchiveRequest::GetVolumes`.
+    pub fn count_volume_lists(&self) -> usize {
+        self.volume_lists.len()
+    }
+
+    /// Returns the roots that f+1 members name, in `backlogs` or in their lists of volumes. One of them is correct, so
+    /// each root is that of a finished seal.
+    pub fn list_authentic_roots(&self, backlogs: &BTreeMap<ValidatorId, Backlog>) -> BTreeSet<Digest> {
+        let mut members = BTreeMap::<Digest, ValidatorSet>::new();
+        for (validator, roots) in
+            backlogs.iter().map(|(id, backlog)| (id, &backlog.roots)).chain(&self.volume_lists)
+        {
+            for root in roots {
+                members.entry(*root).or_default().insert(validator.index);
+            }
+        }
+        members.retain(|_, members| members.len() >= self.network.committee_size.weak_quorum());
+        members.into_keys().collect()
+    }
+
+    /// Returns verified blocks from `first_height`, or none if no member sends any before `deadline`. It asks `reporter`
+    /// first.
+    pub fn fetch_blocks(
+        &mut self,
+        reporter: ValidatorId,
+        first_height: Height,
+        deadline: Instant,
+    ) -> Result<Vec<Vec<u8>>> {
+        let mut sources: Vec<_> = self.page_times.keys().copied().collect();
+        sources.sort_by_key(|source| (*source != reporter, self.page_times[source]));
+        for source in sources.into_iter().take_while(|_| Instant::now() < deadline) {
+            let blocks = self.request_blocks(source, first_height)?;
+            if !blocks.is_empty() && verify_blocks(&self.network, source.shard, first_height, &blocks).is_ok()
+            {
+                return Ok(blocks);
+            }
+        }
+        Ok(Vec::new())
+    }
+
     /// Returns the unverified blocks that `source` sends, if any.
-    pub fn fetch_blocks(&mut self, source: ValidatorId, first_height: Height) -> Result<Vec<Vec<u8>>> {
+    fn request_blocks(&mut self, source: ValidatorId, first_height: Height) -> Result<Vec<Vec<u8>>> {
         let frame = encode(&ClientMessage::GetBlocks { id: first_height.0, first_height });
         self.endpoint.send(Peer::Validator(source), Lane::Data, &frame);
         let reply = self.receive_reply(self.timeout, |from, message| {

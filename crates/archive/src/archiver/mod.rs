@@ -1,10 +1,12 @@
 //! The archiver. Per shard, one thread follows the blocks, and another stores whatever validators report as unarchived.
 //! It keeps no state outside the archive.
 
-mod backlog;
-mod committee;
+mod announcer;
+mod block_repairs;
+pub(crate) mod committee;
 mod follower;
 mod shard;
+mod volume_copies;
 
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
@@ -12,15 +14,21 @@ use std::time::Duration;
 
 use anyhow::Result;
 use mojave_network::{LinkEmulation, read_wall_clock};
+use mojave_types::archive::Announcement;
 use mojave_types::{ClientCredential, CredentialError, ShardId};
 
-use self::backlog::BacklogWorker;
+use self::announcer::Announcer;
+use self::block_repairs::BlockRepairs;
+use self::committee::Committee;
 use self::follower::BlockFollower;
 use self::shard::ShardContext;
+use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
 use crate::confirmation::authenticate_archiver;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
+const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Repeats `run_step` on a new thread, until the validators refuse the credential.
 fn spawn_worker(
@@ -45,7 +53,35 @@ fn spawn_worker(
     Ok(())
 }
 
-/// Archives every shard. It retries after any failure but that of `credential`, and the process must then exit.
+/// Returns one round of the work on what validators report as unarchived.
+fn prepare_backlog_round(
+    context: Arc<ShardContext>,
+    emulation: Option<LinkEmulation>,
+) -> Result<impl FnMut() -> Result<()> + Send> {
+    let (network, credential) = (context.get_network().clone(), Some(context.credential.clone()));
+    let mut committee = Committee::connect(network, context.shard, credential, emulation)?;
+    let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context));
+    Ok(move || {
+        let backlogs = committee.collect_backlogs(BACKLOG_INTERVAL)?;
+        // One failure must not block the other work.
+        volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))
+    })
+}
+
+/// If the location is empty, validators must offer again whatever they still have.
+fn check_marker(archive: &Archive, announcer: &Announcer) -> Result<()> {
+    if archive.create_marker()? {
+        tracing::warn!(
+            location = %archive.location,
+            "starting a new archive; if this network had one before, copy its objects here"
+        );
+        archive.objects.network.validators().for_each(|id| announcer.send(id, Announcement::NewArchive));
+    }
+    Ok(())
+}
+
+/// Archives every shard. It fails if the store is unusable at the start. Later it retries after any failure but that of
+/// `credential`, and the process must then exit.
 pub fn run_archiver(
     archive: Archive,
     credential: ClientCredential,
@@ -54,14 +90,24 @@ pub fn run_archiver(
     let (network, archive) = (archive.objects.network.clone(), Arc::new(archive));
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
+    archive.probe_writing()?;
+    let announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
+    check_marker(&archive, &announcer)?;
     let (sender, fatal_errors) = mpsc::channel();
     for shard in network.shards() {
-        let context = Arc::new(ShardContext::new(archive.clone(), credential.clone(), shard));
+        let context =
+            Arc::new(ShardContext::new(archive.clone(), credential.clone(), announcer.clone(), shard));
         let mut follower = BlockFollower::connect(context.clone(), emulation)?;
         spawn_worker("blocks", shard, sender.clone(), move || follower.follow_blocks())?;
-        let mut worker = BacklogWorker::connect(context, emulation)?;
-        spawn_worker("backlog", shard, sender.clone(), move || worker.run_round())?;
+        spawn_worker("backlog", shard, sender.clone(), prepare_backlog_round(context, emulation)?)?;
     }
     tracing::info!(network_id = %network.id, "started");
-    Err(fatal_errors.recv()?)
+    loop {
+        if let Ok(error) = fatal_errors.recv_timeout(MARKER_CHECK_INTERVAL) {
+            return Err(error);
+        }
+        if let Err(error) = check_marker(&archive, &announcer) {
+            tracing::warn!("{error:#}; retrying");
+        }
+    }
 }

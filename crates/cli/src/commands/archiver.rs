@@ -1,6 +1,6 @@
 //! `mojave archiver`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchiveLocation, run_archiver};
@@ -12,7 +12,7 @@ use crate::session::{load_network, locate_network};
 
 /// Copy certified blocks and sealed records to a directory or an S3 bucket
 ///
-/// Validators that run with the same --archive read them back, and then delete their own copies. The archiver keeps no
+/// Validators that run with the same --archive read them back, and later delete their own blocks. The archiver keeps no
 /// other state, so it can be killed at any time.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,14 +32,17 @@ pub struct Arguments {
     emulate_link: Option<LinkEmulation>,
 }
 
+/// Returns `location`, or the default in the network's `directory`.
+pub fn choose_location(location: Option<ArchiveLocation>, directory: &Path) -> Result<ArchiveLocation> {
+    location
+        .map_or_else(|| Ok(ArchiveLocation::Directory(std::path::absolute(directory.join("archive"))?)), Ok)
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let (network, directory) = (load_network(&arguments.network)?, locate_network(&arguments.network).0);
     let path = (arguments.credential.find_path(directory))
         .context("pass --credential with a file from `mojave credential issue --archiver`")?;
-    let location = match arguments.archive {
-        Some(location) => location,
-        None => ArchiveLocation::Directory(std::path::absolute(directory.join("archive"))?),
-    };
+    let location = choose_location(arguments.archive, directory)?;
     crate::logging::configure_logging().with_ansi(false).init();
     if arguments.supervised {
         exit_at_end_of_input();

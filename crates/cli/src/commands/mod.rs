@@ -36,6 +36,7 @@ mod transfer;
 mod verify;
 
 // Operators.
+mod archive;
 mod archiver;
 mod ceremony;
 mod credential;
@@ -79,6 +80,7 @@ define_commands! {
     Genesis => genesis,
     Planner => planner,
     Archiver => archiver,
+    Archive => archive,
     Host => host,
     Validator => validator,
 

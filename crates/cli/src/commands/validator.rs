@@ -58,10 +58,15 @@ pub struct Settings {
     #[arg(long, value_name = "RTT_MS,JITTER_MS,LOSS_PERCENT")]
     emulate_link: Option<LinkEmulation>,
     /// Where `mojave archiver` writes: a directory, or s3://BUCKET/PREFIX with the AWS_* variables. The validator
-    /// deletes the blocks and sealed records that it can read back from there, and serves them from there.
+    /// deletes the blocks that it can read back from there, and serves them from there.
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
-    /// How long certified blocks are kept for indexers and auditors, unless they are in --archive.
+    /// How long a block stays on f+1 validators after it was read back from --archive. It is then read again, and
+    /// stored again if it is lost. 0 saves about a tenth of the disk writes, but makes any loss by the store final.
+    // See journal/archive.md.
+    #[arg(long, value_name = "SECONDS", env = "MOJAVE_DELETION_DELAY_S", default_value_t = Tuning::default().deletion_delay_ms / 1000)]
+    deletion_delay_s: u64,
+    /// How long certified blocks are kept for indexers and auditors, if there is no --archive.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().archive_retention_ms / 1000)]
     archive_retention_s: u64,
     /// Archives certificates but no entries, which saves a quarter of the disk writes. It is off because indexers
@@ -111,6 +116,7 @@ impl Settings {
     pub fn to_arguments(&self) -> Vec<String> {
         let mut arguments = vec![
             format!("--archive-retention-s={}", self.archive_retention_s),
+            format!("--deletion-delay-s={}", self.deletion_delay_s),
             format!("--max-clients={}", self.max_clients),
         ];
         arguments.extend(self.archive.as_ref().map(|location| format!("--archive={location}")));
@@ -174,6 +180,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         behavior: arguments.behavior,
         tuning: Tuning {
             archive_retention_ms: settings.archive_retention_s.saturating_mul(1000),
+            deletion_delay_ms: settings.deletion_delay_s.saturating_mul(1000),
             archives_entries: !settings.archive_certificates_only,
             supported_protocol: settings
                 .max_protocol_version

@@ -224,6 +224,11 @@ impl Endpoint {
         self.release_closed_sessions();
     }
 
+    /// Returns whether `client` is connected with the right to confirm archived objects.
+    pub fn is_archiver(&self, client: ClientId) -> bool {
+        self.admission.get_client(Token(client.0 as usize)).is_some_and(|client| client.is_archiver)
+    }
+
     pub fn get_waker(&self) -> Waker {
         self.waker.clone()
     }

@@ -6,7 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock};
-use mojave_types::{ClientId, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into};
+use mojave_types::archive::ArchiveRequest;
+use mojave_types::{
+    ClientId, ClientMessage, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into,
+};
 use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 
 use super::disk_watch::DiskWatch;
@@ -119,6 +122,7 @@ impl EventLoop {
         let timeout = Some(Duration::from_micros(delay.min(MAX_POLL_INTERVAL)));
         let mut arrival_time = None;
         let mut malformed_clients = Vec::<ClientId>::new();
+        let mut announcements = Vec::new();
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
@@ -127,6 +131,9 @@ impl EventLoop {
                     Err(error) => tracing::debug!(%from, %error, "dropped a frame"),
                 },
                 Event::Frame { from: Peer::Client(client), bytes } => match decode(bytes) {
+                    Ok(ClientMessage::Archive(ArchiveRequest::Announce(announcement))) => {
+                        announcements.push((client, announcement))
+                    }
                     Ok(message) => protocol.handle_client_message(client, message, now),
                     Err(_) => malformed_clients.push(client),
                 },
@@ -137,6 +144,10 @@ impl EventLoop {
             }
         };
         endpoint.poll(timeout, &mut handle_event).context("cannot poll the sockets")?;
+        for (_, announcement) in announcements.into_iter().filter(|(client, _)| endpoint.is_archiver(*client))
+        {
+            protocol.get_validator().handle_announcement(announcement);
+        }
         for client in malformed_clients {
             self.send_message([Peer::Client(client)], Lane::Data, &ServerMessage::Malformed);
         }

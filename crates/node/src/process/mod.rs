@@ -126,7 +126,9 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let clock = Clock::new();
     let mut validator = Validator::open(config.clone(), storage, clock.now());
     if let Some(archive) = archive {
-        validator.attach_archive(Arc::new(archive));
+        let archive = Arc::new(archive);
+        archive.probe_in_background();
+        validator.attach_archive(archive);
     }
     prefault_heap(options.prefaulted_heap_bytes.unwrap_or(heap_bytes));
 

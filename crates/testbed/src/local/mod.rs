@@ -144,11 +144,13 @@ impl LocalNetwork {
         Ok(Client::connect(self.network.clone(), ClientConfig::default(), self.options.emulation)?)
     }
 
-    /// Starts every validator, waits until all are ready, and starts the archiver.
+    /// Starts the archiver and every validator, and waits until all validators are ready.
     pub fn start_validators(&mut self, console: Console) -> Result<()> {
         let mut waiting: Vec<ValidatorId> = self.network.validators().collect();
         let total = waiting.len();
         console.progress.show_stage(&format!("Starting {total} validators"));
+        // Validators log an error if they find no archive.
+        self.start_archiver()?;
         waiting.iter().try_for_each(|id| self.start_validator(*id))?;
         let client = Client::connect(self.network.clone(), ClientConfig::default(), None)?;
         let round_trip_ms = self.options.emulation.map_or(0, |emulation| emulation.rtt_ms as u64);
@@ -171,7 +173,7 @@ impl LocalNetwork {
                 .collect();
             console.progress.show_detail(&format!("{} of {total} ready", total - waiting.len()));
         }
-        self.start_archiver()
+        Ok(())
     }
 
     fn start_process(&self, name: String, arguments: &[OsString], cpus: &[usize]) -> Result<Process> {

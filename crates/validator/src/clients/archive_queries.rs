@@ -213,6 +213,11 @@ impl ArchiveQueries {
                         Some(ServerMessage::Archive(ArchiveReply::Pages { root, key, nodes: read_nodes() }))
                     });
                 }
+                // The shell passes those of archivers to `Validator::handle_announcement`.
+                ArchiveQuery::Request(ArchiveRequest::Announce(_)) => {}
+                ArchiveQuery::Request(ArchiveRequest::GetVolumes) => {
+                    outbox.reply(client, ServerMessage::Archive(ArchiveReply::Volumes(volumes.list_roots())));
+                }
                 ArchiveQuery::Request(ArchiveRequest::GetBacklog) => {
                     let backlog = Backlog {
                         has_archive: self.archive.is_some(),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mojave_consensus::Consensus;
 use mojave_sync::SyncService;
-use mojave_types::archive::SharedArchive;
+use mojave_types::archive::{Announcement, SharedArchive};
 use mojave_types::storage::Log;
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Micros, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
@@ -120,7 +120,21 @@ impl Validator {
         self.pipeline.chain.blocks.has_archive = true;
         self.sealed.volumes.attach_archive(archive.clone());
         self.clients.archive_queries.archive = Some(archive.clone());
-        self.confirmations = Some(Confirmations::new(archive, self.config.id.shard));
+        let Config { id, network, tuning, .. } = &*self.config;
+        self.pipeline.chain.blocks.keeper =
+            (tuning.deletion_delay_ms > 0).then_some((id.index, network.committee_size));
+        self.confirmations =
+            Some(Confirmations::new(archive, id.shard, tuning.deletion_delay_ms.saturating_mul(1000)));
+    }
+
+    /// The caller must have checked that an archiver has sent it.
+    pub fn handle_announcement(&mut self, announcement: Announcement) {
+        let Some(confirmations) = &mut self.confirmations else { return };
+        match announcement {
+            Announcement::Segment(id) => confirmations.handle_announcement(id),
+            Announcement::Volume(root) => self.sealed.volumes.set_archived(root),
+            Announcement::NewArchive => confirmations.handle_new_archive(),
+        }
     }
 
     /// Handles a message from the validator `from`, which the transport has authenticated.
@@ -230,15 +244,8 @@ impl Validator {
             }
             JobResult::Volume(completion) => self.sealed.volumes.handle_completion(completion, now),
             JobResult::ReadBack(result) => {
-                let Pipeline { chain, state, .. } = &mut self.pipeline;
                 if let Some(confirmations) = &mut self.confirmations {
-                    confirmations.handle_job_result(
-                        result,
-                        chain,
-                        &mut self.sealed.volumes,
-                        &state.executor,
-                        now,
-                    );
+                    confirmations.handle_job_result(result, &mut self.pipeline.chain, now);
                 }
             }
             JobResult::StoredCertificate { peer, certificate, read_cost } => {

@@ -120,12 +120,12 @@ impl Validator {
         let (chain, volumes) = (&mut self.pipeline.chain, &self.sealed.volumes);
         self.clients.archive_queries.poll(chain, volumes, &mut self.outbox, now);
         if let Some(confirmations) = &mut self.confirmations {
-            confirmations.poll(chain, volumes, &mut self.outbox, now);
+            confirmations.poll(chain, &self.pipeline.state.executor, &mut self.outbox, now);
         }
     }
 
     fn get_confirmation_deadline(&self) -> Option<Micros> {
-        self.confirmations.as_ref()?.next_deadline(&self.pipeline.chain, &self.sealed.volumes)
+        self.confirmations.as_ref()?.next_deadline(&self.pipeline.chain)
     }
 
     fn serve_clients(&mut self, now: Micros) {

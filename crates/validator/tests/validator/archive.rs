@@ -3,45 +3,53 @@
 use std::sync::{Arc, Mutex};
 
 use mojave_crypto::Digest;
-use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks};
+use mojave_types::archive::{Announcement, ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
 use mojave_types::testing::derive_key;
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::*;
+use mojave_validator::Tuning;
 
 use crate::committee::Committee;
+
+const DELETION_DELAY_MS: u64 = 70_000;
 
 /// One segment from height 1.
 struct Contents {
     blocks: Vec<Vec<u8>>,
     archiver: AuthenticatedClient,
     is_down: bool,
+    listing_count: usize,
 }
 
 struct MockArchive(Mutex<Contents>);
 
-impl ArchiveReader for MockArchive {
-    fn read_segment(
-        &self,
-        shard: ShardId,
-        first_height: Height,
-    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        self.read_blocks(shard, first_height)
-    }
-
-    fn read_blocks(&self, _: ShardId, first_height: Height) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        let Contents { blocks, archiver, is_down } = &*self.0.lock().unwrap();
+impl MockArchive {
+    fn read_from(&self, first_height: Height) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        let Contents { blocks, archiver, is_down, .. } = &*self.0.lock().unwrap();
         if *is_down {
-            return Err(ArchiveError("down".into()));
+            return Err(ArchiveError::Unreachable("down".into()));
         }
         let blocks = blocks.get(first_height.0 as usize - 1..).filter(|blocks| !blocks.is_empty());
         Ok(blocks.map(|blocks| ConfirmedBlocks { blocks: blocks.to_vec(), archiver: *archiver }))
     }
+}
 
-    fn find_next_segment(&self, _: ShardId, _: Height) -> Result<Option<Height>, ArchiveError> {
-        Ok(None)
+impl ArchiveReader for MockArchive {
+    fn read_segment(&self, _: ShardId, id: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        self.read_from(id.first_height)
     }
 
-    fn check_volume(&self, _: &Digest, _: bool) -> Result<Option<AuthenticatedClient>, ArchiveError> {
+    fn find_blocks(
+        &self,
+        _: ShardId,
+        first_height: Height,
+        is_accepted: &dyn Fn(&AuthenticatedClient) -> bool,
+    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        self.0.lock().unwrap().listing_count += 1;
+        Ok(self.read_from(first_height)?.filter(|segment| is_accepted(&segment.archiver)))
+    }
+
+    fn find_next_segment(&self, _: ShardId, _: Height) -> Result<Option<Height>, ArchiveError> {
         Ok(None)
     }
 
@@ -58,17 +66,28 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn start(expires_at_ms: u64) -> Self {
-        let mut committee = Committee::start(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4]);
+    /// Validator 0 is a keeper of the first blocks, unless `deletion_delay_ms` is 0.
+    fn start(expires_at_ms: u64, deletion_delay_ms: u64) -> Self {
+        // The retention must not apply while there is an archive.
+        let tuning = Tuning { deletion_delay_ms, archive_retention_ms: 1000, ..Tuning::default() };
+        let mut committee =
+            Committee::start_with_tuning(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4], tuning);
+        committee.tuning = Tuning::default();
         let (network_id, client_key) = (committee.network.id, derive_key("archiver").public_key());
         let signed =
             Credential { network_id, name: "test".into(), client_key, expires_at_ms, is_archiver: true }
                 .sign(&derive_key("operator"));
         let archiver =
             AuthenticatedClient::authenticate(&committee.network, Some(client_key), Some(&signed)).unwrap();
-        let archive =
-            Arc::new(MockArchive(Mutex::new(Contents { blocks: Vec::new(), archiver, is_down: false })));
-        committee.members[0].validator.as_mut().unwrap().attach_archive(archive.clone());
+        let archive = Arc::new(MockArchive(Mutex::new(Contents {
+            blocks: Vec::new(),
+            archiver,
+            is_down: false,
+            listing_count: 0,
+        })));
+        for member in &mut committee.members {
+            member.validator.as_mut().unwrap().attach_archive(archive.clone());
+        }
         Self { committee, archive, blocks: Vec::new() }
     }
 
@@ -92,7 +111,20 @@ impl Fixture {
         let new_blocks = self.fetch_blocks(self.blocks.len() + 1).unwrap();
         self.blocks.extend(new_blocks);
         archive_blocks(&mut self.archive.0.lock().unwrap(), &self.blocks);
+        let last_height = Height(self.archive.0.lock().unwrap().blocks.len() as u64);
+        let id = SegmentId { first_height: Height(1), last_height, size_bytes: 0, digest: Digest::default() };
+        self.announce(Announcement::Segment(id));
         self.committee.run_for_ms(3000);
+    }
+
+    fn announce(&mut self, announcement: Announcement) {
+        for member in &mut self.committee.members {
+            member.validator.as_mut().unwrap().handle_announcement(announcement);
+        }
+    }
+
+    fn get_archived_height(&self) -> usize {
+        self.committee.get_status(0).archived_height.0 as usize
     }
 
     /// Crashes every validator, restarts it without the archive, and returns how many blocks validator 0 then has.
@@ -109,7 +141,7 @@ fn store_all(contents: &mut Contents, blocks: &[Vec<u8>]) {
 
 #[test]
 fn confirmed_entries_are_not_written_and_an_outage_of_the_archive_is_no_gap() {
-    let mut fixture = Fixture::start(u64::MAX);
+    let mut fixture = Fixture::start(u64::MAX, 0);
     (0..6).for_each(|_| fixture.extend_chain(store_all));
     let height = fixture.blocks.len();
     assert_eq!(fixture.committee.get_status(0).archived_height.0, height as u64);
@@ -122,7 +154,7 @@ fn confirmed_entries_are_not_written_and_an_outage_of_the_archive_is_no_gap() {
 
 #[test]
 fn blocks_with_a_late_confirmation_are_deleted_and_unconfirmed_ones_stay() {
-    let mut fixture = Fixture::start(u64::MAX);
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
     (0..5).for_each(|_| fixture.extend_chain(|_, _| {}));
     fixture.extend_chain(store_all);
     let archived_count = fixture.blocks.len();
@@ -144,9 +176,59 @@ fn nothing_is_deleted_for_an_expired_archiver_another_chain_or_an_unreadable_arc
     for (expires_at_ms, archive_blocks) in
         [1, u64::MAX, u64::MAX].into_iter().zip([store_all, store_other_chain, store_unreadably])
     {
-        let mut fixture = Fixture::start(expires_at_ms);
+        let mut fixture = Fixture::start(expires_at_ms, 0);
         (0..25).for_each(|_| fixture.extend_chain(archive_blocks));
         assert_eq!(fixture.committee.get_status(0).archived_height, Height(0));
         assert_eq!(fixture.count_local_blocks(), fixture.blocks.len());
     }
+}
+
+#[test]
+fn blocks_that_the_archive_loses_during_the_deletion_delay_stay_and_are_reported() {
+    let lose_blocks = |contents: &mut Contents| contents.blocks.clear();
+    for (break_archive, is_reported) in
+        [(lose_blocks as fn(&mut Contents), true), (|contents| contents.is_down = true, false)]
+    {
+        let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+        (0..15).for_each(|_| fixture.extend_chain(store_all));
+        assert_eq!(fixture.get_archived_height(), fixture.blocks.len());
+        break_archive(&mut fixture.archive.0.lock().unwrap());
+        (0..35).for_each(|_| fixture.extend_chain(|_, _| {}));
+        assert_eq!(fixture.get_archived_height() == 0, is_reported);
+        assert_eq!(fixture.count_local_blocks(), fixture.blocks.len());
+    }
+}
+
+#[test]
+fn confirmed_block_is_on_the_disks_of_its_keepers_alone() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    (0..6).for_each(|_| fixture.extend_chain(store_all));
+    let has_block = |member: &&crate::committee::Member| {
+        storage::BlockArchive::read(&member.disk.open().archive, Height(1))
+            .is_some_and(|bytes| decode::<CertifiedBlock>(&bytes).is_ok())
+    };
+    assert_eq!(fixture.committee.members.iter().filter(has_block).count(), 2);
+}
+
+#[test]
+fn validator_lists_only_after_a_missed_announcement_or_a_new_archive() {
+    let mut fixture = Fixture::start(u64::MAX, 3_600_000);
+    let take_listing_count =
+        |fixture: &Fixture| std::mem::take(&mut fixture.archive.0.lock().unwrap().listing_count);
+    fixture.extend_chain(store_all);
+    take_listing_count(&fixture);
+    (0..10).for_each(|_| fixture.extend_chain(store_all));
+    assert_eq!((fixture.get_archived_height(), take_listing_count(&fixture)), (fixture.blocks.len(), 0));
+
+    fixture.extend_chain(|_, _| {});
+    store_all(&mut fixture.archive.0.lock().unwrap(), &fixture.blocks);
+    fixture.committee.run_for_ms(10_000);
+    assert_eq!((fixture.get_archived_height(), take_listing_count(&fixture)), (fixture.blocks.len(), 4));
+
+    fixture.archive.0.lock().unwrap().blocks.clear();
+    fixture.announce(Announcement::NewArchive);
+    fixture.committee.run_for_ms(300_000);
+    assert_eq!(fixture.get_archived_height(), 0);
+    // After 0, 10, 30, 70, 150 and 230 s, and once more on a validator that skips blocks that it does not keep.
+    assert!(take_listing_count(&fixture) <= 4 * 7);
 }

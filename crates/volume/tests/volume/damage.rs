@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
-use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks};
+use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
 use mojave_types::volume::{
     FileVersion, ProvenPages, SealTask, SharedVolumeStore, Volume, VolumeFile, VolumeKey, VolumeStore,
 };
@@ -112,19 +112,20 @@ fn volume_is_restored_from_two_copies_that_are_damaged_in_different_nodes() {
 struct MockArchive(SharedVolumeStore);
 
 impl ArchiveReader for MockArchive {
-    fn read_segment(&self, _: ShardId, _: Height) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+    fn read_segment(&self, _: ShardId, _: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
         Ok(None)
     }
 
-    fn read_blocks(&self, _: ShardId, _: Height) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+    fn find_blocks(
+        &self,
+        _: ShardId,
+        _: Height,
+        _: &dyn Fn(&AuthenticatedClient) -> bool,
+    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
         Ok(None)
     }
 
     fn find_next_segment(&self, _: ShardId, _: Height) -> Result<Option<Height>, ArchiveError> {
-        Ok(None)
-    }
-
-    fn check_volume(&self, _: &Digest, _: bool) -> Result<Option<AuthenticatedClient>, ArchiveError> {
         Ok(None)
     }
 

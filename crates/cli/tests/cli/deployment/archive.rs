@@ -1,11 +1,14 @@
 //! An archiver and validators on an archive that is in turn corrupt, slow, down and full.
 
+mod faulty_store;
+
 use std::fs;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use mojave_archive::testing::TestStore;
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::{Client, ClientConfig, ClientError};
 use mojave_indexer::{DatabaseLocation, IndexReader};
@@ -31,6 +34,8 @@ struct Fixture {
     archiver: Option<HostProcess>,
     s3_server: Option<HostProcess>,
     uses_s3: bool,
+    /// It replaces the directory.
+    test_store: Option<TestStore>,
     requests: Vec<SignedRequest>,
     deployment: Deployment,
 }
@@ -52,8 +57,8 @@ impl Fixture {
         fs::create_dir_all(deployment.root.path().join("storage/bucket")).unwrap();
         let network = mojave_node::load_network(deployment.root.path().join("h1/genesis.json")).unwrap();
         let client = Client::connect(network, ClientConfig::default(), None).unwrap();
-        let (hosts, archiver, s3_server, requests) = Default::default();
-        Self { client, hosts, archiver, s3_server, uses_s3, requests, deployment }
+        let (hosts, archiver, s3_server, test_store, requests) = Default::default();
+        Self { client, hosts, archiver, s3_server, uses_s3, test_store, requests, deployment }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -65,6 +70,13 @@ impl Fixture {
     }
 
     fn list_variables(&self) -> Vec<(&'static str, String)> {
+        if let Some(store) = &self.test_store {
+            return [
+                store.list_variables(),
+                vec![("MOJAVE_DELETION_DELAY_S", faulty_store::DELETION_DELAY_S.to_string())],
+            ]
+            .concat();
+        }
         vec![
             (
                 "MOJAVE_ARCHIVE",
@@ -192,7 +204,7 @@ impl Fixture {
         self.pay_until_sealed();
         let storage = self.get_path("storage");
         wait_until("a volume is stored", || {
-            list_files(&storage).iter().any(|path| path.ends_with("manifest"))
+            list_files(&storage).iter().any(|path| path.ends_with("manifest-2"))
         });
         self.assert_nothing_is_released();
         (self.archiver, self.s3_server) = (None, None);

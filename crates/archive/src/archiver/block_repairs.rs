@@ -1,0 +1,116 @@
+//! Stores again the blocks that a validator cannot read back, because they are missing, damaged or confirmed by a key
+//! that is no longer valid. A repair only adds segments, so a false report costs requests but never a block.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use mojave_types::archive::{Announcement, Backlog, ConfirmedBlocks};
+use mojave_types::{Height, ValidatorId};
+
+use super::committee::Committee;
+use super::shard::ShardContext;
+use crate::objects::ignore_damage;
+use crate::segments::{SegmentName, count_fitting_blocks};
+
+/// A repair follows once a validator has reported the same height for this long. Each of its reports that is of no use
+/// doubles the time, and each round without one shortens it.
+const MIN_REPAIR_DELAY: Duration = Duration::from_secs(5);
+const MAX_REPAIR_DELAY: Duration = Duration::from_secs(300);
+/// A repair then yields to other work.
+const MAX_REPAIR_DURATION: Duration = Duration::from_secs(10);
+
+struct Report {
+    height: Option<Height>,
+    since: Instant,
+    delay: Duration,
+}
+
+pub struct BlockRepairs {
+    context: Arc<ShardContext>,
+    reports: BTreeMap<ValidatorId, Report>,
+}
+
+impl BlockRepairs {
+    pub fn new(context: Arc<ShardContext>) -> Self {
+        Self { context, reports: BTreeMap::new() }
+    }
+
+    pub fn run_round(
+        &mut self,
+        committee: &mut Committee,
+        backlogs: &BTreeMap<ValidatorId, Backlog>,
+    ) -> Result<()> {
+        let mut result = Ok(());
+        for (validator, backlog) in backlogs {
+            let (height, since) = (backlog.first_height.filter(|height| height.0 > 0), Instant::now());
+            let report =
+                self.reports.entry(*validator).or_insert(Report { height, since, delay: MIN_REPAIR_DELAY });
+            if report.height != height || height.is_none() {
+                *report = Report { height, since, delay: (report.delay * 31 / 32).max(MIN_REPAIR_DELAY) };
+            }
+            let is_due = report.since.elapsed() >= report.delay;
+            let Some(height) = height.filter(|height| is_due && may_repair(&self.context, *height)) else {
+                continue;
+            };
+            match repair_blocks(&self.context, committee, *validator, height) {
+                Ok(true) => report.delay = MIN_REPAIR_DELAY,
+                Ok(false) => report.delay = (2 * report.delay).min(MAX_REPAIR_DELAY),
+                Err(error) => result = Err(error),
+            }
+            report.since = Instant::now();
+        }
+        result
+    }
+}
+
+fn may_repair(context: &ShardContext, height: Height) -> bool {
+    height.0 < context.repair_end_height.load(Ordering::Relaxed)
+}
+
+/// Repairs from `first_height` up to an intact segment of this archiver. Returns whether it stored any block.
+fn repair_blocks(
+    context: &ShardContext,
+    committee: &mut Committee,
+    reporter: ValidatorId,
+    first_height: Height,
+) -> Result<bool> {
+    let (segments, deadline) = (context.get_segments(), Instant::now() + MAX_REPAIR_DURATION);
+    // The height of the first of `blocks`, which are fetched but not stored.
+    let (mut height, mut blocks) = (first_height, Vec::new());
+    while may_repair(context, height) && Instant::now() < deadline {
+        let accept_own = |name: &SegmentName, segment: ConfirmedBlocks, _| {
+            Ok(context.is_own_key(&segment.archiver).then_some(*name))
+        };
+        if let Some(name) = ignore_damage(segments.search_segments(height, accept_own))? {
+            // The validator may have missed it, and be waiting long for its next listing.
+            name.get_id()
+                .into_iter()
+                .for_each(|id| context.announcer.send(reporter, Announcement::Segment(id)));
+            break;
+        }
+        let next_start = segments.find_next_start(height)?.unwrap_or(Height(u64::MAX));
+        let end_height = next_start.min(Height(context.repair_end_height.load(Ordering::Relaxed)));
+        let max_count = end_height.0.saturating_sub(height.0) as usize;
+        while blocks.len() < max_count && count_fitting_blocks(height, &blocks) == blocks.len() {
+            let page = committee.fetch_blocks(reporter, height + blocks.len() as u64, deadline)?;
+            if page.is_empty() {
+                break;
+            }
+            blocks.extend(page);
+        }
+        let segment: Vec<_> = blocks.drain(..count_fitting_blocks(height, &blocks).min(max_count)).collect();
+        if segment.is_empty() {
+            break;
+        }
+        context.publish_segment(height, &segment)?;
+        context.has_repaired.store(true, Ordering::Relaxed);
+        height += segment.len() as u64;
+    }
+    if height > first_height {
+        tracing::info!(%first_height, end_height = %height, %reporter, "repaired blocks");
+    }
+    Ok(height > first_height)
+}

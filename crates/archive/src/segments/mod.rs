@@ -1,0 +1,132 @@
+//! A shard's blocks in the archive. A *segment* is one confirmed object with consecutive blocks.
+//!
+//! Its name determines its bytes, so no write can replace a block. Segments may overlap in any way, and a reader takes
+//! a block from any valid one.
+
+mod layout;
+mod listing;
+mod verified;
+
+use std::cmp::Reverse;
+
+use anyhow::{Result, ensure};
+use mojave_types::archive::{ConfirmedBlocks, SegmentId};
+use mojave_types::{ClientCredential, Height, MAX_REPLY_FRAME_BYTES, ShardId};
+
+pub(crate) use self::layout::SegmentName;
+use self::layout::{Format, get_subject};
+pub(crate) use self::listing::ListingCache;
+pub(crate) use self::verified::verify_blocks;
+use crate::confirmation::{decode_confirmed, encode_confirmed};
+use crate::objects::{DamagedObject, Objects};
+
+/// A segment takes no further block from this size on.
+const TARGET_SEGMENT_BYTES: usize = 8 << 20;
+/// The last block fits in a reply, and the confirmation and the lengths take far less than 1 MiB.
+const MAX_SEGMENT_BYTES: u64 = (TARGET_SEGMENT_BYTES + MAX_REPLY_FRAME_BYTES + (1 << 20)) as u64;
+
+/// Returns how many of `blocks` fit in a segment that starts at `first_height`.
+pub(crate) fn count_fitting_blocks(first_height: Height, blocks: &[Vec<u8>]) -> usize {
+    let max_count = (Format::V2.get_last_height(first_height) - first_height) as usize + 1;
+    let offsets = blocks.iter().scan(0, |end, block| Some(std::mem::replace(end, *end + block.len())));
+    offsets.take(max_count).take_while(|offset| *offset < TARGET_SEGMENT_BYTES).count()
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Segments<'a> {
+    pub objects: &'a Objects,
+    pub cache: &'a ListingCache,
+    pub shard: ShardId,
+}
+
+impl Segments<'_> {
+    pub fn read_segment(&self, name: &SegmentName) -> Result<Option<ConfirmedBlocks>> {
+        let path = name.get_path(self.shard);
+        let Some(bytes) = self.objects.read(&path, name.size_bytes.min(MAX_SEGMENT_BYTES))? else {
+            return Ok(None);
+        };
+        let subject =
+            name.digest.map_or_else(|| path.clone(), |_| get_subject(self.shard, name.first_height));
+        let confirmed = decode_confirmed::<Vec<Vec<u8>>>(&self.objects.network, &subject, &bytes);
+        let confirmed = confirmed.filter(|confirmed| {
+            let offset = (confirmed.value.len() as u64).checked_sub(1);
+            let last_height = offset.and_then(|offset| name.first_height.0.checked_add(offset)).map(Height);
+            match name.digest {
+                None => last_height.is_some(),
+                Some(digest) => (digest, Some(name.last_height)) == (confirmed.object_digest, last_height),
+            }
+        });
+        let confirmed = confirmed.ok_or(DamagedObject(path))?;
+        Ok(Some(ConfirmedBlocks { blocks: confirmed.value, archiver: confirmed.archiver }))
+    }
+
+    /// Tries every segment that may hold block `height`, and returns the first result of `accept`. That gets the blocks
+    /// from `height` on, and whether another segment may hold them. It fails only if no segment is accepted and one is
+    /// unreadable.
+    pub fn search_segments<T>(
+        &self,
+        height: Height,
+        mut accept: impl FnMut(&SegmentName, ConfirmedBlocks, bool) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let (mut tried_names, mut damage, mut failure) = (Vec::new(), None, None);
+        for (uses_cache, format) in
+            [true, false].into_iter().flat_map(|flag| Format::ALL.map(|format| (flag, format)))
+        {
+            let group = format.get_group(height);
+            let listing = match uses_cache {
+                true => self.get_cached_listing(format, group).unwrap_or_default(),
+                false => self.list_group(format, group)?,
+            };
+            let mut names: Vec<_> =
+                listing.iter().filter(|name| name.contains(height) && !tried_names.contains(*name)).collect();
+            // The longest needs the fewest reads. In format 1, the nearest is the most likely to hold the block.
+            names.sort_by_key(|name| Reverse((name.digest.map(|_| name.last_height), name.first_height)));
+            let has_alternative = names.len() + tried_names.len() > 1;
+            for name in names {
+                tried_names.push(*name);
+                let result = self.read_segment(name).and_then(|segment| {
+                    let offset = (height - name.first_height) as usize;
+                    let Some(mut segment) = segment.filter(|segment| offset < segment.blocks.len()) else {
+                        return Ok(None);
+                    };
+                    segment.blocks.drain(..offset);
+                    accept(name, segment, has_alternative)
+                });
+                match result {
+                    Ok(None) => {}
+                    Ok(value) => return Ok(value),
+                    Err(error) if error.is::<DamagedObject>() => damage = Some(error),
+                    // A second failure suggests that the store is down, and each may take a timeout.
+                    Err(error) if failure.is_some() => return Err(error),
+                    Err(error) => failure = Some(error),
+                }
+            }
+        }
+        failure.or(damage).map_or(Ok(None), Err)
+    }
+
+    /// Stores verified `blocks`, which must fit in one segment.
+    pub fn store_segment(
+        &self,
+        credential: &ClientCredential,
+        first_height: Height,
+        blocks: &[Vec<u8>],
+    ) -> Result<SegmentId> {
+        let block_count = blocks.len();
+        ensure!(
+            block_count > 0 && count_fitting_blocks(first_height, blocks) == block_count,
+            "{block_count} blocks from height {first_height} are not one segment"
+        );
+        let subject = get_subject(self.shard, first_height);
+        let (digest, pieces) = encode_confirmed(&self.objects.network, credential, &subject, &blocks);
+        let size_bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+        let id = SegmentId {
+            first_height,
+            last_height: first_height + (block_count as u64 - 1),
+            size_bytes,
+            digest,
+        };
+        self.objects.write(&SegmentName::from(id).get_path(self.shard), pieces.into_iter().collect())?;
+        Ok(id)
+    }
+}

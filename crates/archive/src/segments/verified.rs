@@ -1,0 +1,131 @@
+//! Reads that do not trust the archiver: they verify blocks against genesis.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use mojave_types::archive::ConfirmedBlocks;
+use mojave_types::{AuthenticatedClient, CertifiedBlock, Height, Network, ShardId, decode};
+
+use super::Segments;
+use super::layout::{Format, SegmentName};
+use crate::objects::DamagedObject;
+
+/// A range is read with this many concurrent requests, which hides the store's latency.
+const MAX_RANGE_SEGMENTS: usize = 32;
+/// A range takes no further segment from this size on.
+const TARGET_RANGE_BYTES: u64 = 8 << 20;
+
+/// Decodes `encoded_blocks`, and checks their certificates, their contents and that they are a chain from `first_height`.
+pub(crate) fn verify_blocks(
+    network: &Network,
+    shard: ShardId,
+    first_height: Height,
+    encoded_blocks: &[Vec<u8>],
+) -> Result<Vec<CertifiedBlock>> {
+    let mut parent = None;
+    let verify_block = |(offset, bytes): (usize, &Vec<u8>)| {
+        let (block, height) = (decode::<CertifiedBlock>(bytes)?, first_height + offset as u64);
+        block.verify(network, &mut rand::rng())?;
+        let header = &block.certificate.header;
+        let is_linked = parent.replace(header.compute_hash()).is_none_or(|hash| hash == header.parent);
+        ensure!(
+            is_linked && (header.shard, header.height) == (shard, height),
+            "expected block {height} of shard {shard}, got one of another height or chain"
+        );
+        Ok(block)
+    };
+    encoded_blocks.iter().enumerate().map(verify_block).collect()
+}
+
+impl Segments<'_> {
+    fn verify_segment(
+        &self,
+        name: &SegmentName,
+        height: Height,
+        blocks: &[Vec<u8>],
+    ) -> Result<Vec<CertifiedBlock>> {
+        verify_blocks(&self.objects.network, self.shard, height, blocks)
+            .with_context(|| DamagedObject(name.get_path(self.shard)))
+    }
+
+    /// Returns the blocks from `height` in a segment whose archiver `is_accepted`. Verification costs far more than the
+    /// read, and callers repeat it, so it is done only where it chooses between segments.
+    pub fn read_blocks(
+        &self,
+        height: Height,
+        is_accepted: &dyn Fn(&AuthenticatedClient) -> bool,
+    ) -> Result<Option<ConfirmedBlocks>> {
+        self.search_segments(height, |name, segment, has_alternative| {
+            if has_alternative {
+                self.verify_segment(name, height, &segment.blocks)?;
+            }
+            Ok(is_accepted(&segment.archiver).then_some(segment))
+        })
+    }
+
+    /// Returns the blocks from `height` to the end of a segment, or none if the archive lacks that height.
+    pub fn read_verified_blocks(&self, height: Height) -> Result<Vec<CertifiedBlock>> {
+        let verify_segment = |name: &SegmentName, segment: ConfirmedBlocks, _| {
+            self.verify_segment(name, height, &segment.blocks).map(Some)
+        };
+        Ok(self.search_segments(height, verify_segment)?.unwrap_or_default())
+    }
+
+    /// Returns `height` and the heights at which the next segments of its group are expected to continue.
+    fn plan_range(&self, mut height: Height) -> Result<Vec<Height>> {
+        let holds_block = |listing: &[SegmentName]| listing.iter().any(|name| name.contains(height));
+        let mut listing = (Format::ALL.into_iter())
+            .filter_map(|format| self.get_cached_listing(format, format.get_group(height)))
+            .find(|listing| holds_block(listing));
+        for format in Format::ALL {
+            if listing.is_none() {
+                listing = Some(self.list_group(format, format.get_group(height))?)
+                    .filter(|listing| holds_block(listing));
+            }
+        }
+        let (listing, mut heights, mut size_bytes) = (listing.unwrap_or_default(), Vec::new(), 0u64);
+        while heights.len() < MAX_RANGE_SEGMENTS && size_bytes < TARGET_RANGE_BYTES {
+            let (earlier, later) =
+                listing.split_at(listing.partition_point(|name| name.first_height <= height));
+            let Some(name) = earlier.iter().rev().find(|name| name.contains(height)) else { break };
+            heights.push(height);
+            size_bytes = size_bytes.saturating_add(name.size_bytes);
+            height = match (name.digest, later.first()) {
+                (Some(_), _) => name.last_height + 1,
+                (None, Some(next)) => next.first_height,
+                (None, None) => break,
+            };
+        }
+        Ok(heights)
+    }
+
+    /// Like [`Self::read_verified_blocks`], but it reads and verifies several segments at once. It stops before the
+    /// first block that it cannot read.
+    pub fn read_verified_range(&self, first_height: Height) -> Result<Vec<CertifiedBlock>> {
+        let heights = self.plan_range(first_height)?;
+        std::thread::scope(|scope| {
+            let spawn_read = |height| {
+                std::thread::Builder::new().spawn_scoped(scope, move || self.read_verified_blocks(height))
+            };
+            let threads: Vec<_> = heights.into_iter().map(spawn_read).collect::<Result<_, _>>()?;
+            let mut chain = Vec::<CertifiedBlock>::new();
+            for thread in threads {
+                let blocks = match thread.join().map_err(|_| anyhow!("a read has panicked"))? {
+                    Err(error) if chain.is_empty() => return Err(error),
+                    result => result.unwrap_or_default(),
+                };
+                let next_height = first_height + chain.len() as u64;
+                let parent = chain.last().map(|block| block.certificate.header.compute_hash());
+                let mut blocks = blocks
+                    .into_iter()
+                    .skip_while(|block| block.certificate.header.height < next_height)
+                    .peekable();
+                if let Some(header) = blocks.peek().map(|block| &block.certificate.header)
+                    && header.height == next_height
+                    && parent.is_none_or(|hash| hash == header.parent)
+                {
+                    chain.extend(blocks);
+                }
+            }
+            Ok(chain)
+        })
+    }
+}
