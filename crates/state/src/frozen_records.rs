@@ -69,8 +69,16 @@ impl FrozenRecord {
 
     pub fn write(&self, state: &mut State, record: &Record) {
         let old_value = state.rows.get_uncached(self.late_key).map(Vec::into_boxed_slice);
+        let value = encode(&RecordValue(record));
+        if old_value.is_none() {
+            state.add_late_size(
+                self.bucket,
+                self.key.id.timestamp_ms(),
+                self.late_key.as_bytes().len() + value.len(),
+            );
+        }
         state.journal.undo.current.rows.push(self.late_key, old_value);
-        state.write_unversioned_row(self.late_key, Some(encode(&RecordValue(record))));
+        state.write_unversioned_row(self.late_key, Some(value));
     }
 
     /// Counts a first submission against its sender's limit.
@@ -81,6 +89,9 @@ impl FrozenRecord {
         let count: u32 = state.rows.get_uncached(key).map_or(0, |value| decode_row(&value));
         if count >= MAX_LATE_REQUESTS_PER_ACCOUNT {
             return Err(Refusal::RecordUnavailable);
+        }
+        if count == 0 {
+            state.add_late_size(self.bucket, period_end_ms, key.as_bytes().len() + size_of::<u32>());
         }
         state.write_unversioned_row(key, Some(encode(&(count + 1))));
         Ok(())

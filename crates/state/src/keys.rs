@@ -138,6 +138,11 @@ impl RowKey {
         Self::for_table(partition, LATE_COUNT_TABLE).append_time(last_ms).append(&sender.0)
     }
 
+    /// It is in the table of events, with no fields, so that it is cached with them.
+    pub(crate) fn for_late_sizes(partition: Partition) -> Self {
+        Self::for_table(partition, EVENT_TABLE)
+    }
+
     /// `last_ms` is the highest id time in the range.
     pub(crate) fn for_sealed_range(partition: Partition, last_ms: u64) -> Self {
         Self::for_table(partition, SEALED_RANGE_TABLE).append_time(last_ms)

@@ -13,6 +13,7 @@ mod evicted_records;
 mod frozen_records;
 mod journal;
 pub mod keys;
+mod late_sizes;
 pub mod planted_bugs;
 mod preload;
 mod record_cache;

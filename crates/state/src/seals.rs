@@ -207,6 +207,15 @@ impl Seals {
         Arc::make_mut(&mut self.volumes).push(Volume { height, end_ms, root });
     }
 
+    /// Gives up a pending seal that has held the store's watermark for half of `retention_ms`, since it may never get a
+    /// quorum. Its records stay frozen, and the next seal includes those that have not expired.
+    pub fn abandon_if_stale(&mut self, journal: &mut Journal, ledger_time_ms: u64, retention_ms: u64) {
+        let max_watermark_ms = ledger_time_ms.saturating_sub(retention_ms).saturating_sub(retention_ms / 2);
+        if let Some(pending) = self.pending.take_if(|pending| pending.watermark_ms < max_watermark_ms) {
+            pending.retained_partitions.into_iter().for_each(|partition| journal.drop_partition(partition));
+        }
+    }
+
     /// Keeps the sources of the pending seal that `journal` would drop, and returns all that are kept so.
     pub fn retain_sources(&mut self, journal: &mut Journal) -> Vec<Partition> {
         let Some(pending) = &mut self.pending else { return Vec::new() };

@@ -27,6 +27,8 @@ pub struct State {
     pub rows: RowStore,
     pub seals: Seals,
     pub witnesses: Witnesses,
+    /// The step of id time by which late records are counted, under a protocol that does.
+    pub(crate) late_step_ms: Option<u64>,
     /// The newest flushed height that is not above the oldest readable one.
     evictable_height: Height,
     /// The flushed heights above `evictable_height`.
@@ -49,6 +51,7 @@ impl State {
             rows: RowStore::new(store.clone(), config.row_bytes),
             seals,
             witnesses: Witnesses::default(),
+            late_step_ms: None,
             evictable_height: height,
             flushed_heights: VecDeque::new(),
             store,

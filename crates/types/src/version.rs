@@ -95,6 +95,10 @@ pub struct ProtocolConfig {
     pub has_final_expiry: bool,
     /// Whether a channel message that does not decode stops the validator. Otherwise it is skipped and acknowledged.
     pub halts_on_undecodable_message: bool,
+    /// Whether a seal without a quorum is given up in time. Otherwise no row expires until it ends.
+    pub abandons_stale_seals: bool,
+    /// Whether the size of a bucket includes its late records.
+    pub counts_late_records: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -113,6 +117,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_paged_events: false,
     has_final_expiry: false,
     halts_on_undecodable_message: false,
+    abandons_stale_seals: false,
+    counts_late_records: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -128,9 +134,16 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_paged_events: true,
     has_final_expiry: true,
     halts_on_undecodable_message: true,
+    abandons_stale_seals: false,
+    counts_late_records: false,
 };
 
-const PROTOCOL_3: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V3, ..PROTOCOL_2 };
+const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V3,
+    abandons_stale_seals: true,
+    counts_late_records: true,
+    ..PROTOCOL_2
+};
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -181,6 +181,9 @@ impl Executor {
         if period_count > 0 {
             self.state.buckets.advance_record_periods(period_count);
         }
+        if self.protocol.counts_late_records {
+            self.state.expire_late_sizes(previous_ms, ledger_time_ms, period_ms);
+        }
     }
 
     fn touch_accounts(&mut self, items: &[(ValidatorIndex, &VerifiedItem)]) {
@@ -349,6 +352,10 @@ impl Executor {
         };
         journal.write_log.append(&RowKey::for_shard_state(), Some(&row.encode_row(&self.network, buckets)));
 
+        let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        if self.protocol.abandons_stale_seals {
+            seals.abandon_if_stale(journal, header.ledger_time_ms, retention_ms);
+        }
         let mut live_partitions: Vec<Partition> =
             (buckets.list_active().map(|bucket| buckets[bucket].partition))
                 .chain(self.source.list_partitions())
@@ -358,7 +365,6 @@ impl Executor {
                 .collect();
         live_partitions.sort_unstable();
         live_partitions.dedup();
-        let retention_ms = self.network.genesis.parameters.record_retention_ms;
         let mut record_watermarks_ms = Vec::new();
         if self.protocol.seals_records {
             let interval_index = get_interval_index(&self.network, self.shard, header.ledger_time_ms);

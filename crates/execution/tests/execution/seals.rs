@@ -42,12 +42,12 @@ impl SealingNetwork {
             service.set_tasks(replica.executor.borrow_sealed().get_pending_seal(), &Default::default());
             loop {
                 service.poll(Height::MAX, false, Micros::MAX);
-                match service.take_outputs().pop().unwrap() {
-                    Output::Run(job) => service.handle_completion(job(), 0),
-                    _ => panic!("expected a job"),
-                }
-                if let Some(Output::Sealed { height, root }) = service.take_outputs().pop() {
-                    return Attestation::Sealed { height, root };
+                for output in service.take_outputs() {
+                    match output {
+                        Output::Run(job) => service.handle_completion(job(), 0),
+                        Output::Sealed { height, root } => return Attestation::Sealed { height, root },
+                        _ => panic!("expected a job or an attestation"),
+                    }
                 }
             }
         });
@@ -146,6 +146,58 @@ fn sealed_record_leaves_the_state_and_each_old_id_still_executes_once() {
     assert_eq!(network.submit(&unsent), Err(Refusal::OutcomeUnknown));
     assert_eq!(network.list_expiring_tables(0), [0_u8; 0]);
     assert!(network.test.get_executor(0).borrow_sealed().get_volumes().is_empty());
+    network.test.verify_history();
+}
+
+#[test]
+fn late_records_count_across_seals_and_a_move_until_they_expire() {
+    let mut network = SealingNetwork::new(DAY_MS);
+    let sender = network.test.get_wallet(0);
+    let estimate_bytes = |network: &mut SealingNetwork| -> u64 {
+        (0..3).map(|shard| network.test.get_executor(shard).estimate_state_bytes()).sum()
+    };
+    let empty_bytes = estimate_bytes(&mut network);
+    // Each is rejected, so it has one record.
+    let operation = Operation::Transfer { to: network.test.get_wallet(1), amount: 2 * INITIAL_BALANCE };
+    let requests: Vec<_> = (0..101).map(|_| network.test.sign(sender, operation.clone())).collect();
+    network.test.settle(&requests[0]);
+    network.seal(0);
+    requests[1..].iter().for_each(|signed| drop(network.submit(signed).unwrap()));
+    let expected = empty_bytes + 100 * 69..empty_bytes + 100 * 100;
+    assert!(expected.contains(&estimate_bytes(&mut network)));
+    network.test.run(sender, operation);
+    network.seal(0);
+    network.test.start_move(sender.bucket(), 2);
+    while network.test.find_active_shard(sender.bucket()) != Some(2) {
+        network.test.wait_for_snapshots();
+        (0..3).for_each(|shard| _ = network.test.attest(shard));
+        network.test.drain();
+    }
+    network.test.now_ms += DAY_MS * 9 / 10;
+    network.test.wait_for_snapshots();
+    assert!(expected.contains(&estimate_bytes(&mut network)));
+    network.test.now_ms += 2 * DAY_MS;
+    network.test.wait_for_snapshots();
+    assert_eq!(estimate_bytes(&mut network), empty_bytes);
+    network.test.verify_history();
+}
+
+#[test]
+fn abandoned_seal_ignores_attestations_and_later_seals_have_its_records() {
+    const RETENTION_MS: u64 = 3_600_000;
+    let mut network = SealingNetwork::new(RETENTION_MS);
+    network.sign_transfers();
+    network.start_seal(0);
+    let stale_attestation = network.build_volume(0);
+    network.test.now_ms += RETENTION_MS / 2 - 120_000;
+    let [sent, _] = network.sign_transfers();
+    (0..12).for_each(|_| network.test.wait_for_snapshots());
+    let attestations = (1..4).map(|index| (ValidatorIndex(index), stale_attestation.clone()));
+    network.test.commit_from(0, attestations.collect());
+    assert!(network.test.get_executor(0).borrow_sealed().get_volumes().is_empty());
+    (0..2).for_each(|_| network.seal(0));
+    assert_eq!(network.submit_with(None, &sent), Err(Refusal::RecordUnavailable));
+    assert_eq!(network.submit(&sent).unwrap().step, Step::Replay);
     network.test.verify_history();
 }
 
