@@ -1,5 +1,6 @@
 //! Runs around every call: checks access, receives the body within the limits, and completes the response.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -10,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use mojave_crypto::Digest;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::access::AccessPolicy;
 use crate::connections::Caller;
@@ -23,13 +24,16 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 /// The most body bytes in all calls that the gateway works on.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
 
+/// The type of a response whose every frame is one JSON object. The guard makes each a line.
+pub const STREAM_TYPE: &str = "application/x-ndjson";
+
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub struct Guard {
     network_id: Digest,
     access: AccessPolicy,
-    admitted_bytes: Semaphore,
+    admitted_bytes: Arc<Semaphore>,
 }
 
 async fn receive_body(
@@ -58,7 +62,7 @@ async fn receive_body(
 
 impl Guard {
     pub fn new(network_id: Digest, access: AccessPolicy) -> Self {
-        Self { network_id, access, admitted_bytes: Semaphore::new(MAX_ADMITTED_BYTES) }
+        Self { network_id, access, admitted_bytes: Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)) }
     }
 
     fn check_access(&self, uri: &Uri, headers: &HeaderMap) -> Result<(), ApiError> {
@@ -66,7 +70,13 @@ impl Guard {
         if is_dashboard_file(uri.path()) { Ok(()) } else { self.access.check_token(headers) }
     }
 
-    async fn run_call(&self, caller: &Caller, request: Request, next: Next) -> Result<Response, ApiError> {
+    /// The permit covers the work until the response's body ends.
+    async fn run_call(
+        &self,
+        caller: &Caller,
+        request: Request,
+        next: Next,
+    ) -> Result<(Response, OwnedSemaphorePermit), ApiError> {
         if let Err(error) = self.check_access(request.uri(), request.headers()) {
             // Closing with unread input would reset the connection before the caller has read the error.
             drop(receive_body(request.into_body(), caller, |_| {}).await);
@@ -80,20 +90,48 @@ impl Guard {
             bytes.extend_from_slice(data);
         };
         receive_body(body, caller, append_data).await?;
-        let _permit = self.admitted_bytes.try_acquire_many(bytes.len() as u32).map_err(|_| {
-            ApiError::new(
-                Code::Overloaded,
-                format!("calls in progress hold {MAX_ADMITTED_BYTES} bytes, the limit"),
-            )
-        })?;
+        let permit =
+            self.admitted_bytes.clone().try_acquire_many_owned(bytes.len() as u32).map_err(|_| {
+                ApiError::new(
+                    Code::Overloaded,
+                    format!("calls in progress hold {MAX_ADMITTED_BYTES} bytes, the limit"),
+                )
+            })?;
         drop(lease);
         caller.set_idle(false);
         // A read can wait for minutes, in which its token may be revoked.
         let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
         let response = next.run(Request::from_parts(head, bytes.into())).await;
         read_head.map_or(Ok(()), |(uri, headers)| self.check_access(&uri, &headers))?;
-        Ok(response)
+        Ok((response, permit))
     }
+}
+
+/// Reads `body` at its own pace, so that a caller that reads slowly holds only buffers, which can be evicted.
+fn forward_lines(
+    mut body: Body,
+    subject: Subject,
+    caller: Arc<Caller>,
+    permit: Option<OwnedSemaphorePermit>,
+) -> Body {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let forward = async {
+            while let Some(Ok(frame)) = body.frame().await {
+                let mut line =
+                    frame.data_ref().and_then(|data| subject.add_to_object(data)).unwrap_or_default();
+                line.push(b'\n');
+                drop(sender.send(Ok::<_, Infallible>(caller.lease_response(line.into()))));
+            }
+            caller.set_idle(true);
+        };
+        tokio::select! {
+            () = forward => {}
+            () = sender.closed() => {}
+        }
+        drop(permit);
+    });
+    Body::from_stream(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context)))
 }
 
 pub async fn guard_call(
@@ -103,18 +141,29 @@ pub async fn guard_call(
     next: Next,
 ) -> Response {
     let subject = Subject::for_api_call(guard.network_id, request.uri());
-    let (mut head, body) = guard.run_call(&caller, request, next).await.into_response().into_parts();
-    let mut bytes: Bytes = body.collect().await.unwrap_or_default().to_bytes();
-    if let Some(object) = subject.and_then(|subject| subject.add_to_object(&bytes)) {
-        head.headers.remove(header::CONTENT_LENGTH);
-        bytes = object.into();
-    }
+    let (response, permit) = match guard.run_call(&caller, request, next).await {
+        Ok((response, permit)) => (response, Some(permit)),
+        Err(error) => (error.into_response(), None),
+    };
+    let (mut head, body) = response.into_parts();
     for (name, value) in [
         (header::CACHE_CONTROL, "no-store"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ] {
         head.headers.insert(name, HeaderValue::from_static(value));
+    }
+    let is_stream = head.headers.get(header::CONTENT_TYPE).is_some_and(|value| value == STREAM_TYPE);
+    let subject = match subject {
+        Some(subject) if is_stream => {
+            return Response::from_parts(head, forward_lines(body, subject, caller, permit));
+        }
+        subject => subject,
+    };
+    let mut bytes: Bytes = body.collect().await.unwrap_or_default().to_bytes();
+    if let Some(object) = subject.and_then(|subject| subject.add_to_object(&bytes)) {
+        head.headers.remove(header::CONTENT_LENGTH);
+        bytes = object.into();
     }
     caller.set_idle(true);
     Response::from_parts(head, caller.lease_response(bytes).into())

@@ -1,6 +1,7 @@
 """A scripted gateway."""
 
 import contextlib
+import inspect
 import json
 import threading
 from collections.abc import Iterator
@@ -36,13 +37,26 @@ class Handler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
+    def send_lines(self, lines: Iterator[dict[int, Any]]) -> None:
+        """Each line maps indexes to results."""
+        self.send_response_only(200)
+        self.send_header("content-type", "application/x-ndjson")
+        self.send_header("connection", "close")
+        self.end_headers()
+        for line in lines:
+            document = {"indexes": [*line], "results": [*line.values()], "certificates": [VECTORS["certificate"]]}
+            self.wfile.write(json.dumps(document).encode() + b"\n")
+
     def run_step(self) -> None:
         """A step is a list of results, a proxy's HTTP status, a function from the target to the arguments of
-        `send_json`, or None to close the connection. The last step repeats.
+        `send_json`, a generator function from the requests to the lines of a stream, or None to close the connection.
+        The last step repeats.
         """
         step = self.server.script.pop(0) if len(self.server.script) > 1 else self.server.script[0]
         if isinstance(step, list):
             self.send_json(200, {"results": step, "certificates": [VECTORS["certificate"]]})
+        elif inspect.isgeneratorfunction(step):
+            self.send_lines(step(self.requests))
         elif callable(step):
             self.send_json(*step(self.path))
         elif step:
@@ -61,12 +75,14 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         self.server.last_headers = self.headers
-        self.server.received.append(json.loads(self.rfile.read(int(self.headers["content-length"])))["requests"])
+        self.requests = json.loads(self.rfile.read(int(self.headers["content-length"])))["requests"]
+        self.server.received.append(self.requests)
         self.run_step()
 
 
 @contextlib.contextmanager
 def start_gateway() -> Iterator[ThreadingHTTPServer]:
+    ThreadingHTTPServer.request_queue_size = 256
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.received, server.connect_statuses, server.url = [], [], f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.01]).start()

@@ -4,6 +4,7 @@ import base64
 import logging
 import math
 import multiprocessing
+import random
 import time
 import traceback
 from typing import Any
@@ -118,8 +119,8 @@ def test_timeouts_need_not_be_integers(gateway: Any, timeout_s: float) -> None:
 def test_attempt_timeout_doubles_after_each_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
     timeouts_s: list[float] = []
     monkeypatch.setattr(time, "monotonic", lambda: sum(timeouts_s))
-    monkeypatch.setattr(time, "sleep", lambda _: None)
+    monkeypatch.setattr(random, "random", lambda: 0)
     timer = RetryTimer(100)
-    while timer.wait_for_retry(0):
+    while timer.plan_retry(0) is not None:
         timeouts_s.append(timer.get_gateway_timeout_ms() / 1000)
     assert timeouts_s == [10, 20, 40, 30]

@@ -8,6 +8,14 @@ export function hashTagged(tag: string, data: Uint8Array): Digest {
   return hash("sha256", Buffer.concat([Buffer.from(tag), data]), "hex");
 }
 
+/** The tag 1 and two digests. It is reused, since an allocation costs more than the hash. */
+const merkleNode = Buffer.alloc(65, 1);
+
+export function hashChildren(left: Digest, right: Digest): Digest {
+  merkleNode.write(left + right, 1, "hex");
+  return hash("sha256", merkleNode, "hex");
+}
+
 export function buildSignedMessage(tag: string, networkId: Digest, digest: Digest): Uint8Array {
   return Buffer.concat([Buffer.of(tag.length + 32), Buffer.from(tag), Buffer.from(networkId + digest, "hex")]);
 }

@@ -1,17 +1,17 @@
 /** The client of one gateway. */
 
+import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
 import { requireKnownKeys } from "./codec.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
 import { computeNetworkId, Network } from "./network.js";
 import type { AccountId, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
-import { resolveBatch, type SubmitResult, type WaitFor } from "./submission.js";
+import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
 import { Transport } from "./transport.js";
 import { describeMalformedOperation, describeUnusableId } from "./validity.js";
 import type { Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket } from "./views.js";
 
-const MAX_BATCH_SIZE = 1000;
 const MAX_CONCURRENT_BATCHES = 8;
 
 type Segments = (string | number)[];
@@ -52,8 +52,18 @@ function getPageSize(options: PageOptions, defaultSize: number): number {
   return options.pageSize ?? defaultSize;
 }
 
+function getWaitFor(options: SubmitOptions): WaitFor {
+  requireKnownKeys(options, ["waitFor"], "option");
+  const { waitFor = "settled" } = options;
+  if (waitFor !== "saved" && waitFor !== "settled") {
+    throw new RangeError(`waitFor must be "saved" or "settled", got ${waitFor}`);
+  }
+  return waitFor;
+}
+
 export class Ledger {
   readonly #transport: Transport;
+  readonly #batcher: Batcher;
   readonly #timeoutMs: number;
 
   private constructor(
@@ -62,6 +72,7 @@ export class Ledger {
     timeoutMs: number,
   ) {
     this.#transport = transport;
+    this.#batcher = new Batcher(transport, network);
     this.#timeoutMs = timeoutMs;
   }
 
@@ -97,10 +108,16 @@ export class Ledger {
     return signed;
   }
 
-  /** Returns a verified outcome, or throws `RejectedError` or `UnresolvedError`. */
+  #resolveRequest(request: SignedRequest, waitFor: WaitFor): Promise<SubmitResult> {
+    return new Promise((resolve) =>
+      this.#batcher.addSubmission(new Submission(request, waitFor, this.#timeoutMs, resolve)),
+    );
+  }
+
+  /** Returns a verified outcome, or throws `RejectedError` or `UnresolvedError`. Concurrent calls share HTTP calls. */
   async submit(request: SignedRequest, options: SubmitOptions = {}): Promise<Outcome> {
-    const [result] = await this.submitBatch([request], options);
-    if (result === undefined || result instanceof LedgerError) throw result;
+    const result = await this.#resolveRequest(request, getWaitFor(options));
+    if (result instanceof LedgerError) throw result;
     return result;
   }
 
@@ -109,21 +126,14 @@ export class Ledger {
    * The timeout applies to each group of 1,000 from when it is first sent.
    */
   async submitBatch(requests: readonly SignedRequest[], options: SubmitOptions = {}): Promise<SubmitResult[]> {
-    requireKnownKeys(options, ["waitFor"], "option");
-    const { waitFor = "settled" } = options;
-    if (waitFor !== "saved" && waitFor !== "settled") {
-      throw new RangeError(`waitFor must be "saved" or "settled", got ${waitFor}`);
-    }
-    const context = { transport: this.#transport, network: this.network, waitFor, timeoutMs: this.#timeoutMs };
+    const waitFor = getWaitFor(options);
     const groups: SubmitResult[][] = [];
     let nextIndex = 0;
     const resolveGroups = async (): Promise<void> => {
       while (nextIndex * MAX_BATCH_SIZE < requests.length) {
         const index = nextIndex++;
-        groups[index] = await resolveBatch(
-          context,
-          requests.slice(index * MAX_BATCH_SIZE, (index + 1) * MAX_BATCH_SIZE),
-        );
+        const group = requests.slice(index * MAX_BATCH_SIZE, (index + 1) * MAX_BATCH_SIZE);
+        groups[index] = await Promise.all(group.map((request) => this.#resolveRequest(request, waitFor)));
       }
     };
     await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, resolveGroups));

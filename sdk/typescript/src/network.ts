@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
-import { buildSignedMessage, hashTagged, verifySignature } from "./crypto.js";
+import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { AccountId, Digest } from "./operations.js";
 import type { Outcome } from "./views.js";
@@ -24,8 +24,7 @@ function computeMerkleRoot(leaf: Uint8Array, { index, siblings }: wire.MerklePat
     throw new RangeError(`index ${index} does not fit a Merkle path of ${siblings.length} siblings`);
   }
   return siblings.reduce(
-    (node, sibling, depth) =>
-      hashTagged("\x01", Buffer.from((index >>> depth) & 1 ? sibling + node : node + sibling, "hex")),
+    (node, sibling, depth) => ((index >>> depth) & 1 ? hashChildren(sibling, node) : hashChildren(node, sibling)),
     hashTagged("\x00", leaf),
   );
 }

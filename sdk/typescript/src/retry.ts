@@ -1,7 +1,5 @@
 /** The policy for repeating a call. */
 
-import { setTimeout as sleep } from "node:timers/promises";
-
 /** Other errors need the caller's attention, even those that are not final. */
 export const TRANSIENT_CODES = new Set(["timeout", "overloaded", "unavailable", "internal", "unreachable"]);
 /** The gateway's default and largest `timeout_ms`. */
@@ -10,6 +8,10 @@ const MAX_ATTEMPT_TIMEOUT_MS = 600_000;
 const MIN_RESPONSE_MARGIN_MS = 2000;
 const FIRST_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
+
+export function computeResponseTimeoutMs(gatewayTimeoutMs: number): number {
+  return gatewayTimeoutMs + Math.max(MIN_RESPONSE_MARGIN_MS, gatewayTimeoutMs / 5);
+}
 
 /** Exponential backoff with jitter, up to a deadline. An attempt may take twice as long as the slowest before it. */
 export class RetryTimer {
@@ -27,21 +29,15 @@ export class RetryTimer {
     return Math.max(Math.floor(Math.min(this.#attemptTimeoutMs, this.#deadline - this.#attemptStartedAt)), 1);
   }
 
-  getResponseTimeoutMs(): number {
-    const gatewayTimeoutMs = this.getGatewayTimeoutMs();
-    return gatewayTimeoutMs + Math.max(MIN_RESPONSE_MARGIN_MS, gatewayTimeoutMs / 5);
-  }
-
-  /** Sleeps, or returns false if the deadline would pass first. */
-  async waitForRetry(retryAfterMs: number): Promise<boolean> {
+  /** Returns the delay before the next attempt, or undefined if the deadline would pass first. */
+  planRetry(retryAfterMs: number): number | undefined {
     const now = performance.now();
     const doubledDurationMs = 2 * (now - this.#attemptStartedAt);
     this.#attemptTimeoutMs = Math.min(Math.max(this.#attemptTimeoutMs, doubledDurationMs), MAX_ATTEMPT_TIMEOUT_MS);
     const delayMs = retryAfterMs + this.#backoffMs * Math.random();
     this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
-    if (now + delayMs >= this.#deadline) return false;
-    await sleep(delayMs);
-    this.#attemptStartedAt = performance.now();
-    return true;
+    if (now + delayMs >= this.#deadline) return undefined;
+    this.#attemptStartedAt = now + delayMs;
+    return delayMs;
   }
 }

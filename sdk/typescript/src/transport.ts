@@ -1,13 +1,18 @@
 /** HTTP calls to a gateway, and the check that each response belongs to its call. */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
 import type { Digest } from "./operations.js";
-import { RetryTimer, TRANSIENT_CODES } from "./retry.js";
+import { computeResponseTimeoutMs, RetryTimer, TRANSIENT_CODES } from "./retry.js";
 
 const AMOUNT_FIELDS = new Set(["balance", "balance_change", "face_price", "resale_cap", "price"]);
 /** Node.js fires a longer timer at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
+
+/** One JSON document per line. */
+const STREAM_TYPE = "application/x-ndjson";
+const POST_HEADERS = { "content-type": "application/json", accept: `${STREAM_TYPE}, application/json` };
 
 export type Query = Record<string, string | number | null | undefined>;
 
@@ -57,7 +62,9 @@ async function repeatCall<T>(timer: RetryTimer, retriedCodes: Set<string>, call:
       return await call();
     } catch (error) {
       const isRetried = error instanceof LedgerError && retriedCodes.has(error.code);
-      if (!isRetried || !(await timer.waitForRetry(error.retryAfterMs))) throw error;
+      const delayMs = isRetried ? timer.planRetry(error.retryAfterMs) : undefined;
+      if (delayMs === undefined) throw error;
+      await sleep(delayMs);
     }
   }
 }
@@ -71,25 +78,44 @@ export class Transport {
     this.#networkId = networkId;
   }
 
-  async #fetchText(target: string, timeoutMs: number, body?: object): Promise<[Response, string]> {
+  /** Yields the whole body, or each line of a stream. */
+  async *#fetchTexts(target: string, timeoutMs: number, body?: object): AsyncGenerator<[Response, string]> {
     const { url, headers } = this.#endpoint;
     const signal = AbortSignal.timeout(Math.min(Math.ceil(timeoutMs), MAX_TIMER_MS));
     const options = body
-      ? { method: "POST", headers: { ...headers, "content-type": "application/json" }, body: JSON.stringify(body) }
+      ? { method: "POST", headers: { ...headers, ...POST_HEADERS }, body: JSON.stringify(body) }
       : { headers };
     try {
       // Following a redirect would send the headers to another server.
       const response = await fetch(url + target, { ...options, signal, redirect: "manual" });
-      return [response, await response.text()];
+      if (!response.body || response.headers.get("content-type") !== STREAM_TYPE) {
+        return yield [response, await response.text()];
+      }
+      const decoder = new TextDecoder();
+      let partialLine = "";
+      for await (const chunk of response.body) {
+        const lines = (partialLine + decoder.decode(chunk, { stream: true })).split("\n");
+        partialLine = lines.pop() ?? "";
+        for (const line of lines) yield [response, line];
+      }
     } catch (error) {
       throw new LedgerError("unreachable", `${url} did not answer: ${(error as Error).cause ?? error}`);
     }
   }
 
-  /** Sends a POST if there is a `body`, and otherwise a GET. A result without `subject` needs another check. */
-  async callOnce<T>(target: string, timeoutMs: number, body?: object): Promise<T & ResponseJson> {
-    const [response, text] = await this.#fetchText(target, timeoutMs, body);
-    const document = parseObject(text, !body);
+  /** Sends a POST if there is a `body`, and otherwise a GET. A document without `subject` needs another check. */
+  async *sendCall<T>(target: string, timeoutMs: number, body?: object): AsyncGenerator<T & ResponseJson> {
+    for await (const [response, text] of this.#fetchTexts(target, timeoutMs, body)) {
+      yield this.#checkDocument(parseObject(text, !body), response, target) as T & ResponseJson;
+    }
+  }
+
+  async #getDocument<T>(target: string, timeoutMs: number): Promise<T & ResponseJson> {
+    for await (const document of this.sendCall<T>(target, timeoutMs)) return document;
+    throw new LedgerError("invalid_response", `the response to ${target} is empty`);
+  }
+
+  #checkDocument(document: ResponseJson | null, response: Response, target: string): ResponseJson {
     if (!document) throw convertProxyResponse(response);
     const networkId = document.subject?.network_id;
     if (networkId && networkId !== this.#networkId) {
@@ -99,13 +125,13 @@ export class Transport {
       throw new LedgerError("invalid_response", `the response to ${target} belongs to another call`);
     }
     if (!response.ok) throw networkId ? convertError(document.error) : convertProxyResponse(response);
-    return document as T & ResponseJson;
+    return document;
   }
 
   /** Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once. */
   async fetchGenesis(timeoutMs: number): Promise<Buffer> {
     const { genesis } = await repeatCall(new RetryTimer(timeoutMs), new Set(["unavailable"]), () =>
-      this.callOnce<{ genesis?: unknown }>("/v1/network", timeoutMs),
+      this.#getDocument<{ genesis?: unknown }>("/v1/network", timeoutMs),
     );
     if (typeof genesis === "string") return Buffer.from(genesis, "hex");
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
@@ -118,8 +144,9 @@ export class Transport {
     const waitMs = Math.max(Number(query.wait_ms) || 0, 0);
     const timer = new RetryTimer(timeoutMs + waitMs);
     const { subject, ...result } = await repeatCall(timer, TRANSIENT_CODES, () => {
-      parameters.set("timeout_ms", String(timer.getGatewayTimeoutMs()));
-      return this.callOnce(`${path}?${parameters}`, timer.getResponseTimeoutMs() + waitMs);
+      const gatewayTimeoutMs = timer.getGatewayTimeoutMs();
+      parameters.set("timeout_ms", String(gatewayTimeoutMs));
+      return this.#getDocument(`${path}?${parameters}`, computeResponseTimeoutMs(gatewayTimeoutMs) + waitMs);
     });
     if (subject?.network_id) return result as T;
     throw new LedgerError("invalid_response", "the response has no subject; a gateway of 0.1.0 must be upgraded");

@@ -91,6 +91,7 @@ test("attempt timeout doubles after each timeout", async (context) => {
   const timeoutsMs = [];
   context.mock.method(performance, "now", () => timeoutsMs.reduce((sum, timeoutMs) => sum + timeoutMs, 0));
   const timer = new RetryTimer(100_000);
-  while (await timer.waitForRetry(0)) timeoutsMs.push(timer.getGatewayTimeoutMs());
+  context.mock.method(Math, "random", () => 0);
+  while (timer.planRetry(0) !== undefined) timeoutsMs.push(timer.getGatewayTimeoutMs());
   assert.deepEqual(timeoutsMs, [10_000, 20_000, 40_000, 30_000]);
 });

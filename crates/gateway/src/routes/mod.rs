@@ -5,6 +5,7 @@ mod history;
 mod monitoring;
 mod parameters;
 mod requests;
+mod submission;
 mod tickets;
 
 use std::sync::Arc;

@@ -4,29 +4,26 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use mojave_client::{Client, ClientError, Pending};
-use mojave_types::{Height, RejectCode, ShardId, SignedRequest};
+use futures_util::{Stream, StreamExt};
+use mojave_types::{Height, RejectCode, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use super::parameters::TimeoutMs;
+use super::submission::{Resolution, WaitFor, submit_requests};
 use crate::error::{ApiError, Code, ErrorCode, ErrorResponses};
 use crate::extract::JsonBody;
-use crate::services::{ApiResult, State};
-use crate::text::{AccountId, Encoded, RequestId, decode_hex, require_range};
+use crate::guard::STREAM_TYPE;
+use crate::services::State;
+use crate::text::{AccountId, Encoded, RequestId, require_range};
 
 const MAX_BATCH_SIZE: u64 = 1000;
-
-/// `saved`: committed and irreversible on the sender's shard. `settled`: every hop is committed.
-#[derive(Clone, Copy, Default, PartialEq, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum WaitFor {
-    Saved,
-    #[default]
-    Settled,
-}
+/// A line of a streamed response waits this long for further results, since each line costs its reader a wake-up.
+const LINE_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -116,8 +113,11 @@ struct SubmissionResult {
 
 #[derive(Serialize, ToSchema)]
 pub struct BatchResult {
-    /// In the order of `requests`.
+    /// In the order of `requests`, or in a line of a stream, of `indexes`.
     results: Vec<RequestResult>,
+    /// Only in a line of a stream: the index in `requests` of each result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    indexes: Option<Vec<usize>>,
     /// One per block, however many results it proves.
     certificates: Vec<Encoded>,
 }
@@ -146,73 +146,36 @@ impl CertificateTable {
     }
 }
 
-/// The first and the final outcome of a request in progress.
-struct Call {
-    first: Pending<mojave_client::Outcome>,
-    last: Pending<mojave_client::Outcome>,
-}
-
-impl Call {
-    fn start(client: &Client, text: &str) -> Result<Self, ApiError> {
-        let request: SignedRequest =
-            decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
-        if !request.request.operation.is_well_formed() {
-            return Err(ApiError::new(
-                Code::Malformed,
-                "seats must be 1 to 8, distinct and in ascending order",
-            ));
-        }
-        let (first, last) = client.submit_with_saved(request);
-        Ok(Self { first, last })
-    }
-
-    async fn finish(
-        mut self,
-        wait_for: WaitFor,
-        deadline: Instant,
-        table: &mut CertificateTable,
-    ) -> RequestResult {
-        let awaited = if wait_for == WaitFor::Saved { &mut self.first } else { &mut self.last };
-        let error = match timeout_at(deadline, awaited).await {
-            Ok(Ok(outcome)) => {
-                let error = match outcome.status() {
-                    mojave_types::Status::Rejected(code) => Some(ApiError::from_rejection(code)),
-                    _ => None,
-                };
-                return RequestResult { outcome: Some(table.convert_outcome(&outcome)), error };
-            }
-            Ok(Err(ClientError::IdConflict(outcome))) => {
-                let converted = table.convert_outcome(&outcome);
-                return RequestResult {
-                    outcome: Some(converted),
-                    error: Some(ClientError::IdConflict(outcome).into()),
-                };
-            }
-            Ok(Err(error)) => error.into(),
-            Err(_) => {
-                ApiError::new(Code::Timeout, "timeout_ms passed; the request may still settle, so resend it")
-            }
-        };
-        let saved = match wait_for {
-            WaitFor::Saved => None,
-            WaitFor::Settled => timeout_at(Instant::now(), self.first).await.ok().and_then(Result::ok),
-        };
-        RequestResult { outcome: saved.map(|outcome| table.convert_outcome(&outcome)), error: Some(error) }
-    }
-}
-
-async fn run_batch(client: &Client, batch: BatchSubmission) -> BatchResult {
-    let deadline = Instant::now() + Duration::from_millis(batch.timeout_ms.0);
-    let calls: Vec<_> = batch.requests.into_iter().map(|text| Call::start(client, &text)).collect();
-    let mut table = CertificateTable::default();
-    let mut results = Vec::with_capacity(calls.len());
-    for call in calls {
-        results.push(match call {
-            Ok(call) => call.finish(batch.wait_for, deadline, &mut table).await,
-            Err(error) => RequestResult { outcome: None, error: Some(error) },
+impl BatchResult {
+    fn new(resolutions: Vec<(usize, Resolution)>, is_line: bool) -> Self {
+        let indexes = is_line.then(|| resolutions.iter().map(|(index, _)| *index).collect());
+        let mut table = CertificateTable::default();
+        let results = resolutions.into_iter().map(|(_, Resolution { outcome, error })| RequestResult {
+            outcome: outcome.map(|outcome| table.convert_outcome(&outcome)),
+            error,
         });
+        Self { results: results.collect(), indexes, certificates: table.certificates }
     }
-    BatchResult { results, certificates: table.certificates }
+}
+
+async fn collect_results(resolutions: impl Stream<Item = (usize, Resolution)>) -> BatchResult {
+    let mut resolutions: Vec<_> = resolutions.collect().await;
+    resolutions.sort_unstable_by_key(|(index, _)| *index);
+    BatchResult::new(resolutions, false)
+}
+
+/// Sends results as they arrive, so that a slow request delays no other one of its batch.
+fn stream_results(resolutions: impl Stream<Item = (usize, Resolution)> + Send + Unpin + 'static) -> Response {
+    let lines = futures_util::stream::unfold(resolutions.fuse(), async |mut resolutions| {
+        let mut ready = vec![resolutions.next().await?];
+        let deadline = Instant::now() + LINE_DELAY;
+        while let Ok(Some(resolution)) = timeout_at(deadline, resolutions.next()).await {
+            ready.push(resolution);
+        }
+        Some((serde_json::to_vec(&BatchResult::new(ready, true)), resolutions))
+    });
+    // The second header turns off nginx's buffering.
+    ([("content-type", STREAM_TYPE), ("x-accel-buffering", "no")], Body::from_stream(lines)).into_response()
 }
 
 /// Submit a request
@@ -225,8 +188,9 @@ async fn run_batch(client: &Client, batch: BatchSubmission) -> BatchResult {
 ))]
 pub async fn submit_request(services: State, JsonBody(submission): JsonBody<Submission>) -> Response {
     let Submission { request, wait_for, timeout_ms } = submission;
-    let batch = BatchSubmission { requests: vec![request], wait_for, timeout_ms };
-    let BatchResult { mut results, certificates } = run_batch(&services.client, batch).await;
+    let resolutions =
+        submit_requests(&services.client, vec![request], wait_for, Duration::from_millis(timeout_ms.0));
+    let BatchResult { mut results, certificates, .. } = collect_results(resolutions).await;
     let body = SubmissionResult { result: results.swap_remove(0), certificates };
     match &body.result.error {
         Some(error) => error.wrap_body(&body),
@@ -236,16 +200,25 @@ pub async fn submit_request(services: State, JsonBody(submission): JsonBody<Subm
 
 /// Submit up to 1,000 requests
 ///
-/// The response has status 200 and one result per request, whatever their outcomes are.
+/// The response has status 200 and one result per request, whatever their outcomes are. With
+/// `Accept: application/x-ndjson`, it is a stream of such objects, one per line, which has each result as it arrives.
 #[utoipa::path(post, path = "/v1/batches", tag = "requests", request_body = BatchSubmission, responses(
     (status = OK, description = "One result per request", body = BatchResult),
     ErrorResponses,
 ))]
 pub async fn submit_batch(
     services: State,
+    headers: HeaderMap,
     JsonBody(batch): JsonBody<BatchSubmission>,
-) -> ApiResult<BatchResult> {
+) -> Result<Response, ApiError> {
     require_range(batch.requests.len() as u64, 1, MAX_BATCH_SIZE)
         .map_err(|error| ApiError::new(Code::InvalidParameter, format!("the length of requests {error}")))?;
-    Ok(Json(run_batch(services.select_batch_client(), batch).await))
+    let timeout = Duration::from_millis(batch.timeout_ms.0);
+    let resolutions =
+        submit_requests(services.select_batch_client(), batch.requests, batch.wait_for, timeout);
+    let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
+    if accepted_types.is_some_and(|types| types.contains(STREAM_TYPE)) {
+        return Ok(stream_results(resolutions));
+    }
+    Ok(Json(collect_results(resolutions).await).into_response())
 }

@@ -1,5 +1,7 @@
 //! Guards and errors, on a gateway whose validators never answer.
 
+use std::io::{BufRead, BufReader, Write};
+
 use mojave_client::ClientConfig;
 use serde_json::json;
 
@@ -134,4 +136,21 @@ fn read_without_a_quorum_ends_at_its_timeout() {
     let response = fixture.get_path(&format!("/v1/accounts/{}?timeout_ms=5", "00".repeat(16)));
     assert_eq!(response.get_error(), (504, "timeout", false));
     assert!(response.body.to_string().contains("timeout_ms = 5"), "{}", response.body);
+}
+
+#[test]
+fn streamed_batch_has_each_result_before_the_slowest() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let body = json!({"requests": [fixture.sign_request(), "zz"], "timeout_ms": 1500}).to_string();
+    let head = "POST /v1/batches HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/json\r\naccept: application/x-ndjson";
+    let mut stream = fixture.connect_stream();
+    write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let lines =
+        BufReader::new(stream).lines().map(Result::unwrap).skip_while(|line| !line.is_empty()).skip(1);
+    let summaries = lines.map(|line| {
+        let line: serde_json::Value = serde_json::from_str(&line).unwrap();
+        json!([line["subject"]["target"], line["indexes"], line["results"][0]["error"]["code"]])
+    });
+    let expected = [json!(["/v1/batches", [1], "malformed"]), json!(["/v1/batches", [0], "timeout"])];
+    assert_eq!(summaries.collect::<Vec<_>>(), expected);
 }

@@ -9,4 +9,5 @@ mod index_lag;
 mod limits;
 mod mock_committee;
 mod overview;
+mod sdk_versions;
 mod vectors;

@@ -2,6 +2,7 @@
 
 from ._submission import SubmitResult, WaitFor
 from ._wire import RejectCode
+from .async_ledger import AsyncLedger
 from .errors import LedgerError, RejectedError, UnresolvedError
 from .ledger import Ledger
 from .network import Network
@@ -43,6 +44,7 @@ __all__ = [
     "AccountId",
     "Amount",
     "AnySeats",
+    "AsyncLedger",
     "CancelEvent",
     "CancelListing",
     "ChangePage",

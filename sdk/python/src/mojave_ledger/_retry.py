@@ -1,5 +1,6 @@
 """The policy for repeating a call."""
 
+import asyncio
 import random
 import time
 
@@ -11,6 +12,10 @@ MAX_ATTEMPT_TIMEOUT_S = 600.0
 _MIN_RESPONSE_MARGIN_S = 2.0
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
+
+
+def compute_response_timeout_s(gateway_timeout_ms: int) -> float:
+    return gateway_timeout_ms / 1000 + max(_MIN_RESPONSE_MARGIN_S, gateway_timeout_ms / 5000)
 
 
 class RetryTimer:
@@ -26,19 +31,20 @@ class RetryTimer:
         """Returns how long the gateway may wait in this attempt."""
         return max(int(1000 * min(self._attempt_timeout_s, self._deadline - self._attempt_started_at)), 1)
 
-    def get_response_timeout_s(self) -> float:
-        gateway_timeout_s = self.get_gateway_timeout_ms() / 1000
-        return gateway_timeout_s + max(_MIN_RESPONSE_MARGIN_S, gateway_timeout_s / 5)
-
-    def wait_for_retry(self, retry_after_ms: int) -> bool:
-        """Sleeps, or returns False if the deadline would pass first."""
+    def plan_retry(self, retry_after_ms: int) -> float | None:
+        """Returns the delay before the next attempt in seconds, or None if the deadline would pass first."""
         now = time.monotonic()
         doubled_duration_s = 2 * (now - self._attempt_started_at)
         self._attempt_timeout_s = min(max(self._attempt_timeout_s, doubled_duration_s), MAX_ATTEMPT_TIMEOUT_S)
         delay_s = retry_after_ms / 1000 + self._backoff_s * random.random()
         self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
         if now + delay_s >= self._deadline:
-            return False
-        time.sleep(delay_s)
-        self._attempt_started_at = time.monotonic()
-        return True
+            return None
+        self._attempt_started_at = now + delay_s
+        return delay_s
+
+    async def wait_for_retry(self, retry_after_ms: int) -> bool:
+        """Sleeps, or returns False if the deadline would pass first."""
+        delay_s = self.plan_retry(retry_after_ms)
+        await asyncio.sleep(delay_s or 0)
+        return delay_s is not None

@@ -1,16 +1,20 @@
 """HTTP calls to a gateway, and the check that each response belongs to its call."""
 
-import os
-from collections.abc import Mapping
+import json
+from collections.abc import Callable
 from typing import Any
 from urllib.parse import urlencode
 
-import httpx
+from aiohttp import ClientResponse
 
-from ._endpoint import parse_endpoint
-from ._retry import MAX_ATTEMPT_TIMEOUT_S, TRANSIENT_CODES, RetryTimer
+from ._connections import ConnectionPool
+from ._retry import MAX_ATTEMPT_TIMEOUT_S, TRANSIENT_CODES, RetryTimer, compute_response_timeout_s
 from .errors import LedgerError
 from .operations import Digest
+
+# One JSON document per line.
+_STREAM_TYPE = "application/x-ndjson"
+_POST_HEADERS = {"accept": f"{_STREAM_TYPE}, application/json"}
 
 
 def convert_error(error: Any) -> LedgerError:
@@ -20,9 +24,9 @@ def convert_error(error: Any) -> LedgerError:
         return LedgerError("invalid_response", "the error has no valid code, message or retry_after_ms")
 
 
-def _convert_proxy_response(response: httpx.Response) -> LedgerError:
+def _convert_proxy_response(response: ClientResponse) -> LedgerError:
     """Classifies a response that is not the gateway's by its status alone, whatever its body claims."""
-    status = response.status_code
+    status = response.status
     if status in (408, 429) or status >= 500:
         code = "unavailable"
     else:
@@ -37,24 +41,13 @@ def _has_subject(document: dict[str, Any]) -> bool:
 
 
 class Transport:
-    def __init__(self, url: str, network_id: Digest, token: str | None, headers: Mapping[str, str]) -> None:
-        self._url, self._headers = parse_endpoint(url, token, headers)
+    def __init__(self, endpoint: tuple[str, dict[str, str]], network_id: Digest) -> None:
+        self.endpoint = endpoint
         self._network_id = network_id
-        self._clients_by_process: dict[int, httpx.Client] = {}
+        self._connections = ConnectionPool(*endpoint)
 
-    def _get_client(self) -> httpx.Client:
-        """A forked process must not use inherited connections, whose responses go to whichever process reads first."""
-        process_id = os.getpid()
-        client = self._clients_by_process.get(process_id)
-        if client is None:
-            # The inherited client is dropped without `close`, since another thread may have held its lock at the fork.
-            client = httpx.Client(headers=self._headers)
-            self._clients_by_process = {process_id: client}
-        return client
-
-    def close(self) -> None:
-        if client := self._clients_by_process.get(os.getpid()):
-            client.close()
+    async def close(self) -> None:
+        await self._connections.close()
 
     def _check_subject(self, subject: dict[str, Any], target: str) -> None:
         if subject["network_id"] != self._network_id:
@@ -63,15 +56,9 @@ class Transport:
         if subject.get("target") != target:
             raise LedgerError("invalid_response", f"the response to {target} belongs to another call")
 
-    def call_once(self, target: str, timeout_s: float, body: Any = None) -> dict[str, Any]:
-        """Sends a POST if there is a `body`, and otherwise a GET. A result without `subject` needs another check."""
-        method = "GET" if body is None else "POST"
+    def _parse_document(self, text: bytes, response: ClientResponse, target: str) -> dict[str, Any]:
         try:
-            response = self._get_client().request(method, self._url + target, json=body, timeout=timeout_s)
-        except httpx.RequestError as error:
-            raise LedgerError("unreachable", f"{self._url} did not answer: {error!r}") from error
-        try:
-            document = response.json()
+            document = json.loads(text)
         except ValueError:
             document = None
         if not isinstance(document, dict):
@@ -79,34 +66,56 @@ class Transport:
         is_from_gateway = _has_subject(document)
         if is_from_gateway:
             self._check_subject(document["subject"], target)
-        if not response.is_success:
+        if not 200 <= response.status < 300:
             raise convert_error(document.get("error")) if is_from_gateway else _convert_proxy_response(response)
         return document
 
-    def fetch_genesis(self, timeout_s: float) -> bytes:
+    async def send_call(
+        self, target: str, timeout_s: float, on_document: Callable[[dict[str, Any]], object], body: Any = None
+    ) -> None:
+        """Sends a POST if there is a `body`, and otherwise a GET. A document without `subject` needs another check."""
+        headers = {} if body is None else _POST_HEADERS
+        async with self._connections.open_response(target, timeout_s, body, headers) as response:
+            if response.content_type != _STREAM_TYPE:
+                on_document(self._parse_document(await response.read(), response, target))
+                return
+            partial_line = b""
+            async for chunk in response.content.iter_any():
+                *lines, partial_line = (partial_line + chunk).split(b"\n")
+                for line in lines:
+                    on_document(self._parse_document(line, response, target))
+
+    async def _get_document(self, target: str, timeout_s: float) -> dict[str, Any]:
+        document: dict[str, Any] = {}
+        await self.send_call(target, timeout_s, document.update)
+        return document
+
+    async def fetch_genesis(self, timeout_s: float) -> bytes:
         """Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once."""
         timer = RetryTimer(timeout_s)
         while True:
             try:
-                return bytes.fromhex(self.call_once("/v1/network", min(timeout_s, MAX_ATTEMPT_TIMEOUT_S))["genesis"])
+                document = await self._get_document("/v1/network", min(timeout_s, MAX_ATTEMPT_TIMEOUT_S))
+                return bytes.fromhex(document["genesis"])
             except (KeyError, TypeError, ValueError):
                 raise LedgerError("invalid_response", "the response to /v1/network has no genesis") from None
             except LedgerError as error:
-                if error.code != "unavailable" or not timer.wait_for_retry(error.retry_after_ms):
+                if error.code != "unavailable" or not await timer.wait_for_retry(error.retry_after_ms):
                     raise
 
-    def get_json(self, path: str, timeout_s: float, query: dict[str, Any] | None = None) -> dict[str, Any]:
+    async def get_json(self, path: str, timeout_s: float, query: dict[str, Any] | None = None) -> dict[str, Any]:
         """Reads with retries. The result carries no proof, so it must name this network and this call."""
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_s = max(parameters.get("wait_ms", 0), 0) / 1000
         timer = RetryTimer(timeout_s + wait_s)
         while True:
-            target = f"{path}?{urlencode({**parameters, 'timeout_ms': timer.get_gateway_timeout_ms()})}"
+            timeout_ms = timer.get_gateway_timeout_ms()
+            target = f"{path}?{urlencode({**parameters, 'timeout_ms': timeout_ms})}"
             try:
-                document = self.call_once(target, timer.get_response_timeout_s() + wait_s)
+                document = await self._get_document(target, compute_response_timeout_s(timeout_ms) + wait_s)
                 break
             except LedgerError as error:
-                if error.code not in TRANSIENT_CODES or not timer.wait_for_retry(error.retry_after_ms):
+                if error.code not in TRANSIENT_CODES or not await timer.wait_for_retry(error.retry_after_ms):
                     raise
         if not _has_subject(document):
             raise LedgerError("invalid_response", "the response has no subject; a gateway of 0.1.0 must be upgraded")

@@ -4,6 +4,7 @@ import functools
 import hashlib
 import json
 import os
+import struct
 from pathlib import Path
 from typing import Self
 
@@ -27,12 +28,15 @@ def _hash_header(header: _wire.BlockHeader) -> bytes:
     return hashlib.sha256(b"mojave/header:" + encode_value(header)).digest()
 
 
-def _compute_merkle_root(leaf: bytes, path: _wire.MerklePath) -> Digest:
-    if len(path.siblings) > _MAX_MERKLE_DEPTH or path.index >> len(path.siblings):
-        raise ValueError(f"index {path.index} does not fit a Merkle path of {len(path.siblings)} siblings")
+def _compute_merkle_root(leaf: bytes, reader: Reader) -> Digest:
+    """Reads the leaf's `MerklePath`, whose conversion to hexadecimal and back would cost as much as the hashes."""
+    index, sibling_count = struct.unpack("<II", reader.read_bytes(8))
+    if sibling_count > _MAX_MERKLE_DEPTH or index >> sibling_count:
+        raise ValueError(f"index {index} does not fit a Merkle path of {sibling_count} siblings")
     node = hashlib.sha256(b"\0" + leaf).digest()
-    for depth, sibling in enumerate(map(bytes.fromhex, path.siblings)):
-        node = hashlib.sha256(b"\1" + (sibling + node if path.index >> depth & 1 else node + sibling)).digest()
+    for (sibling,) in struct.iter_unpack("32s", reader.read_bytes(32 * sibling_count)):
+        node = hashlib.sha256(b"\1" + (sibling + node if index & 1 else node + sibling)).digest()
+        index >>= 1
     return node.hex()
 
 
@@ -99,10 +103,9 @@ class Network:
             header = self._get_certified_header(certificate)
             reader = Reader(proven_entry)
             entry = read_value(_wire.Entry, reader)
-            leaf = proven_entry[: reader.offset]
-            path = read_value(_wire.MerklePath, reader)
+            root = _compute_merkle_root(proven_entry[: reader.offset], reader)
             reader.require_end()
-            if _compute_merkle_root(leaf, path) != header.entries_root:
+            if root != header.entries_root:
                 raise ValueError("the entry is not in the certified block")
         except ValueError as error:
             raise LedgerError("invalid_proof", str(error)) from None

@@ -1,5 +1,6 @@
 """Ids, keys and signed requests."""
 
+import functools
 import hashlib
 import json
 import os
@@ -16,15 +17,29 @@ from ._wire import SignedRequest as Envelope
 from .operations import AccountId, Digest, PublicKey, Request, RequestId
 
 _PUBLIC_KEY_AND_SIGNATURE_BYTES = 96
+_RANDOM_POOL_SIZE = 64
+_RANDOM_POOL_LIFETIME_MS = 10
 
 
 def create_account_id() -> AccountId:
     return os.urandom(16).hex()
 
 
+@functools.lru_cache(1)
+def _get_random_pool(_process_id: int, _period: int) -> list[bytes]:
+    """`os.urandom` releases the GIL, which is slow among many threads. No fork or snapshot reuses a pool."""
+    data = os.urandom(10 * _RANDOM_POOL_SIZE)
+    return [data[offset : offset + 10] for offset in range(0, len(data), 10)]
+
+
 def create_request_id() -> RequestId:
     """Returns a UUIDv7 of the current time."""
-    uuid = bytearray((time.time_ns() // 1_000_000).to_bytes(6, "big") + os.urandom(10))
+    time_ms = time.time_ns() // 1_000_000
+    try:
+        random_bytes = _get_random_pool(os.getpid(), time_ms // _RANDOM_POOL_LIFETIME_MS).pop()
+    except IndexError:
+        random_bytes = os.urandom(10)
+    uuid = bytearray(time_ms.to_bytes(6, "big") + random_bytes)
     uuid[6] = uuid[6] & 0x0F | 0x70
     uuid[8] = uuid[8] & 0x3F | 0x80
     return uuid.hex()

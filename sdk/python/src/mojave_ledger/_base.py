@@ -1,0 +1,28 @@
+"""What the blocking and the asyncio client have in common: the pinned network, and signing."""
+
+from ._validity import describe_malformed_operation, describe_unusable_id
+from .network import Network
+from .operations import Operation, Request, RequestId
+from .signing import SignedRequest, Signer, create_request_id
+
+
+class BaseLedger:
+    network: Network
+
+    def sign(
+        self,
+        signer: Signer,
+        operation: Operation,
+        *,
+        expires_at_ms: int | None = None,
+        request_id: RequestId | None = None,
+    ) -> SignedRequest:
+        """Signs under a new id, unless one is given. It makes no network call. Invalid input raises `ValueError`."""
+        request_id = create_request_id() if request_id is None else request_id
+        request = Request(signer.account, request_id, expires_at_ms, operation)
+        # Encoding checks the types that the other checks rely on.
+        signed = SignedRequest.sign(self.network.id, signer.key, request)
+        reason = describe_malformed_operation(operation) or describe_unusable_id(request_id, self.network.parameters)
+        if reason:
+            raise ValueError(reason)
+        return signed

@@ -1,0 +1,187 @@
+"""The asyncio client of one gateway. The blocking `Ledger` is a wrapper of it."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+from ._base import BaseLedger
+from ._batcher import MAX_BATCH_SIZE, Batcher
+from ._codec import convert_json
+from ._endpoint import parse_endpoint
+from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
+from ._transport import Transport
+from .errors import LedgerError
+from .network import Network, compute_network_id
+from .operations import AccountId, Digest, EventId, RequestId, TicketId
+from .signing import SignedRequest
+from .views import Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket
+
+T = TypeVar("T")
+
+_MAX_CONCURRENT_BATCHES = 8
+
+
+def _build_path(*segments: str | int) -> str:
+    return "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
+
+
+class Items(AsyncIterator[T]):
+    """The items of a list, which is read one page at a time."""
+
+    def __init__(self, pages: AsyncIterator[list[T]]) -> None:
+        self._pages = pages
+        self._items: deque[T] = deque()
+
+    async def read_page(self) -> list[T] | None:
+        """Returns the next page, or None after the last one. Use either this or iteration."""
+        return await anext(self._pages, None)
+
+    async def __anext__(self) -> T:
+        while not self._items:
+            self._items.extend(await anext(self._pages))
+        return self._items.popleft()
+
+
+class AsyncLedger(BaseLedger):
+    """Create it with `connect`, and use it on that event loop only. Concurrent submissions share their HTTP calls."""
+
+    def __init__(self, transport: Transport, network: Network, timeout_s: float) -> None:
+        self.network = network
+        self._transport = transport
+        self._timeout_s = timeout_s
+        self._batcher = Batcher(transport, network)
+
+    @classmethod
+    async def connect(
+        cls,
+        url: str,
+        network: Network | Digest,
+        timeout_s: float = 60.0,
+        *,
+        token: str | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Self:
+        """`network` is a pinned genesis, or a pinned network id, whose genesis is fetched and checked by its hash.
+
+        Every call retries transient errors for up to `timeout_s`. `token` is the gateway's and defaults to
+        $MOJAVE_GATEWAY_TOKEN. `headers` are added to every call, for a proxy.
+        """
+        if not timeout_s > 0:
+            raise ValueError(f"timeout_s must be positive, got {timeout_s}")
+        network_id = network.id if isinstance(network, Network) else network.lower()
+        transport = Transport(parse_endpoint(url, token, headers or {}), network_id)
+        try:
+            genesis = await transport.fetch_genesis(timeout_s)
+            actual_id = compute_network_id(genesis)
+            if actual_id != network_id:
+                raise LedgerError("wrong_network", f"the gateway serves network {actual_id}, expected {network_id}")
+            return cls(transport, network if isinstance(network, Network) else Network(genesis), timeout_s)
+        except BaseException:
+            await transport.close()
+            raise
+
+    async def _copy_for_running_loop(self) -> Self:
+        """Returns a client with connections of its own. It makes no network call."""
+        return type(self)(Transport(self._transport.endpoint, self.network.id), self.network, self._timeout_s)
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _start_submission(self, request: SignedRequest, wait_for: WaitFor) -> asyncio.Future[SubmitResult]:
+        future: asyncio.Future[SubmitResult] = asyncio.get_running_loop().create_future()
+        self._batcher.add_submission(Submission(request, wait_for, self._timeout_s, future))
+        return future
+
+    async def submit(self, request: SignedRequest, *, wait_for: WaitFor = "settled") -> Outcome:
+        """Returns a verified outcome, or raises `RejectedError` or `UnresolvedError`.
+
+        Cancelling it stops the resends, but the request may still be executed.
+        """
+        result = await self._start_submission(request, wait_for)
+        if isinstance(result, LedgerError):
+            raise result
+        return result
+
+    async def submit_batch(
+        self, requests: Sequence[SignedRequest], *, wait_for: WaitFor = "settled"
+    ) -> list[SubmitResult]:
+        """Returns each request's outcome or error. The requests are executed in no particular order.
+
+        The timeout applies to each group of 1,000 from when it is first sent.
+        """
+        require_wait_for(wait_for)
+        slots = asyncio.Semaphore(_MAX_CONCURRENT_BATCHES)
+
+        async def resolve_group(start: int) -> list[SubmitResult]:
+            async with slots:
+                group = requests[start : start + MAX_BATCH_SIZE]
+                return await asyncio.gather(*(self._start_submission(request, wait_for) for request in group))
+
+        groups = await asyncio.gather(*map(resolve_group, range(0, len(requests), MAX_BATCH_SIZE)))
+        return [result for group in groups for result in group]
+
+    async def _get_optional(self, view: type[T], *segments: str | int) -> T | None:
+        try:
+            return convert_json(view, await self._transport.get_json(_build_path(*segments), self._timeout_s))
+        except LedgerError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    async def _read_pages(self, view: type[T], page_size: int, *segments: str | int) -> AsyncIterator[list[T]]:
+        query: dict[str, Any] = {"limit": page_size}
+        while True:
+            page = await self._transport.get_json(_build_path(*segments), self._timeout_s, query)
+            yield [convert_json(view, item) for item in page["items"]]
+            query["cursor"] = page["next_cursor"]
+            if query["cursor"] is None:
+                return
+
+    async def get_account(self, account: AccountId) -> Account | None:
+        return await self._get_optional(Account, "accounts", account)
+
+    async def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
+        """None does not mean that the request will never be executed."""
+        return await self._get_optional(RequestRecord, "accounts", sender, "requests", request_id)
+
+    async def get_ticket(self, holder: AccountId, ticket: TicketId) -> Ticket | None:
+        event = ticket.event
+        return await self._get_optional(Ticket, "accounts", holder, "tickets", event.issuer, event.number, ticket.seat)
+
+    async def get_event(self, event: EventId) -> Event | None:
+        return await self._get_optional(Event, "events", event.issuer, event.number)
+
+    def list_tickets(self, holder: AccountId, *, page_size: int = 100) -> Items[Ticket]:
+        return Items(self._read_pages(Ticket, page_size, "accounts", holder, "tickets"))
+
+    def list_unsold_seats(self, event: EventId, *, page_size: int = 1000) -> Items[int]:
+        return Items(self._read_pages(int, page_size, "events", event.issuer, event.number, "unsold-seats"))
+
+    def list_statement(self, account: AccountId, *, page_size: int = 100) -> Items[Entry]:
+        """Yields the account's indexed entries, newest first."""
+        return Items(self._read_pages(Entry, page_size, "accounts", account, "statement"))
+
+    def list_ticket_history(self, ticket: TicketId, *, page_size: int = 100) -> Items[Entry]:
+        """Yields the ticket's indexed entries, newest first."""
+        event = ticket.event
+        return Items(
+            self._read_pages(Entry, page_size, "events", event.issuer, event.number, "seats", ticket.seat, "history")
+        )
+
+    async def get_end_cursor(self) -> str:
+        """Returns the cursor from which `read_changes` yields only entries that are not indexed yet."""
+        return str((await self._transport.get_json("/v1/index", self._timeout_s))["end_cursor"])
+
+    async def read_changes(self, cursor: str | None = None, *, limit: int = 1000, wait_ms: float = 0) -> ChangePage:
+        """Returns the entries after `cursor`, or from the start. If there are none, it waits up to `wait_ms`."""
+        query = {"cursor": cursor, "limit": limit, "wait_ms": math.ceil(wait_ms)}
+        return convert_json(ChangePage, await self._transport.get_json("/v1/changes", self._timeout_s, query))

@@ -1,0 +1,116 @@
+/**
+ * Combines concurrent submissions into batch calls, and returns each result as it arrives.
+ *
+ * A submission that is alone is sent at once. Calls are further apart the more of them are open, so their number grows
+ * only with the square root of the ledger's latency (journal/sdk-batching.md).
+ */
+
+import { performance } from "node:perf_hooks";
+import { LedgerError, UnresolvedError } from "./errors.js";
+import type { Network } from "./network.js";
+import { computeResponseTimeoutMs } from "./retry.js";
+import type { ResultJson, Submission, SubmitResult } from "./submission.js";
+import type { Transport } from "./transport.js";
+
+export const MAX_BATCH_SIZE = 1000;
+/** A full batch of these fits the gateway's limit on a body. A longer request is invalid, and gets its own call. */
+const MAX_SHARED_REQUEST_DIGITS = 1024;
+const INTERVAL_PER_OPEN_CALL_MS = 1;
+/** The further interval while the event loop is never idle, when fewer calls save more time than the wait costs. */
+const BUSY_INTERVAL_MS = 25;
+
+/** A gateway that does not stream sends all results in order, without `indexes`. */
+interface BatchJson {
+  results: ResultJson[];
+  indexes?: number[];
+  certificates: string[];
+}
+
+function markUnresolved(error: unknown, { request }: Submission): UnresolvedError {
+  const cause =
+    error instanceof LedgerError
+      ? error
+      : new LedgerError("invalid_response", `the response is not a batch result: ${error}`);
+  return new UnresolvedError(cause, request);
+}
+
+export class Batcher {
+  readonly #transport: Transport;
+  readonly #network: Network;
+  #queue: Submission[] = [];
+  #flushedAt = 0;
+  #loopTimesAtFlush = performance.eventLoopUtilization();
+  #utilization = 0;
+  #openCallCount = 0;
+  #unansweredCount = 0;
+
+  constructor(transport: Transport, network: Network) {
+    this.#transport = transport;
+    this.#network = network;
+  }
+
+  addSubmission(submission: Submission): void {
+    if (this.#queue.push(submission) > 1) return;
+    const intervalMs = this.#openCallCount * INTERVAL_PER_OPEN_CALL_MS + this.#utilization * BUSY_INTERVAL_MS;
+    const delayMs = this.#flushedAt + intervalMs - performance.now();
+    if (this.#unansweredCount > 0 && delayMs > 0) setTimeout(() => this.#flushQueue(), delayMs);
+    else setImmediate(() => this.#flushQueue());
+  }
+
+  #flushQueue(): void {
+    this.#flushedAt = performance.now();
+    this.#utilization = performance.eventLoopUtilization(this.#loopTimesAtFlush).utilization || 0;
+    this.#loopTimesAtFlush = performance.eventLoopUtilization();
+    this.#unansweredCount += this.#queue.length;
+    const groups = new Map<string | Submission, Submission[]>();
+    for (const submission of this.#queue.splice(0)) {
+      // A call has one timeout, so only timeouts within a factor of two share it.
+      const sharedKey = submission.waitFor + Math.clz32(submission.timer.getGatewayTimeoutMs());
+      const key = submission.text.length <= MAX_SHARED_REQUEST_DIGITS ? sharedKey : submission;
+      if (!groups.get(key)?.push(submission)) groups.set(key, [submission]);
+    }
+    for (const group of groups.values()) {
+      while (group.length > 0) void this.#sendBatch(group.splice(0, MAX_BATCH_SIZE));
+    }
+  }
+
+  #finishAttempt(submission: Submission, result: SubmitResult): void {
+    this.#unansweredCount--;
+    const delayMs = submission.finishAttempt(result);
+    if (delayMs !== undefined) setTimeout(() => this.addSubmission(submission), delayMs);
+  }
+
+  #applyResults(unanswered: Map<number, Submission>, document: BatchJson): void {
+    const { results, certificates, indexes = [...unanswered.keys()] } = document;
+    if (results.length !== indexes.length) throw new RangeError(`expected ${indexes.length} results`);
+    indexes.forEach((index, position) => {
+      const submission = unanswered.get(index);
+      if (!submission) throw new RangeError(`index ${index} is unknown or repeated`);
+      unanswered.delete(index);
+      let result: SubmitResult;
+      try {
+        result = submission.interpretResult(this.#network, results[position] ?? {}, certificates);
+      } catch (error) {
+        result = markUnresolved(error, submission);
+      }
+      this.#finishAttempt(submission, result);
+    });
+  }
+
+  /** It never rejects: each submission gets a result or another attempt. */
+  async #sendBatch(submissions: Submission[]): Promise<void> {
+    const unanswered = new Map(submissions.entries());
+    const timeoutMs = Math.min(...submissions.map(({ timer }) => timer.getGatewayTimeoutMs()));
+    const requests = submissions.map(({ text }) => text);
+    const body = { requests, wait_for: submissions[0]?.waitFor, timeout_ms: timeoutMs };
+    this.#openCallCount++;
+    try {
+      const documents = this.#transport.sendCall<BatchJson>("/v1/batches", computeResponseTimeoutMs(timeoutMs), body);
+      for await (const document of documents) this.#applyResults(unanswered, document);
+      if (unanswered.size > 0) throw new LedgerError("unreachable", "the response ended before the request's result");
+    } catch (error) {
+      for (const submission of unanswered.values()) this.#finishAttempt(submission, markUnresolved(error, submission));
+    }
+    this.#openCallCount--;
+  }
+}

@@ -1,0 +1,57 @@
+// Concurrent calls share their HTTP calls, and nothing else.
+
+import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { test } from "node:test";
+import { SignedRequest } from "mojave-ledger";
+import { startGateway } from "./mock-gateway.js";
+import { signer, vectors } from "./vectors.js";
+
+const [transfer, otherRequest] = [1, 2].map(
+  (index) => new SignedRequest(Buffer.from(vectors.requests[index].signed, "hex")),
+);
+const settled = { outcome: { certificate_index: 0, proven_entry: vectors.entries[1].proven_entry } };
+/** Refuses each request, last first, with its own id as the message. */
+const echoRequests = {
+  listLines: (requests) =>
+    requests
+      .map((text, index) => ({ [index]: { error: { code: "unknown_key", message: text.slice(32, 64) } } }))
+      .reverse(),
+};
+
+test("concurrent calls share a call unless they differ", async (context) => {
+  const { ledger, received } = await startGateway(context, [echoRequests]);
+  const requests = Array.from({ length: 1004 }, () => ledger.sign(signer, { type: "freeze_account" }));
+  requests.push(new SignedRequest(Buffer.alloc(20_000)));
+  const calls = requests.map((request, index) => ledger.submit(request, { waitFor: index < 3 ? "saved" : "settled" }));
+  assert.deepEqual(
+    (await Promise.allSettled(calls)).map(({ reason }) => reason.detail),
+    requests.map((request) => request.requestId),
+  );
+  assert.deepEqual(
+    received.map((texts) => texts.length).sort((left, right) => left - right),
+    [1, 1, 3, 1000],
+  );
+});
+
+test("slow request delays no other and is resent after a cut stream", async (context) => {
+  const events = new EventEmitter();
+  async function* listLines() {
+    yield { 1: settled };
+    await once(events, "end");
+  }
+  const { ledger, received } = await startGateway(context, [{ listLines }, echoRequests]);
+  const [slow, fast] = [otherRequest, transfer].map((request) => ledger.submit(request));
+  assert.equal((await fast).status, "settled");
+  events.emit("end");
+  await assert.rejects(slow, { code: "unknown_key" });
+  assert.deepEqual(received.slice(1), [[vectors.requests[2].signed]]);
+});
+
+test("invalid line leaves no caller waiting", async (context) => {
+  for (const line of [{ 5: settled }, { x: settled }]) {
+    const { ledger } = await startGateway(context, [{ listLines: () => [line] }]);
+    const codes = (await ledger.submitBatch([transfer, transfer])).map((result) => result.code);
+    assert.deepEqual(codes, ["invalid_response", "invalid_response"]);
+  }
+});
