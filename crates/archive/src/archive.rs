@@ -13,7 +13,7 @@ use mojave_types::{AuthenticatedClient, CertifiedBlock, Height, Network, RateLim
 
 use crate::location::ArchiveLocation;
 use crate::objects::{DamagedObject, Objects, ignore_damage};
-use crate::segments::{ListingCache, Segments};
+use crate::segments::{Certificates, ListingCache, Segments};
 use crate::volumes::ArchivedVolume;
 
 /// Empty objects, one per format that was written. They tell an archive that lacks a block from a wrong or unmounted
@@ -66,7 +66,17 @@ impl Archive {
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_verified_range(first_height))
+        self.report_error(self.get_segments(shard).read_verified_range(first_height, Certificates::All))
+    }
+
+    /// Like [`Self::read_verified_blocks`], but several times faster for small blocks. Headers, entries and events are
+    /// verified, but most blocks through a successor, so their own signatures must not be used as proofs.
+    pub fn read_verified_chain(
+        &self,
+        shard: ShardId,
+        first_height: Height,
+    ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
+        self.report_error(self.get_segments(shard).read_verified_range(first_height, Certificates::Last))
     }
 
     /// Checks that this network's archive is at the location, and that it can be listed and read.

@@ -10,10 +10,12 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use mojave_types::Network;
+use mojave_types::testing::derive_key;
+use mojave_types::{CertifiedBlock, ClientCredential, Network, encode};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::segments::count_fitting_blocks;
 use crate::{Archive, ArchiveLocation};
 
 pub const TEST_LOCATION: &str = "s3://bucket/ledger";
@@ -113,6 +115,16 @@ impl TestStore {
             &variables.collect(),
         )
     }
+}
+
+/// Stores consecutive `blocks` of one shard as an archiver with the test operator's key does.
+pub fn store_blocks(archive: &Archive, blocks: &[CertifiedBlock]) -> anyhow::Result<()> {
+    let Some(header) = blocks.first().map(|block| &block.certificate.header) else { return Ok(()) };
+    let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+    let encoded_blocks: Vec<_> = blocks.iter().map(encode).collect();
+    let count = count_fitting_blocks(header.height, &encoded_blocks);
+    archive.get_segments(header.shard).store_segment(&credential, header.height, &encoded_blocks[..count])?;
+    store_blocks(archive, &blocks[count..])
 }
 
 fn write_object(shared: &SharedState, name: String, bytes: Bytes) -> Response {

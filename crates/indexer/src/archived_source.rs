@@ -38,7 +38,7 @@ impl ArchivedSource {
         if lock_failure_time().is_some_and(|time| time.elapsed() < RETRY_DELAY) {
             return Vec::new();
         }
-        let result = self.archive.read_verified_blocks(shard, first_height);
+        let result = self.archive.read_verified_chain(shard, first_height);
         if let Err(ArchiveError::Unreachable(_)) = result {
             *lock_failure_time() = Some(Instant::now());
         }

@@ -192,6 +192,12 @@ pub struct CertifiedBlock {
 
 impl CertifiedBlock {
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
+        self.verify_contents()?;
+        self.certificate.verify(network, rng)
+    }
+
+    /// Checks the entries and events against the header, which the caller must authenticate.
+    pub fn verify_contents(&self) -> Result<(), ProofError> {
         let header = &self.certificate.header;
         let leaves = self.entries.iter().map(|entry| hash_leaf(&encode(entry))).collect();
         if MerkleTree::new(leaves).root() != header.entries_root
@@ -199,6 +205,6 @@ impl CertifiedBlock {
         {
             return Err(ProofError::WrongContents);
         }
-        self.certificate.verify(network, rng)
+        Ok(())
     }
 }

@@ -15,7 +15,7 @@ use mojave_types::{
     ValidatorSet, decode, encode,
 };
 
-use crate::segments::verify_blocks;
+use crate::segments::{Certificates, verify_blocks};
 
 /// The timeout doubles whenever no validator has sent a volume's pages.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -140,7 +140,9 @@ impl Committee {
         sources.sort_by_key(|source| (*source != reporter, self.page_times[source]));
         for source in sources.into_iter().take_while(|_| Instant::now() < deadline) {
             let blocks = self.request_blocks(source, first_height)?;
-            if !blocks.is_empty() && verify_blocks(&self.network, source.shard, first_height, &blocks).is_ok()
+            if !blocks.is_empty()
+                && verify_blocks(&self.network, source.shard, first_height, &blocks, Certificates::All)
+                    .is_ok()
             {
                 return Ok(blocks);
             }

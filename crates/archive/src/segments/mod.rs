@@ -16,7 +16,7 @@ use mojave_types::{ClientCredential, Height, MAX_REPLY_FRAME_BYTES, ShardId};
 pub(crate) use self::layout::SegmentName;
 use self::layout::{Format, get_subject};
 pub(crate) use self::listing::ListingCache;
-pub(crate) use self::verified::verify_blocks;
+pub(crate) use self::verified::{Certificates, verify_blocks};
 use crate::confirmation::{decode_confirmed, encode_confirmed};
 use crate::objects::{DamagedObject, Objects};
 

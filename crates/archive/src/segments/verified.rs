@@ -13,17 +13,30 @@ const MAX_RANGE_SEGMENTS: usize = 32;
 /// A range takes no further segment from this size on.
 const TARGET_RANGE_BYTES: u64 = 8 << 20;
 
-/// Decodes `encoded_blocks`, and checks their certificates, their contents and that they are a chain from `first_height`.
+/// Whose signatures a read verifies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Certificates {
+    All,
+    /// That of a segment's last block, which authenticates the earlier headers through their hashes. At light load,
+    /// signatures are most of the work.
+    Last,
+}
+
+/// Decodes `encoded_blocks`, and checks their `certificates`, their contents and that they are a chain from `first_height`.
 pub(crate) fn verify_blocks(
     network: &Network,
     shard: ShardId,
     first_height: Height,
     encoded_blocks: &[Vec<u8>],
+    certificates: Certificates,
 ) -> Result<Vec<CertifiedBlock>> {
     let mut parent = None;
     let verify_block = |(offset, bytes): (usize, &Vec<u8>)| {
         let (block, height) = (decode::<CertifiedBlock>(bytes)?, first_height + offset as u64);
-        block.verify(network, &mut rand::rng())?;
+        block.verify_contents()?;
+        if certificates == Certificates::All || offset + 1 == encoded_blocks.len() {
+            block.certificate.verify(network, &mut rand::rng())?;
+        }
         let header = &block.certificate.header;
         let is_linked = parent.replace(header.compute_hash()).is_none_or(|hash| hash == header.parent);
         ensure!(
@@ -41,8 +54,9 @@ impl Segments<'_> {
         name: &SegmentName,
         height: Height,
         blocks: &[Vec<u8>],
+        certificates: Certificates,
     ) -> Result<Vec<CertifiedBlock>> {
-        verify_blocks(&self.objects.network, self.shard, height, blocks)
+        verify_blocks(&self.objects.network, self.shard, height, blocks, certificates)
             .with_context(|| DamagedObject(name.get_path(self.shard)))
     }
 
@@ -55,16 +69,20 @@ impl Segments<'_> {
     ) -> Result<Option<ConfirmedBlocks>> {
         self.search_segments(height, |name, segment, has_alternative| {
             if has_alternative {
-                self.verify_segment(name, height, &segment.blocks)?;
+                self.verify_segment(name, height, &segment.blocks, Certificates::All)?;
             }
             Ok(is_accepted(&segment.archiver).then_some(segment))
         })
     }
 
     /// Returns the blocks from `height` to the end of a segment, or none if the archive lacks that height.
-    pub fn read_verified_blocks(&self, height: Height) -> Result<Vec<CertifiedBlock>> {
+    fn read_verified_blocks(
+        &self,
+        height: Height,
+        certificates: Certificates,
+    ) -> Result<Vec<CertifiedBlock>> {
         let verify_segment = |name: &SegmentName, segment: ConfirmedBlocks, _| {
-            self.verify_segment(name, height, &segment.blocks).map(Some)
+            self.verify_segment(name, height, &segment.blocks, certificates).map(Some)
         };
         Ok(self.search_segments(height, verify_segment)?.unwrap_or_default())
     }
@@ -99,11 +117,16 @@ impl Segments<'_> {
 
     /// Like [`Self::read_verified_blocks`], but it reads and verifies several segments at once. It stops before the
     /// first block that it cannot read.
-    pub fn read_verified_range(&self, first_height: Height) -> Result<Vec<CertifiedBlock>> {
+    pub fn read_verified_range(
+        &self,
+        first_height: Height,
+        certificates: Certificates,
+    ) -> Result<Vec<CertifiedBlock>> {
         let heights = self.plan_range(first_height)?;
         std::thread::scope(|scope| {
             let spawn_read = |height| {
-                std::thread::Builder::new().spawn_scoped(scope, move || self.read_verified_blocks(height))
+                std::thread::Builder::new()
+                    .spawn_scoped(scope, move || self.read_verified_blocks(height, certificates))
             };
             let threads: Vec<_> = heights.into_iter().map(spawn_read).collect::<Result<_, _>>()?;
             let mut chain = Vec::<CertifiedBlock>::new();

@@ -105,6 +105,27 @@ fn reader_rejects_invalid_blocks_that_an_archiver_has_confirmed_and_finds_valid_
 }
 
 #[test]
+fn chain_read_detects_every_altered_byte_of_a_header_or_of_the_last_certificate() {
+    let fixture = Fixture::new();
+    let blocks = fixture.build_blocks(1..3);
+    let header_bytes = 0..encode(&BlockHeader::default()).len();
+    let positions =
+        header_bytes.map(|offset| (0, offset)).chain((0..blocks[1].len()).map(|offset| (1, offset)));
+    for (index, offset) in positions {
+        let mut altered = blocks.clone();
+        altered[index][offset] ^= 1;
+        let id = fixture.store_blocks(1, &altered);
+        assert!(
+            fixture.archive.read_verified_chain(SHARD, Height(1)).is_err(),
+            "byte {offset} of block {index}"
+        );
+        std::fs::remove_file(fixture.get_segment_path(id)).unwrap();
+    }
+    fixture.store_blocks(1, &blocks);
+    assert_eq!(fixture.archive.read_verified_chain(SHARD, Height(1)).unwrap().len(), 2);
+}
+
+#[test]
 fn only_the_operator_and_its_archivers_can_confirm() {
     let fixture = Fixture::new();
     let use_key = |name| ClientCredential { secret_key: derive_key(name), signed: None };
