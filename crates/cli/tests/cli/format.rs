@@ -1,6 +1,7 @@
 //! The network directory of each format version, which every later release must open.
 
 mod killed_network;
+mod released_volumes;
 
 use std::path::Path;
 use std::process::Command;

@@ -4,7 +4,7 @@
 //! `requests.txt` has the payer, the payee, the amount, the last status that the client saw, and the signed request.
 //! Genesis has a snapshot interval of 1 s, and a record retention of 31 years so that the requests do not expire.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mojave_client::{Client, ClientConfig};
 use mojave_fixtures::get_fixture_path;
@@ -67,13 +67,10 @@ fn compute_balances(requests: &[StoredRequest], statuses: &[Status]) -> BTreeMap
 
 /// Keeps both shards busy until each has ended two seals, which the volume of a third shows. No balance changes.
 fn wait_until_sealed(shell: &Shell) {
-    // A validator deletes a volume once it is archived, so the roots are collected over time.
-    let mut seen_roots = [BTreeSet::new(), BTreeSet::new()];
-    let mut count_volumes = |shard: usize| {
+    let count_volumes = |shard: usize| {
         let path = shell.0.join(format!("mojave-network/validators/{shard}-0/data/volumes"));
         let names = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name());
-        seen_roots[shard].extend(names.filter_map(|name| hex::decode(name.to_str()?).ok()));
-        seen_roots[shard].len()
+        names.filter_map(|name| hex::decode(name.to_str()?).ok()).count()
     };
     let first_shard = shell.run("account show w0")["shard"].as_u64().unwrap();
     if shell.run("account show w1")["shard"] == first_shard {
