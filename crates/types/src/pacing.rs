@@ -6,7 +6,7 @@ use crate::Micros;
 
 /// Keeps a timeout of zero from repeating without any time passing.
 const MIN_BACKOFF: Micros = 1000;
-const NANOS_PER_MICROSECOND: u64 = 1000;
+pub(crate) const NANOS_PER_MICROSECOND: u64 = 1000;
 
 /// Returns `base` doubled `doubling_count` times, at most `limit`.
 pub fn compute_backoff(base: Micros, doubling_count: impl Into<u32>, limit: Micros) -> Micros {
@@ -64,7 +64,7 @@ impl RateLimiter {
     }
 }
 
-const fn compute_duration_ns(units: u64, units_per_s: u64) -> u64 {
+pub(crate) const fn compute_duration_ns(units: u64, units_per_s: u64) -> u64 {
     units.saturating_mul(1_000_000_000) / units_per_s
 }
 

@@ -8,13 +8,17 @@
 //! a job costs no more than a few quanta. A class without jobs takes memory for as many rounds as it owes quanta.
 
 mod length_index;
+mod node;
+mod paced;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::hash::Hash;
 
 use self::length_index::LengthIndex;
+use self::node::{Node, QueuedJob};
+pub use self::paced::{Capacity, PacedQueue};
 use crate::{ClientId, ValidatorId, ValidatorIndex};
 
 /// Identifies who is charged for a job.
@@ -37,53 +41,6 @@ impl FairClass for ValidatorIndex {}
 type NodeIndex = usize;
 const ROOT: NodeIndex = 0;
 const MIN_PRUNING_THRESHOLD: usize = 64;
-
-struct QueuedJob<J> {
-    job: J,
-    size_bytes: usize,
-    cost: u64,
-}
-
-struct Node<C, J> {
-    /// `None` for the root and for unused nodes.
-    class: Option<C>,
-    parent: NodeIndex,
-    weight: u32,
-    /// What it may still spend in this round. A class without jobs keeps its node until it has repaid a debt.
-    credit: i64,
-    /// Of its own jobs and those of its subclasses.
-    size_bytes: usize,
-    jobs: VecDeque<QueuedJob<J>>,
-    /// In the order of their turns.
-    children: VecDeque<NodeIndex>,
-    child_lengths: LengthIndex,
-    /// Its position in the `child_lengths` of its parent.
-    length_position: usize,
-}
-
-impl<C, J> Node<C, J> {
-    fn new(class: Option<C>, parent: NodeIndex, weight: u32) -> Self {
-        Self {
-            class,
-            parent,
-            weight,
-            credit: 0,
-            size_bytes: 0,
-            jobs: VecDeque::new(),
-            children: VecDeque::new(),
-            child_lengths: LengthIndex::default(),
-            length_position: 0,
-        }
-    }
-
-    fn get_length(&self) -> usize {
-        self.size_bytes.div_ceil(self.weight as usize)
-    }
-
-    fn is_idle(&self) -> bool {
-        self.size_bytes == 0 && self.credit > 0
-    }
-}
 
 pub struct FairQueue<C, J> {
     quantum: i64,
@@ -160,16 +117,7 @@ impl<C: FairClass, J> FairQueue<C, J> {
 
     /// Removes the job whose turn it is, and charges the cost that it was pushed with.
     pub fn pop(&mut self) -> Option<(C, J)> {
-        if self.is_empty() {
-            return None;
-        }
-        let mut index = ROOT;
-        while self.nodes[index].jobs.is_empty() {
-            index = self.select_child(index);
-        }
-        let queued = self.nodes[index].jobs.pop_front()?;
-        self.charge_node(index, queued.cost);
-        self.release_job(index, queued)
+        self.pop_below(ROOT)
     }
 
     /// Charges `class` for work that was not known when its job was pushed, at any time after the job was popped.
@@ -192,6 +140,19 @@ impl<C: FairClass, J> FairQueue<C, J> {
             }
         }
         removed
+    }
+
+    /// Removes the next job of the node `index` or of its descendants.
+    fn pop_below(&mut self, mut index: NodeIndex) -> Option<(C, J)> {
+        if self.nodes[index].size_bytes == 0 {
+            return None;
+        }
+        while self.nodes[index].jobs.is_empty() {
+            index = self.select_child(index);
+        }
+        let queued = self.nodes[index].jobs.pop_front()?;
+        self.charge_node(index, queued.cost);
+        self.release_job(index, queued)
     }
 
     fn get_quantum(&self, index: NodeIndex) -> i64 {
