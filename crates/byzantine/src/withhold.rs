@@ -57,6 +57,7 @@ impl Strategy for Withhold {
                 | Message::FetchVertices(_)
                 | Message::FetchRounds { .. }
                 | Message::FetchBatches { .. }
+                | Message::FetchVertexBatches { .. }
                 | Message::FenceQuery { .. }
                 | Message::Progress { needs_reply: true, .. },
             )

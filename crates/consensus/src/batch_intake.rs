@@ -10,17 +10,19 @@ use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
 use crate::api::Output;
 use crate::batch::Batch;
 use crate::context::Context;
+use crate::message::MAX_BATCHES_PER_FETCH;
 use crate::store::Store;
 use crate::vertex::{MAX_BATCHES_PER_VERTEX, VertexId};
 
-/// Per author. The oldest is dropped, and fetched if it is needed after all.
+/// Per sender. The oldest is dropped, and fetched if it is needed after all.
 const MAX_QUEUED_BATCHES: usize = 2 * MAX_BATCHES_PER_VERTEX;
 
 #[derive(Clone)]
 struct QueuedBatch {
     batch: Batch,
-    /// Whether `Output::BatchReceived` was emitted.
-    is_announced: bool,
+    weight: usize,
+    /// Whether the owner of the queue has paid for it, and `Output::BatchReceived` was emitted.
+    is_paid: bool,
 }
 
 /// A vertex with batches that are not logged and charged for it yet.
@@ -31,7 +33,7 @@ struct PendingVertex {
 }
 
 pub(crate) struct BatchIntake {
-    /// Per author, the batches that are only in memory.
+    /// Per sender, the batches that are only in memory.
     queues: Vec<VecDeque<QueuedBatch>>,
     pending: BTreeMap<VertexId, PendingVertex>,
 }
@@ -57,7 +59,13 @@ impl BatchIntake {
     }
 
     pub fn is_queued(&self, digest: &Digest) -> bool {
-        find_queued(&self.queues, digest).is_some()
+        self.queues.iter().flatten().any(|queued| queued.batch.digest() == *digest)
+    }
+
+    /// Returns the newest batches of `author` that no vertex has claimed.
+    pub fn list_queued_digests(&self, author: ValidatorIndex) -> Vec<Digest> {
+        let newest = self.queues[author.index()].iter().rev().take(MAX_BATCHES_PER_FETCH);
+        newest.map(|queued| queued.batch.digest()).collect()
     }
 
     pub fn evict_before(&mut self, floor: Round) {
@@ -74,6 +82,9 @@ impl BatchIntake {
         store: &mut Store,
         log: &mut dyn Log,
     ) {
+        if !is_charged {
+            store.payload_budget.forget_vertex(id);
+        }
         digests.retain(|digest| !is_charged || !store.retain_batch(id.round, digest, log));
         if digests.is_empty() {
             self.pending.remove(&id);
@@ -82,37 +93,33 @@ impl BatchIntake {
         }
     }
 
-    /// Keeps a batch of `author` in memory. It is announced for early verification only if the budget will allow it.
+    /// Keeps a batch in memory. If `owner` is its author and has credit, it pays now and the batch is verified early.
     pub fn queue_batch(
         &mut self,
-        author: ValidatorIndex,
+        owner: ValidatorIndex,
         batch: Batch,
+        is_author: bool,
         store: &mut Store,
         context: &mut Context,
     ) {
-        let queue = &mut self.queues[author.index()];
+        let queue = &mut self.queues[owner.index()];
         if store.batches.is_logged(&batch.digest()) || queue.iter().any(|queued| queued.batch == batch) {
             return;
         }
-        if queue.len() == MAX_QUEUED_BATCHES
-            && let Some(dropped) = queue.pop_front().filter(|dropped| dropped.is_announced)
-        {
-            store
-                .payload_budget
-                .spend_credit(author, store.payload_budget.compute_weight(dropped.batch.bytes()));
-        }
-        let announced = queue.iter().filter(|queued| queued.is_announced).map(|queued| &queued.batch);
-        let weight =
-            announced.chain([&batch]).map(|batch| store.payload_budget.compute_weight(batch.bytes())).sum();
+        let weight = store.payload_budget.compute_weight(batch.bytes());
         store.refill_payload_budget(context.now);
-        let is_announced = store.payload_budget.has_credit(author, weight);
-        if is_announced {
-            context.outputs.push(Output::BatchReceived { author, batch: batch.clone() });
+        let is_paid = is_author && store.payload_budget.has_credit(owner, weight);
+        if is_paid {
+            store.payload_budget.spend_credit(owner, weight);
+            context.outputs.push(Output::BatchReceived { author: owner, batch: batch.clone() });
         }
         if self.pending.values().rev().any(|vertex| vertex.digests.contains(&batch.digest())) {
             context.request_poll();
         }
-        queue.push_back(QueuedBatch { batch, is_announced });
+        queue.push_back(QueuedBatch { batch, weight, is_paid });
+        if queue.len() > MAX_QUEUED_BATCHES {
+            queue.pop_front();
+        }
     }
 
     /// Logs the held batches of pending vertices that are certified, within the budget, or exempt from it.
@@ -125,22 +132,25 @@ impl BatchIntake {
                 if is_incomplete && !is_certified {
                     return true;
                 }
-                let location = find_queued(&self.queues, digest);
-                let queued_weight = location.map(|(sender, index)| {
-                    store.payload_budget.compute_weight(self.queues[sender][index].batch.bytes())
-                });
-                let weight = queued_weight.or_else(|| store.batches.get_weight(digest)).filter(|weight| {
-                    is_certified
+                let location = find_queued(&self.queues, digest, id.author);
+                let queued = location.map(|(owner, index)| (owner, &self.queues[owner][index]));
+                let is_paid =
+                    queued.is_some_and(|(owner, queued)| queued.is_paid && owner == id.author.index());
+                let weight =
+                    queued.map(|(_, queued)| queued.weight).or_else(|| store.batches.get_weight(digest));
+                let Some(weight) = weight.filter(|weight| {
+                    is_paid
+                        || is_certified
                         || store.payload_budget.has_credit(id.author, *weight)
                         || poll_exemption(id, &mut vertex.blocked_since, store, context)
-                });
-                let Some(weight) = weight else {
+                }) else {
                     is_incomplete = true;
                     return true;
                 };
-                store.payload_budget.charge_batch(id, weight);
-                if let Some(QueuedBatch { batch, is_announced }) =
-                    location.and_then(|(sender, index)| self.queues[sender].remove(index))
+                store.payload_budget.spend_credit(id.author, if is_paid { 0 } else { weight });
+                store.payload_budget.add_vertex_weight(id, weight);
+                if let Some(QueuedBatch { batch, is_paid: is_announced, .. }) =
+                    location.and_then(|(owner, index)| self.queues[owner].remove(index))
                 {
                     store.log_batch(&batch, log);
                     context.outputs.extend(
@@ -154,10 +164,14 @@ impl BatchIntake {
     }
 }
 
-/// Returns the queue of a batch and its index there. Several authors may name one batch.
-fn find_queued(queues: &[VecDeque<QueuedBatch>], digest: &Digest) -> Option<(usize, usize)> {
-    queues.iter().enumerate().find_map(|(sender, queue)| {
-        Some((sender, queue.iter().position(|queued| queued.batch.digest() == *digest)?))
+/// Returns the queue of a batch and its index there, if possible in that of `author`. Several may name one batch.
+fn find_queued(
+    queues: &[VecDeque<QueuedBatch>],
+    digest: &Digest,
+    author: ValidatorIndex,
+) -> Option<(usize, usize)> {
+    [author.index()].into_iter().chain(0..queues.len()).find_map(|owner| {
+        Some((owner, queues[owner].iter().position(|queued| queued.batch.digest() == *digest)?))
     })
 }
 

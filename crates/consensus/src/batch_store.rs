@@ -77,6 +77,10 @@ impl BatchStore {
         self.cache.get(&position).cloned().or_else(|| read_batch(log, position, *digest))
     }
 
+    pub fn was_fetched(&self, digest: &Digest, peer: ValidatorIndex) -> bool {
+        self.index.get(digest).is_some_and(|logged| logged.recipients.get().contains(peer))
+    }
+
     /// Returns whether `peer` has fetched the batch before, and notes that it has now.
     pub fn record_fetch(&self, digest: &Digest, peer: ValidatorIndex) -> bool {
         self.index.get(digest).is_some_and(|logged| {

@@ -38,7 +38,6 @@ mod store;
 mod verifier;
 mod vertex;
 mod voter;
-mod work_budget;
 
 pub use api::{Commit, Config, ItemTime, Output, PayloadSource, Status, Timing};
 pub use batch::{Batch, MAX_BATCH_BYTES};

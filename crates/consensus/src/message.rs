@@ -66,6 +66,12 @@ pub enum Message {
     Pong {
         sent_at: Micros,
     },
+    /// Asks for the batches of a vertex that the sender lacks too, except `held_digests`. Without a reply it sends
+    /// `FetchBatches` once it has the vertex, so a peer of wire version 2 may ignore this.
+    FetchVertexBatches {
+        id: VertexId,
+        held_digests: Vec<Digest>,
+    },
 }
 
 /// Signed statements that anyone may forward. 2f+1 votes or f+1 strong links prove a vertex certified.
@@ -112,6 +118,7 @@ impl Message {
             | Self::FetchVertices(_)
             | Self::FetchRounds { .. }
             | Self::FetchBatches { .. }
+            | Self::FetchVertexBatches { .. }
             | Self::Progress { .. }
             | Self::FenceQuery { .. }
             | Self::Ping { .. }
@@ -137,6 +144,9 @@ impl Message {
             Self::FetchRounds { first_round } => *first_round <= MAX_ROUND,
             Self::Rounds { evidence, progress } => evidence.is_well_formed(size) && progress.is_well_formed(),
             Self::FetchBatches { digests, .. } => digests.len() <= MAX_BATCHES_PER_FETCH,
+            Self::FetchVertexBatches { id, held_digests } => {
+                id.is_well_formed(size) && held_digests.len() <= MAX_BATCHES_PER_FETCH
+            }
             Self::Progress { progress, .. } => progress.is_well_formed(),
             Self::FenceReply { votes, progress, .. } => {
                 votes.len() <= size.0 + 1

@@ -66,7 +66,7 @@ impl Store {
     }
 
     pub fn refill_payload_budget(&mut self, now: Micros) {
-        self.payload_budget.refill_accounts(self.dag.quorum_round(), now);
+        self.payload_budget.refill_accounts(&self.dag, now);
     }
 
     pub fn log_signing_state(&self, log: &mut dyn Log) {

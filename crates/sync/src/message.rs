@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
+use mojave_types::cost::Cost;
 use mojave_types::storage::{Partition, Watermarks};
 use mojave_types::{Certificate, Height, Lane, Micros, MoveId};
 
@@ -127,14 +128,6 @@ pub enum Message {
     },
 }
 
-/// Each kind has its own budget per peer, so that a repeated search for a snapshot cannot starve a download.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum BudgetKind {
-    GetOffer,
-    Offer,
-    Transfer,
-}
-
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
@@ -177,30 +170,22 @@ impl Message {
         }
     }
 
-    pub(crate) fn get_budget_kind(&self) -> BudgetKind {
-        match self {
-            Self::GetOffer { .. } => BudgetKind::GetOffer,
-            Self::Offer { .. } => BudgetKind::Offer,
-            _ => BudgetKind::Transfer,
-        }
-    }
-
     /// Estimates the time that the protocol thread spends on it.
-    pub(crate) fn estimate_cost(&self) -> Micros {
-        const BASE_COST: usize = 10;
-        const OFFER_COST: usize = 2000;
+    pub fn estimate_cost(&self) -> Cost {
+        const BASE_COST: usize = 10_000;
+        const OFFER_COST: usize = 2_000_000;
         let cost = match self {
             Self::GetOffer { .. } => OFFER_COST,
             Self::Offer { offer: Some(offer), .. } => {
                 let size_bytes = offer.position.len()
                     + size_of_val(&offer.scope.live_partitions[..])
                     + size_of_val(&offer.scope.watermarks.record_watermarks_ms[..]);
-                OFFER_COST + offer.certificate.descendants.len() + size_bytes / 1000
+                OFFER_COST + 1000 * offer.certificate.descendants.len() + size_bytes
             }
-            Self::GetManifest { sections: Some(sections), .. } => sections.count_ranges() / 50,
-            Self::Manifest { chunks, .. } => chunks.len() / 10,
+            Self::GetManifest { sections: Some(sections), .. } => 20 * sections.count_ranges(),
+            Self::Manifest { chunks, .. } => 100 * chunks.len(),
             _ => 0,
         };
-        (BASE_COST + cost) as Micros
+        (BASE_COST + cost) as Cost
     }
 }

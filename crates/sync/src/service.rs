@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::{Certificate, Height, Micros, MoveTask, RateLimiters, ValidatorId};
+use mojave_types::{Certificate, Height, Micros, MoveTask, ValidatorId};
 
 use crate::catalog::Catalog;
 use crate::checkpoint::Snapshot;
@@ -10,7 +10,7 @@ use crate::config::Config;
 use crate::download::Downloader;
 use crate::flusher::{FlushRequest, Flusher};
 use crate::ingestion::IngestionResult;
-use crate::message::{BudgetKind, Message, Subject};
+use crate::message::{Message, Subject};
 use crate::output::{Completion, JobResult, Outbox, Output};
 use crate::pacer::Pacer;
 use crate::server::Server;
@@ -18,15 +18,10 @@ use crate::staging::Stager;
 use crate::state_sync::StateSync;
 use crate::store::StateStore;
 
-/// The estimated time per second that one peer's messages of one kind may take on the protocol thread. Further ones are
-/// dropped.
-const MESSAGE_BUDGET_PER_S: Micros = 50_000;
-
 /// Inputs only record what has happened. [`Self::poll`] acts on them, once for all inputs of a turn.
 pub struct SyncService {
     config: Arc<Config>,
     outbox: Outbox,
-    message_budgets: RateLimiters<(ValidatorId, BudgetKind)>,
     catalog: Catalog,
     flusher: Flusher,
     pacer: Pacer,
@@ -46,7 +41,6 @@ impl SyncService {
         let height = catalog.get_flushed_height();
         Self {
             outbox: Outbox::default(),
-            message_budgets: RateLimiters::new(MESSAGE_BUDGET_PER_S, MESSAGE_BUDGET_PER_S),
             catalog,
             flusher: Flusher::new(config.clone(), store.clone(), height),
             pacer: Pacer::new(&config),
@@ -142,14 +136,7 @@ impl SyncService {
     pub fn handle_message(&mut self, from: ValidatorId, message: Message, now: Micros) {
         let is_allowed =
             from != self.config.id && (from.shard == self.config.id.shard || message.concerns_move());
-        if !is_allowed
-            || !self.message_budgets.try_spend(
-                (from, message.get_budget_kind()),
-                message.estimate_cost(),
-                now,
-            )
-            || !message.is_well_formed()
-        {
+        if !is_allowed || !message.is_well_formed() {
             return;
         }
         match message {

@@ -11,9 +11,30 @@ pub enum Lane {
     Bulk,
 }
 
-/// Identifies one client connection to one validator process. It is never reused within the process.
+/// Identifies one client connection to one validator process. It is never reused within the process. Its high
+/// bits number the credential of the connection, and are 0 for an anonymous one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
+
+impl ClientId {
+    const CONNECTION_BITS: u32 = 40;
+    const CONNECTION_MASK: u64 = (1 << Self::CONNECTION_BITS) - 1;
+
+    pub fn new(credential_number: u32, connection_number: u64) -> Self {
+        Self(
+            u64::from(credential_number) << Self::CONNECTION_BITS | connection_number & Self::CONNECTION_MASK,
+        )
+    }
+
+    pub fn get_connection_number(self) -> u64 {
+        self.0 & Self::CONNECTION_MASK
+    }
+
+    /// Returns the id that stands for all connections with the same credential.
+    pub fn get_credential(self) -> Self {
+        Self(self.0 | Self::CONNECTION_MASK)
+    }
+}
 
 /// The largest frame between validators.
 pub const MAX_PEER_FRAME_BYTES: usize = 16 << 20;

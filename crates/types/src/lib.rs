@@ -6,6 +6,7 @@ pub mod archive;
 mod block;
 mod channel;
 mod control;
+pub mod cost;
 mod counters;
 mod credential;
 mod encoding;

@@ -11,7 +11,6 @@ mod clients;
 mod commit_time;
 mod config;
 mod confirmations;
-mod cost;
 mod disk_space;
 mod effect;
 mod local_blocks;
@@ -19,7 +18,7 @@ mod mempool;
 mod message;
 mod outbox;
 mod payload;
-mod peer_budgets;
+mod peer_queue;
 mod pipeline;
 mod prepared_batch;
 mod readiness;
@@ -33,6 +32,8 @@ mod submission;
 mod test_support;
 mod validator;
 mod verification;
+
+use mojave_types::cost;
 
 pub use config::{Config, Storage, Tuning};
 pub use disk_space::{DiskPressure, DiskSpace};

@@ -2,7 +2,8 @@
 
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{
-    AccountId, ClientId, Lane, Refusal, RequestKey, ServerMessage, ValidatorId, ValidatorIndex, ValidatorSet,
+    AccountId, ClientId, Lane, Micros, Refusal, RequestKey, ServerMessage, ValidatorId, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::config::Config;
@@ -19,6 +20,8 @@ pub(crate) struct Outbox {
     sync_requested_end: LogPosition,
     /// After a halt: how many of `effects` were added up to it.
     valid_effect_count: Option<usize>,
+    /// The earliest time that a component has asked to be polled at. Each turn clears it, and they ask again.
+    pub deadline: Option<Micros>,
 }
 
 impl Outbox {
@@ -32,7 +35,18 @@ impl Outbox {
             held: Vec::new(),
             sync_requested_end: LogPosition(0),
             valid_effect_count: None,
+            deadline: None,
         }
+    }
+
+    pub fn schedule_poll(&mut self, deadline: Option<Micros>) {
+        self.deadline = self.deadline.into_iter().chain(deadline).min();
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a poll for then.
+    pub fn poll_timer(&mut self, deadline: Micros, now: Micros) -> bool {
+        self.schedule_poll(Some(deadline).filter(|deadline| *deadline > now));
+        deadline <= now
     }
 
     pub fn send(&mut self, to: ValidatorId, message: PeerMessage) {

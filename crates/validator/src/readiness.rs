@@ -4,6 +4,7 @@ use mojave_consensus::Status;
 use mojave_sync::SyncService;
 use mojave_types::{Height, Micros, compute_backoff};
 
+use crate::outbox::Outbox;
 use crate::pipeline::Pipeline;
 
 /// With more committed blocks than this uncertified, a validator orders no client requests.
@@ -53,7 +54,14 @@ pub(crate) struct StallTimer {
 
 impl StallTimer {
     /// Returns whether the timer has expired, and then restarts it.
-    pub fn poll(&mut self, status: &Status, pipeline: &Pipeline, timeout: Micros, now: Micros) -> bool {
+    pub fn poll(
+        &mut self,
+        status: &Status,
+        pipeline: &Pipeline,
+        timeout: Micros,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) -> bool {
         let height = pipeline.executor().get_height();
         let has_work =
             status.pending_commit_count > 0 || status.lacks_commits || pipeline.certification.is_full();
@@ -72,10 +80,7 @@ impl StallTimer {
         } else {
             self.expiries = None;
         }
+        outbox.schedule_poll(self.stall.map(|(_, due_at)| due_at));
         has_expired
-    }
-
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.stall.map(|(_, due_at)| due_at)
     }
 }

@@ -23,12 +23,11 @@ use crate::fetcher::{Fetcher, LocalView};
 use crate::inbox::Inbox;
 use crate::message::Message;
 use crate::proposer::{Proposer, TimeRequirements, VertexInput};
-use crate::server::Server;
+use crate::server::{ReplySource, Server};
 use crate::store::Store;
 use crate::verifier::Verifier;
 use crate::vertex::{Node, VertexId, VertexRef, Votes};
 use crate::voter::{Selection, TimeCheck, Voter, repeat_ballots};
-use crate::work_budget::WorkBudget;
 
 pub struct Consensus {
     context: Context,
@@ -44,7 +43,6 @@ pub struct Consensus {
     proposer: Proposer,
     fetcher: Fetcher,
     server: Server,
-    work_budget: WorkBudget,
     clock: Clock,
     delay_probe: DelayProbe,
     /// The active version of execution.
@@ -105,6 +103,10 @@ impl Consensus {
         }
         fetcher.batches.request_committed_batches(&mut decider.commits, &store.batches, log, context);
         fetcher.send_requests(store, inbox, &self.intake, claims, context);
+        if self.server.has_requests() {
+            let progress = create_view(store, decider, claims, proposer).build_progress();
+            self.server.poll_queue(ReplySource { store, log, progress }, context);
+        }
         if decider.commits.get_commit_round() != commit_round {
             log.request_sync();
         }

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
+use mojave_types::cost::{self, Cost};
 use mojave_types::storage::Log;
 use mojave_types::{Micros, ValidatorIndex};
 
 use super::Consensus;
-use crate::context::IMMEDIATELY;
 use crate::evidence::SelectedEvidence;
 use crate::fetcher::Subject;
 use crate::message::{Evidence, Message, Progress};
 use crate::record::Record;
-use crate::server::ReplySource;
+use crate::server::{ReplySource, Request};
 use crate::vertex::{Node, Proposal, Votes};
 
 /// A peer's unproven claim makes this validator propose at most this far beyond its newest quorum.
@@ -20,62 +20,117 @@ const MAX_REQUIRED_LEAD_ROUNDS: u64 = 4;
 /// A logged proposal keeps the log from being released until the floor has passed it.
 const MAX_PROPOSAL_LEAD_ROUNDS: u64 = 50;
 
+/// Hashing and counting one fetched proposal or ballot.
+const STATEMENT_COST: Cost = 2000;
+/// A suspect's signature may fail again, and then its whole batch is verified again in parts.
+const SUSPECT_SIGNATURE_COST: Cost = 500_000;
+
 impl Consensus {
     /// Takes a message whose sender the transport has authenticated. Call `poll` afterwards.
-    pub fn handle_message(&mut self, from: ValidatorIndex, message: Message, log: &mut dyn Log, now: Micros) {
+    ///
+    /// Returns the work to charge to `from`. What adds a vertex or a certificate is free, because each round has only
+    /// so many of those.
+    pub fn handle_message(
+        &mut self,
+        from: ValidatorIndex,
+        message: Message,
+        log: &mut dyn Log,
+        now: Micros,
+    ) -> Cost {
         self.context.now = now;
         if !self.context.peers.contains(from) || self.unsupported_version.is_some() {
-            return;
-        }
-        if !self.work_budget.admit_message(from, &message, self.context.reputation.is_suspect(from), now) {
-            return;
+            return 0;
         }
         if !message.is_well_formed(self.context.size) {
-            return self.context.reputation.report_offense(from, "a malformed message");
+            self.context.reputation.report_offense(from, "a malformed message");
+            return cost::POLL;
         }
-        let source = ReplySource { store: &self.store, log, progress: self.get_view().build_progress() };
-        let Self { context, server, fetcher, .. } = self;
+        let signature_cost =
+            if self.context.reputation.is_suspect(from) { SUSPECT_SIGNATURE_COST } else { 0 };
+        let Self { context, fetcher, intake, store, .. } = self;
         match message {
-            Message::Batch(batch) => fetcher.batches.receive_batch(
-                Some(from),
-                batch,
-                &mut self.intake,
-                &mut self.store,
-                context,
-                log,
-            ),
-            Message::Proposal(proposal) => self.receive_proposal(from, proposal),
-            Message::Votes(ballot) => self.receive_ballot(from, ballot),
-            Message::FetchVertices(ids) => server.serve_vertices(from, &ids, source, context),
-            Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),
-            Message::FetchRounds { first_round } => server.serve_rounds(from, first_round, source, context),
-            Message::Rounds { evidence, progress } => self.receive_rounds(from, evidence, progress, log),
-            Message::FetchBatches { digests, is_bulk } => {
-                server.serve_batches(from, &digests, is_bulk, source, context)
+            Message::Batch(batch) => {
+                fetcher.batches.receive_batch((from, false), batch, intake, store, context, log);
+                cost::MESSAGE
             }
             Message::FetchedBatch { batch, .. } => {
-                fetcher.requester.record_reply(from);
-                fetcher.requester.reply_times.record_reply(from, Subject::Batch(batch.digest()), now);
-                fetcher.batches.receive_batch(None, batch, &mut self.intake, &mut self.store, context, log);
+                fetcher.requester.record_reply(from, Subject::Batch(batch.digest()), context);
+                fetcher.batches.receive_batch((from, true), batch, intake, store, context, log);
+                cost::MESSAGE
+            }
+            Message::Proposal(proposal) => {
+                let id = proposal.vertex.id;
+                let was_waiting = self.inbox.get_node(id).is_some();
+                self.receive_proposal(from, proposal);
+                let is_new = !was_waiting && self.inbox.get_node(id).is_some();
+                signature_cost + if is_new { 0 } else { cost::POLL }
+            }
+            Message::Votes(ballot) => {
+                let vote_count = ballot.references.len() as Cost;
+                self.receive_ballot(from, ballot);
+                signature_cost + vote_count * cost::TABLE_ENTRY
+            }
+            Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),
+            Message::Rounds { evidence, progress } => self.receive_rounds(from, evidence, progress, log),
+            Message::Pong { sent_at } => {
+                context.timeouts.record_pong_time(from, now.saturating_sub(sent_at));
+                cost::MESSAGE
+            }
+            Message::FenceReply { nonce, votes, progress } => {
+                if store.fence.handle_reply(from, nonce, &votes, &self.verifier, context) {
+                    store.log_signing_state(log);
+                }
+                self.receive_progress(from, progress);
+                cost::POLL + signature_cost
+            }
+            request => {
+                self.receive_request(from, request, log);
+                cost::POLL
+            }
+        }
+    }
+
+    /// Passes a message that may need a reply to the server.
+    fn receive_request(&mut self, from: ValidatorIndex, message: Message, log: &dyn Log) {
+        let source = ReplySource { store: &self.store, log, progress: self.get_view().build_progress() };
+        let Self { context, server, .. } = self;
+        match message {
+            Message::FetchVertices(ids) => {
+                server.handle_request(from, Request::Vertices(ids), source, context)
+            }
+            Message::FetchRounds { first_round } => {
+                server.handle_request(from, Request::Rounds { first_round }, source, context)
+            }
+            Message::FetchBatches { digests, is_bulk } => {
+                server.request_batches(from, digests.iter(), is_bulk, source, context)
+            }
+            Message::FetchVertexBatches { id, held_digests } => {
+                let digests =
+                    source.store.dag.get_node(id).into_iter().flat_map(|node| &node.vertex().batches);
+                let missing = digests.filter(|digest| !held_digests.contains(digest));
+                server.request_batches(from, missing, false, source, context)
+            }
+            Message::Ping { sent_at } => {
+                server.handle_request(from, Request::Ping { sent_at }, source, context)
             }
             Message::Progress { progress, needs_reply } => {
                 if needs_reply {
-                    context.send_progress(from, source.progress);
+                    server.handle_request(from, Request::Progress, source, context);
                 }
                 self.receive_progress(from, progress);
             }
-            Message::Ping { sent_at } => context.send_to(from, Message::Pong { sent_at }, IMMEDIATELY),
-            Message::Pong { sent_at } => self.delay_probe.handle_pong(from, sent_at, context),
             Message::FenceQuery { nonce } => {
-                server.serve_fence_query(from, nonce, source, context);
+                server.handle_request(from, Request::Fence { nonce }, source, context);
                 self.store.fence.repeat_query(from, context);
             }
-            Message::FenceReply { nonce, votes, progress } => {
-                if self.store.fence.handle_reply(from, nonce, &votes, &self.verifier, context) {
-                    self.store.log_signing_state(log);
-                }
-                self.receive_progress(from, progress);
-            }
+            Message::Batch(_)
+            | Message::FetchedBatch { .. }
+            | Message::Proposal(_)
+            | Message::Votes(_)
+            | Message::Vertices(_)
+            | Message::Rounds { .. }
+            | Message::Pong { .. }
+            | Message::FenceReply { .. } => {}
         }
     }
 
@@ -151,26 +206,29 @@ impl Consensus {
         self.insert_votes(&ballot, false);
     }
 
-    fn receive_evidence(&mut self, from: ValidatorIndex, evidence: Evidence, log: &mut dyn Log) {
+    fn receive_evidence(&mut self, from: ValidatorIndex, evidence: Evidence, log: &mut dyn Log) -> Cost {
         if !self.fetcher.requester.accept_evidence(from) {
-            return;
+            return cost::POLL;
         }
+        let mut work =
+            cost::POLL + (evidence.proposals.len() + evidence.votes.len()) as Cost * STATEMENT_COST;
         self.context.request_poll();
         let selected = SelectedEvidence::new(evidence, &self.store.dag, self.context.size);
         let signature_count = selected.count_signatures();
         let Some(nodes) = selected.apply_proofs(&self.verifier, &mut self.store, &mut self.context, log)
         else {
-            self.work_budget.charge_signatures(from, signature_count, self.context.now);
-            return self.context.reputation.report_offense(from, "evidence with an invalid signature");
+            self.context.reputation.report_offense(from, "evidence with an invalid signature");
+            return work + signature_count as Cost * cost::SINGLE_SIGNATURE;
         };
         for node in nodes {
             if !self.accept_proposal(&node, log) {
-                self.work_budget.charge_signatures(from, 1, self.context.now);
+                work += cost::SINGLE_SIGNATURE;
                 self.store.log_highest_ballot(&node.author_vote, log);
             }
         }
         self.certify_vertices(log);
         self.decide_blocks(log);
+        work
     }
 
     fn receive_rounds(
@@ -179,17 +237,18 @@ impl Consensus {
         evidence: Evidence,
         progress: Progress,
         log: &mut dyn Log,
-    ) {
+    ) -> Cost {
         self.claims.observe_progress(from, progress);
-        self.fetcher.requester.reply_times.record_reply(from, Subject::Rounds, self.context.now);
+        self.fetcher.requester.record_reply(from, Subject::Rounds, &mut self.context);
         let complete_round = self.store.dag.complete_round();
-        self.receive_evidence(from, evidence, log);
+        let work = self.receive_evidence(from, evidence, log);
         if self.store.dag.complete_round() > complete_round {
             self.fetcher.rounds.restart_request();
             if progress.round > self.store.dag.complete_round() + 1 {
                 self.fetcher.rounds.mark_ahead(from);
             }
         }
+        work
     }
 
     fn receive_progress(&mut self, from: ValidatorIndex, progress: Progress) {

@@ -29,7 +29,6 @@ use crate::store::Store;
 use crate::verifier::Verifier;
 use crate::vertex::{Node, Signer};
 use crate::voter::Voter;
-use crate::work_budget::WorkBudget;
 
 impl Consensus {
     /// Replays `log`, which belongs to consensus alone. Commits continue after `position`, a `Commit::position`
@@ -96,14 +95,13 @@ impl Consensus {
             claims: Claims::new(size),
             inbox: Inbox::default(),
             intake: BatchIntake::new(size),
-            work_budget: WorkBudget::new(size),
             certifier: Certifier::default(),
             voter: Voter::new(signer.clone()),
             decider: Decider::new(size, Position::create_genesis(size, network.genesis.protocol_version)),
             proposer: Proposer::new(size, signer),
             fetcher: Fetcher::new(&context),
             server: Server::new(),
-            delay_probe: DelayProbe::new(size),
+            delay_probe: DelayProbe::default(),
             signaled_version: network.genesis.protocol_version,
             unsupported_version: None,
             clock: Clock::new(&context.timeouts.timing),

@@ -6,9 +6,8 @@ use mojave_crypto::Digest;
 use mojave_types::storage::Log;
 use mojave_types::{Micros, Round, ValidatorIndex};
 
-use super::holders::{is_recent, list_holders};
-use super::reply_times::Subject;
-use super::requester::{Request, Requester};
+use super::holders::{is_recent, list_holders, list_sources};
+use super::requester::{Request, Requester, Subject};
 use crate::api::Output;
 use crate::batch::Batch;
 use crate::batch_intake::BatchIntake;
@@ -75,10 +74,10 @@ impl BatchFetcher {
         }
     }
 
-    /// Takes a batch that `author` has sent unasked, or one that was fetched.
+    /// Takes a batch from `sender`, which has sent it as its author unless `is_fetched`.
     pub fn receive_batch(
         &mut self,
-        author: Option<ValidatorIndex>,
+        (sender, is_fetched): (ValidatorIndex, bool),
         batch: Batch,
         intake: &mut BatchIntake,
         store: &mut Store,
@@ -92,8 +91,13 @@ impl BatchFetcher {
             self.needs_commit_scan = true;
             context.request_poll();
             context.outputs.push(Output::BatchReceived { author: vertex.author, batch });
-        } else if let Some(author) = author.or(need.map(|need| need.vertex.author)) {
-            intake.queue_batch(author, batch, store, context);
+        } else if !is_fetched {
+            intake.queue_batch(sender, batch, true, store, context);
+        } else if let Some(need) = need {
+            intake.queue_batch(need.vertex.author, batch, true, store, context);
+        } else {
+            // It may precede the fetched vertex that names it.
+            intake.queue_batch(sender, batch, false, store, context);
         }
     }
 
@@ -163,20 +167,24 @@ impl BatchFetcher {
         self.requests.retain(|digest, (request, need)| {
             if request.is_due(now) {
                 request.extend_timeout(
-                    *reply_timeout.get_or_insert_with(|| requester.reply_times.compute_timeout(now)),
+                    *reply_timeout.get_or_insert_with(|| context.timeouts.compute_fetch_timeout(now)),
                 );
             }
             if request.is_due(now) {
                 let is_proven = need.is_proven(store);
-                let is_needless = request.has_asked_all(context.peers) || intake.is_queued(digest);
+                let is_needless = request.is_exhausted(context) || intake.is_queued(digest);
                 if store.batches.is_logged(digest) || !is_proven && is_needless {
                     return false;
                 }
                 let is_bulk = !is_recent(need.vertex.round, claims);
                 request.timer.is_bulk = is_bulk;
-                if let Some(peer) =
-                    requester.poll_peer(request, list_holders(need.vertex, &store.dag, claims), context)
-                {
+                let holders = list_holders(need.vertex, &store.dag, claims);
+                let sources = if is_proven {
+                    context.peers
+                } else {
+                    list_sources(need.vertex, &store.dag, context.size)
+                };
+                if let Some(peer) = requester.poll_peer(request, holders, sources, context) {
                     digests_by_peer.entry((peer, is_bulk)).or_default().push(*digest);
                 }
             }
@@ -184,7 +192,7 @@ impl BatchFetcher {
             true
         });
         for ((peer, is_bulk), digests) in digests_by_peer {
-            requester.reply_times.record_request(peer, digests.iter().copied().map(Subject::Batch), now);
+            requester.record_request(peer, digests.iter().copied().map(Subject::Batch), context);
             for chunk in digests.chunks(MAX_BATCHES_PER_FETCH) {
                 context.send_to(
                     peer,

@@ -1,6 +1,6 @@
 //! Which peers probably hold a vertex and its batches.
 
-use mojave_types::{Round, ValidatorSet};
+use mojave_types::{CommitteeSize, Round, ValidatorSet};
 
 use crate::claims::Claims;
 use crate::dag::Dag;
@@ -28,4 +28,13 @@ pub(super) fn list_holders(id: VertexId, dag: &Dag, claims: &Claims) -> Validato
         true => ValidatorSet::from_iter([id.author]),
         false => claims.list_holders(id.round),
     }
+}
+
+/// Returns who may be asked for the batches of an uncertified vertex. Until f+1 votes show that it can get honest ones,
+/// those are its author and its voters, so that faulty validators cannot cause traffic between honest ones.
+pub(super) fn list_sources(id: VertexId, dag: &Dag, size: CommitteeSize) -> ValidatorSet {
+    let entry = dag.get_entry(id);
+    let voters = entry.and_then(|entry| Some(entry.get_voters(entry.node.as_ref()?.reference.digest)));
+    let sources: ValidatorSet = voters.unwrap_or_default().iter().chain([id.author]).collect();
+    if sources.len() >= size.weak_quorum() { size.members() } else { sources }
 }

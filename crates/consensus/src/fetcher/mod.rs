@@ -2,15 +2,14 @@
 
 mod batches;
 mod holders;
-mod reply_times;
 mod requester;
 mod rounds;
 mod vertices;
 
 use self::batches::BatchFetcher;
 use self::holders::is_recent;
-pub(crate) use self::reply_times::Subject;
 use self::requester::Requester;
+pub(crate) use self::requester::Subject;
 pub(crate) use self::rounds::LocalView;
 use self::rounds::RoundFetcher;
 use self::vertices::VertexFetcher;
@@ -58,8 +57,7 @@ impl Fetcher {
         claims: &Claims,
         context: &mut Context,
     ) {
-        self.requester.reply_times.set_retry_limit(context.timeouts.get_retry_limit());
-        self.vertices.send_requests(&store.dag, inbox, claims, &mut self.requester, context);
+        self.vertices.send_requests(&store.dag, inbox, intake, claims, &mut self.requester, context);
         self.batches.send_requests(store, intake, claims, &mut self.requester, context);
     }
 }

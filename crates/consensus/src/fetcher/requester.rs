@@ -1,14 +1,25 @@
 //! The rotation of requests among peers, and the replies that are expected from them.
 
+use std::collections::BTreeMap;
+
+use mojave_crypto::Digest;
 use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
 use rand::RngExt;
 
-use super::reply_times::ReplyTimes;
 use crate::context::Context;
 use crate::retry::Backoff;
 
 /// Per peer. Evidence that was not requested is dropped without verification.
 const MAX_EXPECTED_REPLIES: u8 = 16;
+/// Per peer. Further requests are not timed.
+const MAX_TIMED_REQUESTS: usize = 256;
+
+/// What a timed request asks for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Subject {
+    Batch(Digest),
+    Rounds,
+}
 
 /// An item that is requested from one peer after another.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +48,11 @@ impl Request {
         self.timer.deadline.is_some_and(|deadline| deadline <= now)
     }
 
+    /// Returns whether it has had as many attempts as one rotation takes.
+    pub fn is_exhausted(&self, context: &Context) -> bool {
+        self.timer.attempt_count as usize >= context.size.0
+    }
+
     pub fn has_asked_all(&self, peers: ValidatorSet) -> bool {
         peers.is_subset(self.asked)
     }
@@ -52,7 +68,8 @@ pub(crate) struct Requester {
     /// Peers whose last request timed out.
     unresponsive: ValidatorSet,
     expected_reply_counts: Vec<u8>,
-    pub reply_times: ReplyTimes,
+    /// Per peer.
+    request_times: Vec<BTreeMap<Subject, Micros>>,
 }
 
 impl Requester {
@@ -60,12 +77,31 @@ impl Requester {
         Self {
             unresponsive: ValidatorSet::default(),
             expected_reply_counts: vec![0; context.size.0],
-            reply_times: ReplyTimes::new(context.size, context.timeouts.get_retry_limit()),
+            request_times: vec![BTreeMap::new(); context.size.0],
         }
     }
 
-    pub fn record_reply(&mut self, peer: ValidatorIndex) {
+    pub(super) fn record_request(
+        &mut self,
+        peer: ValidatorIndex,
+        subjects: impl Iterator<Item = Subject>,
+        context: &Context,
+    ) {
+        let (request_times, now) = (&mut self.request_times[peer.index()], context.now);
+        request_times.retain(|_, time| now.saturating_sub(*time) < context.timeouts.get_max_fetch_delay());
+        for subject in subjects {
+            // After a repeated request the delay is too short at worst. Timing the first would measure an outage.
+            if request_times.len() < MAX_TIMED_REQUESTS || request_times.contains_key(&subject) {
+                request_times.insert(subject, now);
+            }
+        }
+    }
+
+    pub fn record_reply(&mut self, peer: ValidatorIndex, subject: Subject, context: &mut Context) {
         self.unresponsive.remove(peer);
+        if let Some(time) = self.request_times[peer.index()].remove(&subject) {
+            context.timeouts.record_reply_time(peer, context.now.saturating_sub(time), context.now);
+        }
     }
 
     pub(super) fn expect_evidence(&mut self, peer: ValidatorIndex) {
@@ -75,16 +111,17 @@ impl Requester {
 
     /// Returns whether evidence from `peer` was requested.
     pub fn accept_evidence(&mut self, peer: ValidatorIndex) -> bool {
-        self.record_reply(peer);
+        self.unresponsive.remove(peer);
         let count = &mut self.expected_reply_counts[peer.index()];
         std::mem::replace(count, count.saturating_sub(1)) > 0
     }
 
-    /// Returns the peer to ask if the timer of `request` has fired.
+    /// Returns the peer of `allowed` to ask if the timer of `request` has fired.
     pub(super) fn poll_peer(
         &mut self,
         request: &mut Request,
         preferred: ValidatorSet,
+        allowed: ValidatorSet,
         context: &mut Context,
     ) -> Option<ValidatorIndex> {
         if !request.timer.poll_expiry(&context.timeouts, context.now) {
@@ -96,15 +133,19 @@ impl Requester {
         if 2 * self.unresponsive.len() > context.peers.len() {
             self.unresponsive = ValidatorSet::default();
         }
-        if request.has_asked_all(context.peers) {
+        let allowed = ValidatorSet(allowed.0 & context.peers.0);
+        if allowed.is_empty() {
+            return None;
+        }
+        if request.has_asked_all(allowed) {
             request.asked = ValidatorSet::default();
         }
         // Under loss a second request to a known holder is the better one, so those alternate with the rotation.
-        let holders = ValidatorSet(preferred.0 & context.peers.0);
+        let holders = ValidatorSet(preferred.0 & allowed.0);
         request.is_repetition =
             !request.is_repetition && !holders.is_empty() && holders.is_subset(request.asked);
         let candidates =
-            if request.is_repetition { holders } else { ValidatorSet(context.peers.0 & !request.asked.0) };
+            if request.is_repetition { holders } else { ValidatorSet(allowed.0 & !request.asked.0) };
         let peer = self.choose_peer(candidates, preferred, context);
         request.asked.insert(peer);
         (request.last_asked, request.last_asked_at) = (Some(peer), context.now);

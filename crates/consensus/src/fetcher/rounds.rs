@@ -2,8 +2,7 @@
 
 use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
 
-use super::reply_times::Subject;
-use super::requester::{Request, Requester};
+use super::requester::{Request, Requester, Subject};
 use crate::api::Output;
 use crate::claims::Claims;
 use crate::context::{Context, IMMEDIATELY};
@@ -123,11 +122,11 @@ impl RoundFetcher {
             self.peers_ahead
         };
         self.request.timer.is_bulk = view.is_catching_up();
-        self.request.extend_timeout(requester.reply_times.compute_timeout(context.now));
-        if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context) {
+        self.request.extend_timeout(context.timeouts.compute_fetch_timeout(context.now));
+        if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context.peers, context) {
             self.peers_ahead = ValidatorSet::default();
             requester.expect_evidence(peer);
-            requester.reply_times.record_request(peer, [Subject::Rounds].into_iter(), context.now);
+            requester.record_request(peer, [Subject::Rounds].into_iter(), context);
             context.send_to(peer, Message::FetchRounds { first_round }, IMMEDIATELY);
         }
     }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use mojave_types::{Round, ValidatorIndex, ValidatorSet};
 
-use super::holders::list_holders;
+use super::holders::{is_recent, list_holders};
 use super::requester::{Request, Requester};
+use crate::batch_intake::BatchIntake;
 use crate::claims::Claims;
 use crate::context::{Context, IMMEDIATELY};
 use crate::dag::Dag;
@@ -52,6 +53,7 @@ impl VertexFetcher {
         &mut self,
         dag: &Dag,
         inbox: &Inbox,
+        intake: &BatchIntake,
         claims: &Claims,
         requester: &mut Requester,
         context: &mut Context,
@@ -75,7 +77,12 @@ impl VertexFetcher {
                 } else {
                     list_holders(id, dag, claims)
                 };
-                if let Some(peer) = requester.poll_peer(request, preferred, context) {
+                if let Some(peer) = requester.poll_peer(request, preferred, context.peers, context) {
+                    // The batches are usually lost with their proposal, and would take a second round trip.
+                    if linker.is_none() && is_recent(id.round, claims) {
+                        let held_digests = intake.list_queued_digests(id.author);
+                        context.send_to(peer, Message::FetchVertexBatches { id, held_digests }, IMMEDIATELY);
+                    }
                     ids_by_peer.entry(peer).or_default().push(id);
                 }
             }

@@ -124,9 +124,9 @@ impl Backlog {
         }
     }
 
-    /// Stops retransmitting the vertex of `round`. Returns whether it was uncertified.
-    pub fn confirm_certificate(&mut self, round: Round) -> bool {
-        self.uncertified.remove(&round).is_some()
+    /// Stops retransmitting the vertex of `round`.
+    pub fn confirm_certificate(&mut self, round: Round) {
+        self.uncertified.remove(&round);
     }
 
     /// Forgets the vertices of `block`, and requeues the batches that it omits.

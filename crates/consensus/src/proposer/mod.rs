@@ -94,16 +94,12 @@ impl Proposer {
         }
     }
 
-    /// Measures the lateness of the author of `id`, and the round trip if that is this validator.
+    /// Measures the lateness of the author of `id`.
     pub fn observe_certificate(&mut self, id: VertexId, context: &mut Context) {
         let lateness = self.pacer.compute_lateness(id.round, context.now);
         context.reputation.record_lateness(id.author, lateness.min(context.timeouts.get_grace()));
-        if id.author == context.own_index
-            && self.backlog.confirm_certificate(id.round)
-            && id.round == self.proposed_round
-            && let Some(time) = self.pacer.proposal_time()
-        {
-            context.timeouts.record_certificate_time(context.now.saturating_sub(time));
+        if id.author == context.own_index {
+            self.backlog.confirm_certificate(id.round);
         }
     }
 
@@ -113,7 +109,7 @@ impl Proposer {
         if let Some(time) = self.pacer.proposal_time()
             && ballot.references.iter().any(|reference| reference.id == id)
         {
-            context.timeouts.record_vote_time(ballot.voter, context.now.saturating_sub(time));
+            context.timeouts.record_vote_time(ballot.voter, context.now.saturating_sub(time), context.now);
         }
     }
 

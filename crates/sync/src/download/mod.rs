@@ -37,7 +37,7 @@ pub struct Downloader {
 
 impl Downloader {
     pub fn new(config: Arc<Config>) -> Self {
-        let requests = RequestTable::new(config.tuning.clone());
+        let requests = RequestTable::new(config.tuning.clone(), config.network.committee_size);
         Self {
             config,
             transfers: BTreeMap::new(),
@@ -69,7 +69,7 @@ impl Downloader {
         self.transfers.retain(|subject, _| !is_cancelled(*subject));
         self.requests.cancel_requests(|_, subject| is_cancelled(subject));
         if self.transfers.is_empty() {
-            self.requests = RequestTable::new(self.config.tuning.clone());
+            self.requests = RequestTable::new(self.config.tuning.clone(), self.config.network.committee_size);
         }
     }
 

@@ -1,8 +1,8 @@
 //! The open chunk requests of all downloads, with a window per source and a timeout that follows the reply times.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use mojave_types::{Micros, ValidatorId};
+use mojave_types::{CommitteeSize, DelayEstimator, Micros, ShardId, ValidatorId, select_common_delay};
 
 use crate::config::{Tuning, compute_deadline};
 use crate::message::{MAX_OPEN_REQUEST_COUNT, Subject};
@@ -11,7 +11,6 @@ use crate::output::Outbox;
 const INITIAL_WINDOW_CHUNK_COUNT: usize = 4;
 /// One source's window is at most this fraction of the download buffer.
 const WINDOWS_PER_BUFFER: usize = 12;
-const REPLY_TIME_SAMPLE_COUNT: usize = 15;
 /// A source that has timed out is avoided for up to two to this power request timeouts.
 const MAX_AVOIDANCE_DOUBLING_COUNT: u32 = 5;
 
@@ -33,19 +32,20 @@ struct Peer {
     avoided_until: Micros,
     /// The first request that timed out since its last reply, and when it was sent. Its reply is still measured.
     overdue: Option<(ChunkKey, Micros)>,
+    reply_times: DelayEstimator,
 }
 
 pub struct RequestTable {
     tuning: Tuning,
     peers: BTreeMap<ValidatorId, Peer>,
-    reply_times: VecDeque<Micros>,
+    size: CommitteeSize,
     /// Since when requests have been sent without any reply.
     unanswered_since: Option<Micros>,
 }
 
 impl RequestTable {
-    pub fn new(tuning: Tuning) -> Self {
-        Self { tuning, peers: BTreeMap::new(), reply_times: VecDeque::new(), unanswered_since: None }
+    pub fn new(tuning: Tuning, size: CommitteeSize) -> Self {
+        Self { tuning, peers: BTreeMap::new(), size, unanswered_since: None }
     }
 
     /// Returns the size of the requested chunks of each subject.
@@ -89,8 +89,7 @@ impl RequestTable {
         };
         peer.delivered_bytes += request.as_ref().map_or(0, |request| request.size_bytes);
         (peer.miss_count, peer.avoided_until, peer.overdue, self.unanswered_since) = (0, 0, None, None);
-        self.reply_times.push_front(now.saturating_sub(sent_at));
-        self.reply_times.truncate(REPLY_TIME_SAMPLE_COUNT);
+        peer.reply_times.record_sample(now.saturating_sub(sent_at));
         request.is_some()
     }
 
@@ -104,14 +103,26 @@ impl RequestTable {
         keys
     }
 
+    /// Returns the timeout for each shard with open requests. It follows a reply time that f sources cannot raise.
+    fn compute_timeouts(&self) -> BTreeMap<ShardId, Micros> {
+        let mut timeouts = BTreeMap::new();
+        for (source, _) in self.peers.iter().filter(|(_, peer)| !peer.requests.is_empty()) {
+            timeouts.entry(source.shard).or_insert_with(|| {
+                let members = self.peers.iter().filter(|(id, _)| id.shard == source.shard);
+                let medians = members.filter_map(|(_, peer)| peer.reply_times.get_median());
+                let delay = select_common_delay(medians, self.size);
+                self.tuning.request_timeout.saturating_add(delay.saturating_mul(3))
+            });
+        }
+        timeouts
+    }
+
     /// Removes and returns the overdue requests. While no source replies, the timeout grows with that silence.
     pub fn take_expired(&mut self, now: Micros, outbox: &mut Outbox) -> Vec<(ValidatorId, ChunkKey)> {
-        let mut reply_times = Vec::from(self.reply_times.clone());
-        reply_times.sort_unstable();
-        let median = reply_times.get(reply_times.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        let timeout = self.tuning.request_timeout.saturating_add(3 * median);
+        let timeouts = self.compute_timeouts();
         let mut expired = Vec::new();
         for (source, peer) in &mut self.peers {
+            let Some(&timeout) = timeouts.get(&source.shard) else { continue };
             let is_overdue = |_: &ChunkKey, request: &mut Request| {
                 let silence = request.sent_at.saturating_sub(self.unanswered_since.unwrap_or(now));
                 outbox.poll_timer(compute_deadline(request.sent_at, timeout.max(3 * silence), 0), now)

@@ -58,23 +58,6 @@ fn requests_of_the_wrong_shard_or_for_unknown_subjects_start_no_job() {
 }
 
 #[test]
-fn repeated_requests_for_offers_are_bounded_and_do_not_starve_chunk_requests() {
-    let mut cluster = Cluster::new(4, create_tuning(), 1);
-    let (member, subject, now) = (get_id(SOURCE, 1), Subject::Move(MoveId(0)), cluster.now);
-    let service = &mut cluster.nodes.get_mut(&get_id(SOURCE, 0)).unwrap().service;
-    for _ in 0..1000 {
-        let request =
-            Message::GetOffer { search_id: 0, base: Height(0), above: Height(0), min_height: Height(1) };
-        service.handle_message(member, request, now);
-    }
-    let reply_count = service.take_outputs().len();
-    assert!((1..50).contains(&reply_count), "{reply_count} replies");
-    service.handle_message(member, create_chunk_request(subject, 7), now);
-    let expected = Message::Unavailable { subject, index: Some(7) };
-    assert!(matches!(&service.take_outputs()[..], [Output::Send { message, .. }] if *message == expected));
-}
-
-#[test]
 fn a_flood_of_requests_is_bounded_and_starves_neither_another_peer_nor_a_later_move() {
     for (other_move, max_position) in [(MoveId(0), 5), (MoveId(1), 8)] {
         let mut cluster = Cluster::new(4, create_tuning(), 1);

@@ -34,7 +34,12 @@ pub trait FairClass: Clone + Eq + Hash {
     }
 }
 
-impl FairClass for ClientId {}
+impl FairClass for ClientId {
+    fn get_parent(&self) -> Option<Self> {
+        Some(self.get_credential()).filter(|credential| credential != self)
+    }
+}
+
 impl FairClass for ValidatorId {}
 impl FairClass for ValidatorIndex {}
 

@@ -47,6 +47,10 @@ impl<C: FairClass, J> PacedQueue<C, J> {
         self.queue.is_empty()
     }
 
+    pub fn get_class_bytes(&self, class: &C) -> usize {
+        self.queue.get_class_bytes(class)
+    }
+
     pub fn iter_jobs(&self, class: &C) -> impl Iterator<Item = &J> {
         self.queue.iter_jobs(class)
     }

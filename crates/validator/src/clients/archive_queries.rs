@@ -1,43 +1,39 @@
-//! The queries that need the archive, a stored block or a volume's file. They run on job threads, in turn and at a limited rate.
+//! The queries that need the archive, a stored block or a volume's file. They run on job threads.
 
-use std::collections::VecDeque;
-
-use mojave_types::archive::{ArchiveReader, ArchiveReply, ArchiveRequest, Backlog, SharedArchive};
-use mojave_types::{ClientId, Height, Micros, RateLimiter, ServerMessage, ShardId};
+use mojave_crypto::Digest;
+use mojave_types::archive::{ArchiveReader, ArchiveReply, Backlog, SharedArchive};
+use mojave_types::volume::VolumeKey;
+use mojave_types::{ClientId, Height, Micros, ServerMessage, ShardId};
 use mojave_volume::VolumeService;
 
+use super::job_pool::JobPool;
 use super::queries::{TARGET_BLOCKS_REPLY_BYTES, collect_page};
 use crate::chain::Chain;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
 
-/// A further query gets no reply, and its client retries after a timeout.
-const MAX_WAITING_PER_CLIENT: usize = 4;
-const MAX_WAITING: usize = 256;
-/// It applies to reads of stored blocks and to other jobs separately, because object storage may hang.
-const MAX_RUNNING: usize = 4;
-/// Replies share the link with consensus.
-const REPLY_BYTES_PER_S: u64 = 40_000_000;
-/// Every query is charged this much besides its reply.
-const QUERY_BYTES: u64 = 200_000;
 const MAX_PAGES_PER_REPLY: usize = 4;
 
-pub(crate) enum ArchiveQuery {
+pub(super) enum DiskQuery {
     /// A `ClientMessage::GetBlocks` for a block that is not in memory.
-    StoredBlocks {
-        id: u64,
-        first_height: Height,
-    },
-    /// A `ClientMessage::GetBlocks` for a block that this validator lacks.
     Blocks {
         id: u64,
         first_height: Height,
-        next_local_height: Option<Height>,
     },
-    Request(ArchiveRequest),
+    Pages {
+        root: Digest,
+        key: VolumeKey,
+    },
 }
 
-/// What the local disk has for an [`ArchiveQuery::StoredBlocks`].
+/// A `ClientMessage::GetBlocks` for a block that this validator lacks.
+struct ArchiveQuery {
+    id: u64,
+    first_height: Height,
+    next_local_height: Option<Height>,
+}
+
+/// What the local disk has for a [`DiskQuery::Blocks`].
 pub(crate) struct StoredPage {
     client: ClientId,
     id: u64,
@@ -51,10 +47,9 @@ pub(crate) struct StoredPage {
 pub(crate) struct ArchiveQueries {
     pub archive: Option<SharedArchive>,
     shard: ShardId,
-    waiting: VecDeque<(ClientId, ArchiveQuery)>,
-    running_count: usize,
-    running_disk_read_count: usize,
-    limiter: RateLimiter,
+    disk_reads: JobPool<DiskQuery>,
+    /// A pool of their own, because object storage may hang.
+    archive_reads: JobPool<ArchiveQuery>,
 }
 
 /// Returns `None` after an error, which must not look like a gap that the client may skip.
@@ -92,41 +87,28 @@ fn append_pages(
 
 impl ArchiveQueries {
     pub fn new(shard: ShardId) -> Self {
-        let limiter = RateLimiter::new(REPLY_BYTES_PER_S, QUERY_BYTES);
-        Self {
-            archive: None,
-            shard,
-            waiting: VecDeque::new(),
-            running_count: 0,
-            running_disk_read_count: 0,
-            limiter,
-        }
+        Self { archive: None, shard, disk_reads: JobPool::new(), archive_reads: JobPool::new() }
     }
 
-    pub fn push(&mut self, client: ClientId, query: ArchiveQuery) {
-        if self.waiting.len() < MAX_WAITING
-            && self.waiting.iter().filter(|(other, _)| *other == client).count() < MAX_WAITING_PER_CLIENT
-        {
-            self.waiting.push_back((client, query));
-        }
+    pub(super) fn push(&mut self, client: ClientId, query: DiskQuery, now: Micros) {
+        self.disk_reads.push_query(client, query, now);
     }
 
     /// Replies with `page`, unless this validator lacks its first block and the archive must answer.
     pub fn handle_stored_page(&mut self, page: StoredPage, outbox: &mut Outbox, now: Micros) {
         let StoredPage { client, id, first_height, blocks, next_local_height, read_bytes } = page;
-        self.running_disk_read_count -= 1;
-        self.limiter.spend(read_bytes, now);
+        self.disk_reads.finish_job(client, read_bytes, now);
         if !blocks.is_empty() {
             outbox.reply(client, ServerMessage::Blocks { id, blocks });
         } else if self.archive.is_none() {
             outbox.reply(client, ServerMessage::BlocksUnavailable { id, next_height: next_local_height });
         } else {
-            self.push(client, ArchiveQuery::Blocks { id, first_height, next_local_height });
+            self.archive_reads.push_query(client, ArchiveQuery { id, first_height, next_local_height }, now);
         }
     }
 
     fn can_extend_page(&self) -> bool {
-        self.archive.is_some() && self.waiting.is_empty()
+        self.archive.is_some() && self.disk_reads.is_empty()
     }
 
     fn start_disk_read(
@@ -137,7 +119,6 @@ impl ArchiveQueries {
         chain: &Chain,
         outbox: &mut Outbox,
     ) {
-        self.running_disk_read_count += 1;
         let (mut stored, can_extend) = (chain.get_stored_blocks(), self.can_extend_page());
         let (last_height, next_deferred) = (chain.get_height(), chain.find_next_deferred_block(first_height));
         outbox.run(JobQueue::Archive, move || {
@@ -165,79 +146,51 @@ impl ArchiveQueries {
     /// distant archiver of a busy shard, and a larger charge to the budget of queries would delay other clients.
     pub fn extend_page(
         &mut self,
+        client: ClientId,
         blocks: &mut Vec<Vec<u8>>,
         first_height: Height,
         chain: &Chain,
         now: Micros,
     ) {
-        if self.can_extend_page() && self.limiter.has_credit(now) {
+        if self.can_extend_page() && self.disk_reads.has_spare_credit(now) {
             let size_bytes = append_pages(blocks, first_height, |height| chain.get_block(height));
-            self.limiter.spend(size_bytes as u64, now);
+            self.disk_reads.charge_bytes(client, size_bytes as u64, now);
         }
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
-        self.waiting.retain(|(other, _)| *other != client);
+        self.disk_reads.remove_client(client);
+        self.archive_reads.remove_client(client);
     }
 
-    /// Returns the index of the oldest waiting query whose job may start.
-    fn find_startable(&self) -> Option<usize> {
-        self.waiting.iter().position(|(_, query)| match query {
-            ArchiveQuery::StoredBlocks { .. } => self.running_disk_read_count < MAX_RUNNING,
-            ArchiveQuery::Blocks { .. } | ArchiveQuery::Request(_) => self.running_count < MAX_RUNNING,
-        })
-    }
-
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.find_startable().map(|_| self.limiter.get_credit_time())
+    pub(super) fn build_backlog(&self, chain: &Chain, volumes: &VolumeService) -> ServerMessage {
+        ServerMessage::Archive(ArchiveReply::Backlog(Backlog {
+            has_archive: self.archive.is_some(),
+            first_height: chain.find_unarchived_height(),
+            roots: volumes.get_unarchived_roots().to_vec(),
+        }))
     }
 
     pub fn poll(&mut self, chain: &Chain, volumes: &VolumeService, outbox: &mut Outbox, now: Micros) {
-        while self.next_deadline().is_some_and(|deadline| deadline <= now)
-            && let Some((client, query)) = self.find_startable().and_then(|index| self.waiting.remove(index))
-        {
-            self.limiter.spend(QUERY_BYTES, now);
+        while let Some((client, query)) = self.disk_reads.start_job(outbox, now) {
             match query {
-                ArchiveQuery::StoredBlocks { id, first_height } => {
+                DiskQuery::Blocks { id, first_height } => {
                     self.start_disk_read(client, id, first_height, chain, outbox)
                 }
-                ArchiveQuery::Blocks { id, first_height, next_local_height } => {
-                    let (archive, shard) = (self.archive.clone(), self.shard);
-                    self.start_job(client, outbox, move || {
-                        read_archived_blocks(&*archive?, id, (shard, first_height), next_local_height)
-                    });
-                }
-                ArchiveQuery::Request(ArchiveRequest::GetPages { root, key }) => {
+                DiskQuery::Pages { root, key } => {
                     let read_nodes = volumes.prepare_node_read(root, key);
-                    self.start_job(client, outbox, move || {
+                    run_job(client, outbox, move || {
                         Some(ServerMessage::Archive(ArchiveReply::Pages { root, key, nodes: read_nodes() }))
                     });
                 }
-                // The shell passes those of archivers to `Validator::handle_announcement`.
-                ArchiveQuery::Request(ArchiveRequest::Announce(_)) => {}
-                ArchiveQuery::Request(ArchiveRequest::GetVolumes) => {
-                    outbox.reply(client, ServerMessage::Archive(ArchiveReply::Volumes(volumes.list_roots())));
-                }
-                ArchiveQuery::Request(ArchiveRequest::GetBacklog) => {
-                    let backlog = Backlog {
-                        has_archive: self.archive.is_some(),
-                        first_height: chain.find_unarchived_height(),
-                        roots: volumes.get_unarchived_roots().to_vec(),
-                    };
-                    outbox.reply(client, ServerMessage::Archive(ArchiveReply::Backlog(backlog)));
-                }
             }
         }
-    }
-
-    fn start_job(
-        &mut self,
-        client: ClientId,
-        outbox: &mut Outbox,
-        job: impl FnOnce() -> Option<ServerMessage> + Send + 'static,
-    ) {
-        self.running_count += 1;
-        outbox.run(JobQueue::Archive, move || JobResult::ArchiveQuery { client, reply: job().map(Box::new) });
+        while let Some((client, query)) = self.archive_reads.start_job(outbox, now) {
+            let (archive, start) = (self.archive.clone(), (self.shard, query.first_height));
+            run_job(client, outbox, move || {
+                read_archived_blocks(&*archive?, query.id, start, query.next_local_height)
+            });
+        }
     }
 
     pub fn handle_job_result(
@@ -247,10 +200,22 @@ impl ArchiveQueries {
         outbox: &mut Outbox,
         now: Micros,
     ) {
-        self.running_count -= 1;
+        let size_bytes = borsh::object_length(&reply).unwrap_or(0) as u64;
+        if matches!(reply.as_deref(), Some(ServerMessage::Archive(ArchiveReply::Pages { .. }))) {
+            self.disk_reads.finish_job(client, size_bytes, now);
+        } else {
+            self.archive_reads.finish_job(client, size_bytes, now);
+        }
         if let Some(reply) = reply {
-            self.limiter.spend(borsh::object_length(&reply).unwrap_or(0) as u64, now);
             outbox.reply(client, *reply);
         }
     }
+}
+
+fn run_job(
+    client: ClientId,
+    outbox: &mut Outbox,
+    job: impl FnOnce() -> Option<ServerMessage> + Send + 'static,
+) {
+    outbox.run(JobQueue::Archive, move || JobResult::ArchiveQuery { client, reply: job().map(Box::new) });
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use mojave_execution::Executor;
 use mojave_types::Micros;
+use mojave_volume::VolumeService;
 
 use super::subscription::ChainTime;
 use crate::chain::Chain;
@@ -14,6 +15,7 @@ use crate::readiness::Readiness;
 pub(crate) struct ClientContext<'a> {
     pub executor: &'a mut Executor,
     pub chain: &'a Chain,
+    pub volumes: &'a VolumeService,
     pub mempool: &'a mut Mempool,
     pub outbox: &'a mut Outbox,
     pub readiness: Readiness,

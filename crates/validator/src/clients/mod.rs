@@ -1,30 +1,35 @@
 //! How a validator answers clients.
 
 mod archive_queries;
+mod client_query;
 mod context;
+mod job_pool;
+mod occupancy;
 mod queries;
 mod query_queue;
 mod subscription;
 #[cfg(test)]
 mod tests;
+mod waiting_queries;
 mod watches;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_execution::RefusedItem;
+use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
-    Query, RateLimiters, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, SignedRequest,
-    ValidatorStatus,
+    Query, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, SignedRequest, ValidatorStatus,
 };
 use rand_chacha::ChaCha20Rng;
 
 pub(crate) use self::archive_queries::StoredPage;
-use self::archive_queries::{ArchiveQueries, ArchiveQuery};
+use self::archive_queries::{ArchiveQueries, DiskQuery};
+use self::client_query::ClientQuery;
 pub(crate) use self::context::ClientContext;
 use self::queries::{collect_page, prove_status, read_answers};
-use self::query_queue::{ClientQuery, QueryQueue};
+use self::query_queue::QueryQueue;
 use self::subscription::ChainTime;
 use self::watches::{Watch, Watches};
 use crate::chain::RecentBlock;
@@ -32,13 +37,8 @@ use crate::config::Config;
 use crate::cost::{self, Cost};
 use crate::outbox::Outbox;
 
-/// Per client.
-const MAX_PLANS_PER_S: u64 = 50;
-/// Per client. Every validator of the shard executes each ordered proof.
-const MAX_PROOFS_PER_S: u64 = 2000;
-const PROOF_BURST: u64 = 256;
-/// A client's turn takes no further query after this much work.
-const TURN_COST: Cost = 100_000;
+/// Every validator of the shard executes an ordered proof.
+const PROOF_COST: Cost = 50_000;
 
 /// A `ClientMessage::GetStatus` whose turn has come.
 pub(crate) struct StatusRequest {
@@ -58,8 +58,6 @@ pub(crate) struct ClientService {
     watches: Watches,
     queries: QueryQueue,
     pub archive_queries: ArchiveQueries,
-    plan_limiters: RateLimiters<ClientId>,
-    proof_limiters: RateLimiters<ClientId>,
     overloaded_refusal_count: u64,
 }
 
@@ -72,8 +70,6 @@ impl ClientService {
             watches: Watches::default(),
             queries: QueryQueue::new(),
             archive_queries: ArchiveQueries::new(shard),
-            plan_limiters: RateLimiters::new(MAX_PLANS_PER_S, MAX_PLANS_PER_S / 2),
-            proof_limiters: RateLimiters::new(MAX_PROOFS_PER_S, PROOF_BURST),
             overloaded_refusal_count: 0,
         }
     }
@@ -102,11 +98,8 @@ impl ClientService {
                     return context.outbox.refuse(client, key, account, OverloadCause::NotReady.into());
                 }
                 let (awaits_final, created_at) = (account == key.account, context.get_chain_time());
-                self.queue_watch(
-                    key,
-                    Watch { client, account, awaits_final, signature: None, created_at },
-                    context,
-                );
+                let watch = Watch { client, account, awaits_final, signature: None, created_at };
+                self.queries.push(client, ClientQuery::Watch(key, watch), now);
             }
             ClientMessage::ProbeHeight { id } => {
                 if context.readiness.can_report_height {
@@ -120,7 +113,7 @@ impl ClientService {
                 context.outbox.reply(client, ServerMessage::Malformed)
             }
             ClientMessage::Read { id, height, queries } => {
-                self.queue_read(client, id, ClientQuery::Read { id, height, queries }, context)
+                self.queries.push(client, ClientQuery::Read { id, height, queries }, now);
             }
             ClientMessage::ReadFrom { id, min_height, height_count, queries } => {
                 let query = ClientQuery::ReadFrom {
@@ -129,22 +122,25 @@ impl ClientService {
                     height_count,
                     queries,
                 };
-                self.queue_read(client, id, query, context)
+                self.queries.push(client, query, now);
             }
             ClientMessage::SubmitPlan(plan) => {
-                if !context.unconfirmed_times.contains(&plan.plan.expires_at_ms)
-                    && self.plan_limiters.try_spend(client, 1, now)
-                    && self.is_authorized(&plan)
+                if !context.unconfirmed_times.contains(&plan.plan.expires_at_ms) && self.is_authorized(&plan)
                 {
-                    let results =
-                        self.config.get_item_verifier().verify_each(vec![Item::Plan(plan)], &mut self.rng);
-                    results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
+                    self.queries.push(client, ClientQuery::Plan(plan), now);
                 }
             }
-            ClientMessage::Archive(request) => {
-                self.archive_queries.push(client, ArchiveQuery::Request(request))
+            ClientMessage::Archive(ArchiveRequest::GetPages { root, key }) => {
+                self.archive_queries.push(client, DiskQuery::Pages { root, key }, now)
             }
-            // A client whose queue is full gets no reply to these two, and retries after its timeout.
+            // The shell passes those of archivers to `Validator::handle_announcement`.
+            ClientMessage::Archive(ArchiveRequest::Announce(_)) => {}
+            ClientMessage::Archive(ArchiveRequest::GetVolumes) => {
+                self.queries.push(client, ClientQuery::Volumes, now);
+            }
+            ClientMessage::Archive(ArchiveRequest::GetBacklog) => {
+                self.queries.push(client, ClientQuery::Backlog, now);
+            }
             ClientMessage::GetBlocks { id, first_height } => {
                 self.queries.push(client, ClientQuery::Blocks { id, height: first_height }, now);
             }
@@ -200,15 +196,22 @@ impl ClientService {
             && [network.genesis.planner_key, network.genesis.operator_key].contains(&signed.public_key)
     }
 
-    fn queue_read(&mut self, client: ClientId, id: u64, query: ClientQuery, context: &mut ClientContext<'_>) {
-        if !self.queries.push(client, query, context.now) {
-            context.outbox.reply(client, ServerMessage::ReadDropped { id });
-        }
-    }
-
-    fn queue_watch(&mut self, key: RequestKey, watch: Watch, context: &mut ClientContext<'_>) {
-        if !self.queries.push(watch.client, ClientQuery::Watch(key, watch), context.now) {
-            context.outbox.refuse(watch.client, key, watch.account, OverloadCause::ConnectionLimit.into());
+    /// Refuses the reads and watches that the queue has dropped. The client of any other query retries after a timeout.
+    fn refuse_dropped(&mut self, outbox: &mut Outbox) {
+        for (client, query) in self.queries.take_dropped() {
+            match query {
+                ClientQuery::Watch(key, watch) => {
+                    outbox.refuse(client, key, watch.account, OverloadCause::ConnectionLimit.into())
+                }
+                ClientQuery::Read { id, .. } | ClientQuery::ReadFrom { id, .. } => {
+                    outbox.reply(client, ServerMessage::ReadDropped { id })
+                }
+                ClientQuery::Blocks { .. }
+                | ClientQuery::Status { .. }
+                | ClientQuery::Backlog
+                | ClientQuery::Volumes
+                | ClientQuery::Plan(_) => {}
+            }
         }
     }
 
@@ -240,11 +243,11 @@ impl ClientService {
                     return Ok(proof);
                 }
             }
-            if !self.proof_limiters.try_spend(watch.client, 1, context.now) {
-                return Err(OverloadCause::ConnectionLimit.into());
-            }
-            if !context.mempool.protocol_queue.push_proof(key, watch.account) {
-                return Err(OverloadCause::PendingRequests.into());
+            *work += PROOF_COST;
+            for (client, (key, account)) in
+                context.mempool.protocol_queue.push_proof(watch.client, (key, watch.account))
+            {
+                context.outbox.refuse(client, key, account, OverloadCause::PendingRequests.into());
             }
         }
         self.watches.insert(key, watch);
@@ -275,7 +278,7 @@ impl ClientService {
         }
         if !buckets.is_empty() {
             for (key, watch) in self.watches.take_buckets(|bucket| buckets.contains(&bucket)) {
-                self.queue_watch(key, watch, context);
+                self.queries.push(watch.client, ClientQuery::Watch(key, watch), context.now);
             }
         }
     }
@@ -284,25 +287,22 @@ impl ClientService {
         self.queries.advance(ChainTime { time: now, height });
     }
 
-    /// Serves the queries that the budget allows. It returns the status requests among them, which need the whole
+    /// Serves the queries whose turn has come. It returns the status requests among them, which need the whole
     /// validator.
     pub fn poll(&mut self, context: &mut ClientContext<'_>) -> Vec<StatusRequest> {
         self.watches.sweep(context.get_chain_time());
         let mut status_requests = Vec::new();
-        while let Some(client) = self.queries.get_next_client(context.now) {
+        while let Some((client, query)) = self.queries.pop(context.now) {
             let mut work = 0;
-            while work < TURN_COST
-                && let Some(query) = self.queries.pop(client)
-            {
-                if let Some(reply) = self.serve_query(client, query, &mut work, &mut status_requests, context)
-                {
-                    work += cost::estimate_reply(&reply);
-                    context.outbox.reply(client, reply);
-                }
-                work += cost::ROW * (1 + context.executor.take_read_row_count());
+            if let Some(reply) = self.serve_query(client, query, &mut work, &mut status_requests, context) {
+                work += cost::estimate_reply(&reply);
+                context.outbox.reply(client, reply);
             }
-            self.queries.end_turn(client, work, context.now);
+            work += cost::ROW * (1 + context.executor.take_read_row_count());
+            self.queries.charge(client, work, context.now);
         }
+        self.refuse_dropped(context.outbox);
+        context.outbox.schedule_poll(self.queries.get_turn_time());
         status_requests
     }
 
@@ -333,11 +333,10 @@ impl ClientService {
                     // If this height is no longer readable, the next few are not either.
                     let floor = if answers.is_some() { height } else { context.chain.get_height() };
                     let (height, height_count) = (floor.max(height + 1), height_count - 1);
-                    self.queue_read(
+                    self.queries.push(
                         client,
-                        id,
                         ClientQuery::ReadFrom { id, height, height_count, queries },
-                        context,
+                        context.now,
                     );
                 }
                 answers.map(|answers| ServerMessage::AnswersAt { id, height, answers })
@@ -345,13 +344,27 @@ impl ClientService {
             ClientQuery::Blocks { id, height } => {
                 let mut blocks = collect_page(height, |height| context.chain.get_block(height));
                 if blocks.is_empty() {
-                    self.archive_queries
-                        .push(client, ArchiveQuery::StoredBlocks { id, first_height: height });
+                    self.archive_queries.push(
+                        client,
+                        DiskQuery::Blocks { id, first_height: height },
+                        context.now,
+                    );
                     return None;
                 }
                 *work += cost::estimate_reply(&blocks);
-                self.archive_queries.extend_page(&mut blocks, height, context.chain, context.now);
+                self.archive_queries.extend_page(client, &mut blocks, height, context.chain, context.now);
                 context.outbox.reply(client, ServerMessage::Blocks { id, blocks });
+                None
+            }
+            ClientQuery::Backlog => Some(self.archive_queries.build_backlog(context.chain, context.volumes)),
+            ClientQuery::Volumes => {
+                Some(ServerMessage::Archive(ArchiveReply::Volumes(context.volumes.list_roots())))
+            }
+            ClientQuery::Plan(plan) => {
+                *work += cost::SINGLE_SIGNATURE + cost::estimate_message(&plan);
+                let results =
+                    self.config.get_item_verifier().verify_each(vec![Item::Plan(plan)], &mut self.rng);
+                results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
                 None
             }
             ClientQuery::Status { id } => {
@@ -360,9 +373,5 @@ impl ClientService {
                 None
             }
         }
-    }
-
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.queries.next_deadline().into_iter().chain(self.archive_queries.next_deadline()).min()
     }
 }

@@ -14,8 +14,8 @@ pub(super) struct ChainTime {
 
 impl ChainTime {
     /// Returns whether a subscription that started at `self` has ended at `now`.
-    pub fn has_expired(self, now: Self, lacks_capacity: bool) -> bool {
+    pub fn has_expired(self, now: Self, lacks_capacity: impl FnOnce() -> bool) -> bool {
         now.time.saturating_sub(self.time) >= SUBSCRIPTION_LIFETIME_MS * 1000
-            && (lacks_capacity || now.height.count_since(self.height) >= SUBSCRIPTION_LIFETIME_BLOCKS)
+            && (lacks_capacity() || now.height.count_since(self.height) >= SUBSCRIPTION_LIFETIME_BLOCKS)
     }
 }

@@ -2,7 +2,8 @@
 
 use mojave_types::{ClientId, Height, Micros, Query, SUBSCRIPTION_LIFETIME_BLOCKS};
 
-use super::query_queue::{ClientQuery, QueryQueue};
+use super::client_query::ClientQuery;
+use super::query_queue::QueryQueue;
 use super::subscription::ChainTime;
 use super::watches::{Watch, Watches};
 use crate::cost::Cost;
@@ -51,6 +52,28 @@ fn light_client_is_served_while_heavy_ones_have_filled_the_table() {
 }
 
 #[test]
+fn connections_of_one_credential_leave_room_for_a_heavy_client_of_another() {
+    let mut watches = Watches::default();
+    for connection in 0..8 {
+        watch_keys(&mut watches, ClientId::new(1, connection).0, connection << 20..(connection + 1) << 20);
+    }
+    assert_eq!(watch_keys(&mut watches, ClientId::new(2, 8).0, 8 << 20..9 << 20), 131_072);
+}
+
+#[test]
+fn flood_on_many_connections_delays_a_query_of_another_credential_by_one_turn() {
+    let mut queue = QueryQueue::new();
+    let flooders = (0..4000).map(|connection| ClientId::new(1, connection));
+    let other = ClientId::new(2, 4000);
+    for client in flooders.cycle().take(100_000).chain([other]) {
+        queue.push(client, ClientQuery::Status { id: 0 }, START);
+    }
+    let mut served =
+        std::iter::from_fn(|| queue.pop(START).inspect(|(client, _)| queue.charge(*client, 50_000, START)));
+    assert_eq!(served.position(|(client, _)| client == other), Some(1));
+}
+
+#[test]
 fn watch_ends_only_after_both_its_time_and_its_blocks() {
     for (elapsed, block_count, expected_count) in [
         (3600 * SECOND, SUBSCRIPTION_LIFETIME_BLOCKS - 1, 1),
@@ -74,12 +97,11 @@ fn client_at_its_limit_regains_capacity_on_an_idle_shard() {
     assert_eq!(watches.take_buckets(|_| true).len(), 1);
 }
 
-/// Serves one query per turn while the budget lasts, each at the cost of its client. Returns the clients in order.
+/// Serves the queries whose turn has come, each at the cost of its client. Returns the clients in order.
 fn serve_queries(queue: &mut QueryQueue, costs: &[Cost], now: Micros) -> Vec<usize> {
     let mut served = Vec::new();
-    while let Some(client) = queue.get_next_client(now) {
-        queue.pop(client).unwrap();
-        queue.end_turn(client, costs[client.0 as usize], now);
+    while let Some((client, _)) = queue.pop(now) {
+        queue.charge(client, costs[client.0 as usize], now);
         served.push(client.0 as usize);
     }
     served
@@ -111,7 +133,7 @@ fn read_waits_for_its_height_however_long_that_takes_and_a_resend_replaces_it() 
     }
     let now = START + 3600 * SECOND;
     queue.advance(ChainTime { time: now, height: Height(1) });
-    assert_eq!(queue.next_deadline(), None);
+    assert_eq!(queue.get_turn_time(), None);
     queue.advance(ChainTime { time: now, height: Height(2) });
     assert_eq!(serve_queries(&mut queue, &[1], now), [0, 0]);
 }

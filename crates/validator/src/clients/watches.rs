@@ -7,6 +7,7 @@ use mojave_crypto::Signature;
 use mojave_execution::RefusedItem;
 use mojave_types::{AccountId, BucketId, ClientId, Entry, Height, Micros, RequestKey, ServerMessage, Step};
 
+use super::occupancy::Occupancy;
 use super::subscription::ChainTime;
 use crate::chain::RecentBlock;
 use crate::outbox::Outbox;
@@ -14,9 +15,7 @@ use crate::outbox::Outbox;
 /// The limits count weights. A watch has the weight 1, or `CROWDED_WEIGHT` if its key has many other watches, since one
 /// entry then causes a reply to each of their clients in a single turn.
 const MAX_WATCHES_PER_CLIENT: usize = 1 << 17;
-/// From this total, a client may have `LIGHT_CLIENT_WATCHES`. From twice this total, it may have one.
 const MAX_WATCHES: usize = 1 << 19;
-const LIGHT_CLIENT_WATCHES: usize = 256;
 const MAX_UNCROWDED_WATCHES: usize = 4;
 const CROWDED_WEIGHT: usize = 32;
 const SWEEP_INTERVAL: Micros = 1_000_000;
@@ -49,39 +48,27 @@ fn get_weight(other_count: usize) -> usize {
     if other_count < MAX_UNCROWDED_WATCHES { 1 } else { CROWDED_WEIGHT }
 }
 
-/// The weights of the watches that were added since the last sweep, or that it kept.
-#[derive(Default)]
-struct Weights {
-    by_client: HashMap<ClientId, usize>,
-    total: usize,
-}
-
-impl Weights {
-    fn add(&mut self, client: ClientId, weight: usize) {
-        *self.by_client.entry(client).or_default() += weight;
-        self.total += weight;
-    }
-
-    fn get_client_limit(&self) -> usize {
-        match self.total / MAX_WATCHES {
-            0 => MAX_WATCHES_PER_CLIENT,
-            1 => LIGHT_CLIENT_WATCHES,
-            _ => 1,
-        }
-    }
-}
-
-#[derive(Default)]
 pub(super) struct Watches {
     /// Sorted by client, and then by whether the watch is on the sender.
     by_key: HashMap<RequestKey, Vec<RegisteredWatch>>,
-    weights: Weights,
+    /// Of the watches that were added since the last sweep, or that it kept.
+    occupancy: Occupancy,
     next_sweep_at: Micros,
+}
+
+fn create_occupancy() -> Occupancy {
+    Occupancy::new(MAX_WATCHES_PER_CLIENT, MAX_WATCHES)
+}
+
+impl Default for Watches {
+    fn default() -> Self {
+        Self { by_key: HashMap::new(), occupancy: create_occupancy(), next_sweep_at: 0 }
+    }
 }
 
 impl Watches {
     pub fn has_capacity(&self, client: ClientId) -> bool {
-        self.weights.by_client.get(&client).is_none_or(|weight| *weight < self.weights.get_client_limit())
+        self.occupancy.has_capacity(client)
     }
 
     pub fn insert(&mut self, key: RequestKey, watch: Watch) {
@@ -98,7 +85,7 @@ impl Watches {
                 }
             }
             Err(index) => {
-                self.weights.add(watch.client, get_weight(watches.len()));
+                self.occupancy.add_weight(watch.client, get_weight(watches.len()));
                 watches.insert(
                     index,
                     RegisteredWatch { watch, notified_height: Height(0), refused_height: Height(0) },
@@ -109,7 +96,7 @@ impl Watches {
 
     /// The next sweep drops the watches of `client`.
     pub fn remove_client(&mut self, client: ClientId) {
-        self.weights.by_client.remove(&client);
+        self.occupancy.forget_client(client);
     }
 
     /// Drops the watches that have expired or lost their client, and recounts the others, once per `SWEEP_INTERVAL`.
@@ -118,16 +105,15 @@ impl Watches {
             return;
         }
         self.next_sweep_at = now.time.saturating_add(SWEEP_INTERVAL);
-        let previous = std::mem::take(&mut self.weights);
-        let limit = previous.get_client_limit();
+        let previous = std::mem::replace(&mut self.occupancy, create_occupancy());
         self.by_key.retain(|_, watches| {
             watches.retain(|RegisteredWatch { watch, .. }| {
-                let weight = previous.by_client.get(&watch.client);
-                weight.is_some_and(|weight| !watch.created_at.has_expired(now, *weight >= limit))
+                previous.get_weight(watch.client) > 0
+                    && !watch.created_at.has_expired(now, || !previous.has_capacity(watch.client))
             });
             watches.shrink_to(2 * watches.len());
             for (index, registered) in watches.iter().enumerate() {
-                self.weights.add(registered.watch.client, get_weight(index));
+                self.occupancy.add_weight(registered.watch.client, get_weight(index));
             }
             !watches.is_empty()
         });

@@ -158,9 +158,6 @@ impl Admission {
     /// Starts a verification job if enough requests are waiting. At most one is in flight, so that jobs grow, and
     /// signatures get cheaper, with the load.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        if self.next_deadline().is_some_and(|deadline| deadline <= now) {
-            self.verify_remainder(outbox, now);
-        }
         if self.job_started_with.is_none() && self.has_enough_for_job() {
             let submissions: (Vec<Origin>, _) =
                 self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
@@ -170,14 +167,15 @@ impl Admission {
                 JobResult::Submissions(check_submissions(submissions, &config, &mut rng))
             });
         }
-    }
-
-    /// Returns when to verify the requests that are too few for a job. Left until the proposal, they would miss it
-    /// whenever a burst completes a job just before.
-    pub fn next_deadline(&self) -> Option<Micros> {
-        let is_batch = self.unverified.len() >= MIN_EARLY_SIGNATURES && !self.has_enough_for_job();
-        let (oldest, _) = self.unverified.front().filter(|_| is_batch)?;
-        Some(oldest.arrived_at.saturating_add(self.config.tuning.verification_delay))
+        // Left until the proposal, requests that are too few for a job would miss it whenever a burst completes a job
+        // just before.
+        if self.unverified.len() >= MIN_EARLY_SIGNATURES
+            && !self.has_enough_for_job()
+            && let Some((oldest, _)) = self.unverified.front()
+            && outbox.poll_timer(oldest.arrived_at.saturating_add(self.config.tuning.verification_delay), now)
+        {
+            self.verify_remainder(outbox, now);
+        }
     }
 
     pub fn handle_job_result(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {

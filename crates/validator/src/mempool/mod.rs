@@ -13,6 +13,7 @@ use self::admission::Admission;
 use self::protocol_queue::ProtocolQueue;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
+use crate::outbox::Outbox;
 
 pub(crate) struct Mempool {
     config: Arc<Config>,
@@ -61,7 +62,8 @@ impl Mempool {
         }
     }
 
-    pub fn next_deadline(&self, is_ready: bool) -> Option<Micros> {
-        self.admission.next_deadline().into_iter().chain(self.get_tick_time().filter(|_| is_ready)).min()
+    pub fn poll(&mut self, is_ready: bool, outbox: &mut Outbox, now: Micros) {
+        self.admission.poll(outbox, now);
+        outbox.schedule_poll(self.get_tick_time().filter(|_| is_ready));
     }
 }

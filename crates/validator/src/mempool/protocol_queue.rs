@@ -4,20 +4,33 @@ use std::collections::VecDeque;
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, Attestation, Item, ProtocolVersion, RequestKey, VerifiedItem, accept_unsigned,
+    AccountId, Attestation, ClientId, FairQueue, Item, ProtocolVersion, RequestKey, VerifiedItem,
+    accept_unsigned,
 };
 
 const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
-const MAX_QUEUED_PROOFS: usize = 512;
+const MAX_PROOFS_PER_VERTEX: usize = 512;
+const MAX_QUEUED_PROOFS: usize = 4 * MAX_PROOFS_PER_VERTEX;
+
+/// The record to prove.
+type ProofSubject = (RequestKey, AccountId);
 
 /// Valid items other than requests and bundles that wait for the next proposal.
-#[derive(Default)]
 pub(crate) struct ProtocolQueue {
     /// Attestations, ticks, and bundles that did not fit the last proposal.
     items: VecDeque<VerifiedItem>,
     /// Each with its signer, and its number and expiry.
     plans: Vec<(PublicKey, (u64, u64), VerifiedItem)>,
-    proofs: Vec<(RequestKey, AccountId)>,
+    proofs: FairQueue<ClientId, ProofSubject>,
+    /// The proof whose turn came when the last vertex was full.
+    next_proof: Option<ProofSubject>,
+}
+
+impl Default for ProtocolQueue {
+    fn default() -> Self {
+        let proofs = FairQueue::new(1, MAX_QUEUED_PROOFS * size_of::<ProofSubject>());
+        Self { items: VecDeque::new(), plans: Vec::new(), proofs, next_proof: None }
+    }
 }
 
 fn create_unsigned(item: Item) -> VerifiedItem {
@@ -57,29 +70,33 @@ impl ProtocolQueue {
         }
     }
 
-    /// Returns false if the queue is full.
-    pub fn push_proof(&mut self, key: RequestKey, account: AccountId) -> bool {
-        let has_capacity = self.proofs.len() < MAX_QUEUED_PROOFS;
-        if has_capacity {
-            self.proofs.push((key, account));
-        }
-        has_capacity
+    /// Returns the proofs that a full queue has dropped, which may include this one.
+    pub fn push_proof(&mut self, client: ClientId, subject: ProofSubject) -> Vec<(ClientId, ProofSubject)> {
+        self.proofs.push(client, subject, size_of::<ProofSubject>(), 1)
     }
 
     /// Returns the items to propose. Unless many are left from the last vertex, they include the result of
-    /// `take_bundles`, the plans, and the oldest proofs while `admit_proof` accepts them.
+    /// `take_bundles`, the plans, and the proofs of the clients in turn while `admit_proof` accepts them.
     pub fn take_items(
         &mut self,
         take_bundles: impl FnOnce() -> Vec<VerifiedItem>,
-        admit_proof: impl FnMut(&Item) -> bool,
+        mut admit_proof: impl FnMut(&Item) -> bool,
     ) -> VecDeque<VerifiedItem> {
-        if self.items.len() < MAX_QUEUED_PROOFS {
+        if self.items.len() < MAX_PROOFS_PER_VERTEX {
             self.items.extend(take_bundles());
             self.items.extend(self.plans.drain(..).map(|(.., item)| item));
-            let proofs = self.proofs.iter().map(|&(key, account)| Item::Prove { key, account });
-            let admitted: Vec<_> = proofs.take_while(admit_proof).map(create_unsigned).collect();
-            self.proofs.drain(..admitted.len());
-            self.items.extend(admitted);
+            for _ in 0..MAX_PROOFS_PER_VERTEX {
+                let Some((key, account)) = self.next_proof.take().or_else(|| Some(self.proofs.pop()?.1))
+                else {
+                    break;
+                };
+                let proof = Item::Prove { key, account };
+                if !admit_proof(&proof) {
+                    self.next_proof = Some((key, account));
+                    break;
+                }
+                self.items.push_back(create_unsigned(proof));
+            }
         }
         std::mem::take(&mut self.items)
     }
@@ -90,6 +107,6 @@ impl ProtocolQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty() && self.plans.is_empty() && self.proofs.is_empty()
+        self.items.is_empty() && self.plans.is_empty() && self.proofs.is_empty() && self.next_proof.is_none()
     }
 }

@@ -27,7 +27,7 @@ use crate::effect::{Completion, Effect, JobResult};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::peer_budgets::{BudgetKind, PeerBudgets};
+use crate::peer_queue::{MessageKind, PeerClass, PeerQueue};
 use crate::pipeline::Pipeline;
 use crate::prepared_batch::compute_batch_weight;
 use crate::readiness::{Readiness, StallTimer};
@@ -53,7 +53,7 @@ pub struct Validator {
     /// `None` without an archive.
     confirmations: Option<Confirmations>,
 
-    peer_budgets: PeerBudgets,
+    peer_queue: PeerQueue,
     readiness: Readiness,
     disk: DiskGuard,
     stall_timer: StallTimer,
@@ -95,7 +95,7 @@ impl Validator {
             mempool: Mempool::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
-            peer_budgets: PeerBudgets::new(),
+            peer_queue: PeerQueue::new(),
             readiness: Readiness::default(),
             disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
@@ -139,35 +139,37 @@ impl Validator {
 
     /// Handles a message from the validator `from`, which the transport has authenticated.
     pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
-        let budget_kind = BudgetKind::for_message(&message);
+        let class = PeerClass::for_message(from, &message);
         if from != self.config.id
             && self.disk.accepts_message(&message)
             && self.config.network.get_validator(from).is_some()
             && message.is_allowed(from.shard == self.config.id.shard)
-            && budget_kind.is_none_or(|kind| self.peer_budgets.has_credit(from, kind, now))
+            && let Some(message) = self.peer_queue.admit_message(class, message, now)
         {
-            let work = self.dispatch_peer_message(from, message, now);
-            if let Some(kind) = budget_kind {
-                self.peer_budgets.charge_message(from, kind, work, now);
-            }
+            self.serve_peer_message(class, message, now);
         }
     }
 
-    /// Returns the work to charge to the budget of `from`.
+    fn serve_peer_message(&mut self, class: PeerClass, message: PeerMessage, now: Micros) {
+        let work = self.dispatch_peer_message(class.peer, message, now);
+        self.peer_queue.charge_message(class, work, now);
+    }
+
+    /// Returns the work to charge to `from`.
     fn dispatch_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) -> Cost {
         let Self { pipeline: Pipeline { verification, state, certification, chain, .. }, outbox, .. } = self;
         match message {
             PeerMessage::Sync(message) => {
+                let work = message.estimate_cost();
                 self.sync.handle_message(from, message, now);
-                0
+                work
             }
             PeerMessage::Volume(message) => {
                 self.sealed.volumes.handle_message(from, message, now);
                 0
             }
             PeerMessage::Consensus(message) => {
-                self.consensus.handle_message(from.index, message, &mut *self.log, now);
-                0
+                self.consensus.handle_message(from.index, message, &mut *self.log, now)
             }
             PeerMessage::BatchesVerified(digests) => {
                 verification.verdicts.handle_verdicts(from.index, &digests)
@@ -251,8 +253,12 @@ impl Validator {
             JobResult::StoredCertificate { peer, certificate, read_cost } => {
                 let server = &mut self.pipeline.certification.server;
                 let work = read_cost + server.handle_job_result(peer, certificate, &mut self.outbox);
-                let from = ValidatorId { index: peer, ..self.config.id };
-                self.peer_budgets.charge_message(from, BudgetKind::GetCertificate, work, now);
+                let peer = ValidatorId { index: peer, ..self.config.id };
+                self.peer_queue.charge_message(
+                    PeerClass { peer, kind: MessageKind::GetCertificate },
+                    work,
+                    now,
+                );
             }
             JobResult::StoredPage(page) => {
                 self.clients.archive_queries.handle_stored_page(page, &mut self.outbox, now)
@@ -272,6 +278,7 @@ impl Validator {
         let context = ClientContext {
             executor: &mut self.pipeline.state.executor,
             chain: &self.pipeline.chain,
+            volumes: &self.sealed.volumes,
             mempool: &mut self.mempool,
             outbox: &mut self.outbox,
             readiness: self.readiness,

@@ -18,6 +18,11 @@ impl Validator {
             self.has_more_work = true;
             return;
         }
+        self.outbox.deadline = None;
+        while let Some((class, message)) = self.peer_queue.pop_message(now) {
+            self.serve_peer_message(class, message, now);
+        }
+        self.outbox.schedule_poll(self.peer_queue.get_turn_time());
         self.sync.poll(now);
         self.process_sync_outputs(now);
         let was_behind = self.readiness.is_behind;
@@ -36,7 +41,7 @@ impl Validator {
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
 
-        self.mempool.admission.poll(&mut self.outbox, now);
+        self.mempool.poll(self.readiness.is_ready, &mut self.outbox, now);
         if self.readiness.is_ready {
             self.relay.poll(self.pipeline.executor(), &mut self.outbox, now);
         }
@@ -65,11 +70,9 @@ impl Validator {
             self.sync.next_deadline(),
             self.sealed.volumes.next_deadline(),
             self.get_confirmation_deadline().map(|deadline| deadline.max(now)),
-            self.mempool.next_deadline(self.readiness.is_ready),
             self.pipeline.next_deadline(),
             self.relay.next_deadline(self.readiness.is_ready, now),
-            self.clients.next_deadline().map(|deadline| deadline.max(now)),
-            self.stall_timer.next_deadline(),
+            self.outbox.deadline.map(|deadline| deadline.max(now)),
         ]
         .into_iter()
         .flatten()
@@ -95,7 +98,13 @@ impl Validator {
                 self.pipeline.certification.prefetcher.stop();
             }
         }
-        if self.stall_timer.poll(&status, &self.pipeline, self.config.tuning.stall_timeout, now) {
+        if self.stall_timer.poll(
+            &status,
+            &self.pipeline,
+            self.config.tuning.stall_timeout,
+            &mut self.outbox,
+            now,
+        ) {
             self.sync.start_state_sync(self.pipeline.executor().get_height(), now);
         }
     }

@@ -1,7 +1,9 @@
 //! What floods get from a validator, and what it tells those that it refuses.
 
+use mojave_sync::{Message as SyncMessage, Subject};
+use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
-    ClientId, ClientMessage, Height, Operation, OverloadCause, ProtocolVersion, Query, Refusal,
+    ClientId, ClientMessage, Height, MoveId, Operation, OverloadCause, ProtocolVersion, Query, Refusal,
     ServerMessage, encode,
 };
 use mojave_validator::PeerMessage;
@@ -29,6 +31,30 @@ fn peer_that_exhausts_its_budget_does_not_affect_another_peer() {
     };
     assert!((1..5000).contains(&count_replies(1)), "{} requests were answered", count_replies(1));
     assert_eq!(count_replies(2), 1);
+}
+
+#[test]
+fn repeated_requests_for_offers_are_bounded_and_do_not_starve_chunk_requests() {
+    let mut committee = start_committee();
+    let subject = Subject::Move(MoveId(0));
+    let offer_request =
+        SyncMessage::GetOffer { search_id: 0, base: Height(0), above: Height(0), min_height: Height(1) };
+    let chunk_request =
+        SyncMessage::GetChunk { subject, index: 7, start_key: Vec::new(), sections: Default::default() };
+    let requests = std::iter::repeat_n(offer_request, 1000).chain([chunk_request]);
+    committee.in_flight.extend(requests.map(|request| (1, 0, PeerMessage::Sync(request))));
+    committee.run_for_ms(1);
+    let count_replies = |is_expected: &dyn Fn(&SyncMessage) -> bool| {
+        let messages = committee.in_flight.iter();
+        messages
+            .filter(|(_, to, message)| {
+                *to == 1 && matches!(message, PeerMessage::Sync(reply) if is_expected(reply))
+            })
+            .count()
+    };
+    let offer_count = count_replies(&|reply| matches!(reply, SyncMessage::Offer { .. }));
+    assert!((1..50).contains(&offer_count), "{offer_count} replies");
+    assert_eq!(count_replies(&|reply| *reply == SyncMessage::Unavailable { subject, index: Some(7) }), 1);
 }
 
 /// Floods validator 0 with messages of distinct ids for a second, and asserts that a second client is served within
@@ -89,4 +115,31 @@ fn validator_that_recovers_names_that_as_the_cause_of_its_refusal() {
     assert!(
         matches!(committee.replies[..], [(_, ServerMessage::Refused { refusal, .. })] if refusal == expected)
     );
+}
+
+#[test]
+fn flood_of_archive_queries_does_not_block_the_archiver() {
+    const ARCHIVER: u64 = 0;
+    const FLOOD_CONNECTION_COUNT: u64 = 100;
+    const ROUND_COUNT: usize = 5;
+    let mut committee = start_committee();
+    let message = ClientMessage::Archive(ArchiveRequest::GetBacklog);
+    for _ in 0..ROUND_COUNT {
+        // The archiver asks every 2 s. The flood has 10,000 messages per second.
+        for step in 0..2000 {
+            for offset in 0..10 {
+                committee.send_message(1 + (10 * step + offset) % FLOOD_CONNECTION_COUNT, message.clone());
+            }
+            if step == 1000 {
+                committee.send_message(ARCHIVER, message.clone());
+            }
+            committee.run_for_ms(1);
+        }
+    }
+    committee.run_for_ms(5000);
+    let is_backlog =
+        |reply: &ServerMessage| matches!(reply, ServerMessage::Archive(ArchiveReply::Backlog(_)));
+    let replies =
+        committee.replies.iter().filter(|(client, reply)| client.0 == ARCHIVER && is_backlog(reply));
+    assert_eq!(replies.count(), ROUND_COUNT);
 }

@@ -1,21 +1,20 @@
-//! Replies to the requests of peers, from memory or from the log, within a budget per peer.
+//! Replies to the requests of peers, from memory or from the log, and what each costs in bytes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
-use mojave_types::storage::Log;
-use mojave_types::{Micros, RateLimiters, Round, ValidatorIndex};
+use mojave_types::{Round, ValidatorIndex};
 
+use super::{ReplySource, Request};
 use crate::context::{Context, IMMEDIATELY};
 use crate::dag::{Entry, MAX_LOOKAHEAD_ROUNDS};
-use crate::message::{Evidence, MAX_PROPOSALS_PER_EVIDENCE, MAX_VOTES_PER_EVIDENCE, Message, Progress};
+use crate::message::{Evidence, MAX_PROPOSALS_PER_EVIDENCE, MAX_VOTES_PER_EVIDENCE, Message};
 use crate::store::Store;
 use crate::vertex::VertexId;
 
-/// Each peer may make this validator read and send this much, after a burst of `MAX_BURST_BYTES`.
-const REPLY_BYTES_PER_S: u64 = 16_000_000;
-const MAX_BURST_BYTES: u64 = 8 << 20;
+/// What every reply is charged for its handling and its packet.
+const REPLY_COST_BYTES: usize = 8192;
 /// What a proposal or a ballot is charged, which includes the cost of its log read.
 const STATEMENT_COST_BYTES: usize = 2048;
 
@@ -24,16 +23,8 @@ const REPETITION_FACTOR: usize = 8;
 /// For single vertices and fence replies, of which an honest peer needs few.
 const SMALL_REPLY_FACTOR: usize = 4;
 
-/// Everything that a reply may contain.
-#[derive(Clone, Copy)]
-pub(crate) struct ReplySource<'a> {
-    pub store: &'a Store,
-    pub log: &'a dyn Log,
-    pub progress: Progress,
-}
-
-pub(crate) struct Server {
-    budgets: RateLimiters<ValidatorIndex>,
+#[derive(Default)]
+pub(super) struct Replier {
     /// Per peer, the highest round in a reply to `FetchRounds`.
     served_rounds: BTreeMap<ValidatorIndex, Round>,
 }
@@ -48,29 +39,43 @@ fn add_certificate(evidence: &mut Evidence, entry: &Entry) {
     }
 }
 
-impl Server {
-    pub fn new() -> Self {
-        Self {
-            budgets: RateLimiters::new(REPLY_BYTES_PER_S, MAX_BURST_BYTES),
-            served_rounds: BTreeMap::new(),
-        }
-    }
-
-    fn charge_statements(&mut self, peer: ValidatorIndex, statement_count: usize, now: Micros) {
-        self.budgets.spend(peer, ((1 + statement_count) * STATEMENT_COST_BYTES) as u64, now);
-    }
-
-    pub fn serve_vertices(
+impl Replier {
+    /// Returns the cost of the reply.
+    pub fn send_reply(
         &mut self,
+        peer: ValidatorIndex,
+        request: Request,
+        source: ReplySource,
+        context: &mut Context,
+    ) -> usize {
+        let ReplySource { store, progress, .. } = source;
+        let mut cost_bytes = REPLY_COST_BYTES;
+        match request {
+            Request::Ping { sent_at } => context.send_to(peer, Message::Pong { sent_at }, IMMEDIATELY),
+            Request::Progress => context.send_progress(peer, progress),
+            Request::Fence { nonce } => {
+                let votes = store.fence.build_reply(peer);
+                cost_bytes += SMALL_REPLY_FACTOR * votes.len() * STATEMENT_COST_BYTES;
+                context.send_to(peer, Message::FenceReply { nonce, votes, progress }, store.signed_end);
+            }
+            Request::Vertices(ids) => cost_bytes += Self::send_vertices(peer, &ids, source, context),
+            Request::Rounds { first_round } => {
+                cost_bytes += self.send_rounds(peer, first_round, source, context)
+            }
+            Request::Batch { digest, is_bulk } => {
+                cost_bytes += Self::send_batch(peer, &digest, is_bulk, source, context)
+            }
+        }
+        cost_bytes
+    }
+
+    fn send_vertices(
         peer: ValidatorIndex,
         ids: &[VertexId],
         source: ReplySource,
         context: &mut Context,
-    ) {
+    ) -> usize {
         let ReplySource { store, log, progress } = source;
-        if !self.budgets.has_credit(&peer, context.now) {
-            return;
-        }
         let mut evidence = Evidence::default();
         for &id in ids {
             match store.dag.get_entry(id) {
@@ -86,28 +91,22 @@ impl Server {
         if ids.iter().any(|id| id.round < store.log_index.oldest_round()) {
             context.send_progress(peer, progress);
         }
-        self.charge_statements(
-            peer,
-            SMALL_REPLY_FACTOR * (evidence.proposals.len() + evidence.votes.len()),
-            context.now,
-        );
+        let statement_count = evidence.proposals.len() + evidence.votes.len();
         if evidence != Evidence::default() {
             context.send_to(peer, Message::Vertices(evidence), store.signed_end);
         }
+        SMALL_REPLY_FACTOR * statement_count * STATEMENT_COST_BYTES
     }
 
     /// Sends whole rounds. Their links prove all but the newest vertices, which come with certificates.
-    pub fn serve_rounds(
+    fn send_rounds(
         &mut self,
         peer: ValidatorIndex,
         first_round: Round,
         source: ReplySource,
         context: &mut Context,
-    ) {
+    ) -> usize {
         let ReplySource { store: Store { dag, log_index, signed_end, .. }, log, progress } = source;
-        if !self.budgets.has_credit(&peer, context.now) {
-            return;
-        }
         let mut evidence = Evidence::default();
         let newest_round = dag.complete_round().max(dag.quorum_round()) + 1;
         let last_round = newest_round.min(first_round + MAX_LOOKAHEAD_ROUNDS - 1);
@@ -132,49 +131,22 @@ impl Server {
         let proposal_count: usize =
             rounds.clone().map(|round| if round <= *served_round { REPETITION_FACTOR } else { 1 }).sum();
         *served_round = rounds.fold(*served_round, Round::max);
-        self.charge_statements(peer, proposal_count + evidence.votes.len(), context.now);
+        let statement_count = proposal_count + evidence.votes.len();
         context.send_to(peer, Message::Rounds { evidence, progress }, *signed_end);
+        statement_count * STATEMENT_COST_BYTES
     }
 
-    pub fn serve_batches(
-        &mut self,
+    fn send_batch(
         peer: ValidatorIndex,
-        digests: &[Digest],
+        digest: &Digest,
         is_bulk: bool,
-        source: ReplySource,
+        ReplySource { store, log, .. }: ReplySource,
         context: &mut Context,
-    ) {
-        for digest in digests {
-            if self.budgets.has_credit(&peer, context.now)
-                && let Some(batch) = source.store.batches.read_batch(digest, source.log)
-            {
-                let factor =
-                    if source.store.batches.record_fetch(digest, peer) { REPETITION_FACTOR } else { 1 };
-                self.budgets.spend(
-                    peer,
-                    (factor * (STATEMENT_COST_BYTES + batch.bytes().len())) as u64,
-                    context.now,
-                );
-                context.send_to(peer, Message::FetchedBatch { batch, is_bulk }, IMMEDIATELY);
-            }
-        }
-        if !digests.iter().all(|digest| source.store.batches.is_logged(digest)) {
-            context.send_progress(peer, source.progress);
-        }
-    }
-
-    pub fn serve_fence_query(
-        &mut self,
-        peer: ValidatorIndex,
-        nonce: [u8; 16],
-        source: ReplySource,
-        context: &mut Context,
-    ) {
-        let ReplySource { store, progress, .. } = source;
-        if self.budgets.has_credit(&peer, context.now) {
-            let votes = store.fence.build_reply(peer);
-            self.charge_statements(peer, SMALL_REPLY_FACTOR * votes.len(), context.now);
-            context.send_to(peer, Message::FenceReply { nonce, votes, progress }, store.signed_end);
-        }
+    ) -> usize {
+        let Some(batch) = store.batches.read_batch(digest, log) else { return 0 };
+        let factor = if store.batches.record_fetch(digest, peer) { REPETITION_FACTOR } else { 1 };
+        let cost_bytes = factor * batch.bytes().len();
+        context.send_to(peer, Message::FetchedBatch { batch, is_bulk }, IMMEDIATELY);
+        cost_bytes
     }
 }

@@ -1,7 +1,10 @@
-//! Rate limits and exponential backoff. Both receive the time as an argument.
+//! Rate limits, exponential backoff and delay estimates. They receive the time as an argument.
+
+mod delay;
 
 use std::collections::BTreeMap;
 
+pub use self::delay::*;
 use crate::Micros;
 
 /// Keeps a timeout of zero from repeating without any time passing.

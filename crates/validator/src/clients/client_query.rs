@@ -1,0 +1,79 @@
+//! The work that a client can queue, and the classes that are charged for it.
+
+use mojave_types::{ClientId, FairClass, Height, Query, RequestKey, SignedPlan};
+
+use super::watches::Watch;
+
+/// The limits of a queue. The weight of a point read or a watch is 1.
+pub(super) const MAX_CLIENT_WEIGHT: usize = 1 << 15;
+pub(super) const MAX_WEIGHT: usize = 1 << 20;
+const MESSAGE_WEIGHT: usize = 16;
+const SCAN_WEIGHT: usize = 256;
+/// The quanta per turn of all clients together, which sets how often a backlog wakes the thread.
+const QUANTA_PER_TURN: u32 = 10;
+
+/// Credentials divide a resource, and the connections of each divide its share.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum ClientClass {
+    All,
+    Client(ClientId),
+}
+
+impl FairClass for ClientClass {
+    fn get_parent(&self) -> Option<Self> {
+        match self {
+            Self::All => None,
+            Self::Client(client) => Some(client.get_parent().map_or(Self::All, Self::Client)),
+        }
+    }
+
+    fn get_weight(&self) -> u32 {
+        if *self == Self::All { QUANTA_PER_TURN } else { 1 }
+    }
+}
+
+pub(super) enum ClientQuery {
+    Watch(RequestKey, Watch),
+    Read { id: u64, height: Height, queries: Vec<Query> },
+    ReadFrom { id: u64, height: Height, height_count: u32, queries: Vec<Query> },
+    Blocks { id: u64, height: Height },
+    Status { id: u64 },
+    Backlog,
+    Volumes,
+    Plan(Box<SignedPlan>),
+}
+
+/// Reads and block requests are numbered independently.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum QueryId {
+    ReadFrom(u64),
+    Read(u64),
+    Blocks(Height, u64),
+}
+
+impl ClientQuery {
+    /// Returns its share of the capacity of the queue.
+    pub fn get_weight(&self) -> usize {
+        match self {
+            Self::Watch(..) => 1,
+            Self::Read { queries, .. } | Self::ReadFrom { queries, .. } => {
+                let weights =
+                    queries.iter().map(|query| if query.get_weight() == 1 { 1 } else { SCAN_WEIGHT });
+                MESSAGE_WEIGHT + weights.sum::<usize>()
+            }
+            Self::Blocks { .. } => SCAN_WEIGHT,
+            Self::Plan(plan) => MESSAGE_WEIGHT + borsh::object_length(plan).unwrap_or(0),
+            Self::Status { .. } | Self::Backlog | Self::Volumes => MESSAGE_WEIGHT,
+        }
+    }
+
+    /// Returns its id and the height that must be certified before it is served, if there is one.
+    pub fn get_precondition(&self) -> Option<(QueryId, Height)> {
+        match *self {
+            Self::Read { id, height, .. } => Some((QueryId::Read(id), height)),
+            Self::ReadFrom { id, height, .. } => Some((QueryId::ReadFrom(id), height)),
+            Self::Blocks { id, height } => Some((QueryId::Blocks(height, id), height)),
+            Self::Watch(..) | Self::Status { .. } | Self::Backlog | Self::Volumes | Self::Plan(_) => None,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Shares a part of the protocol thread among the messages of peers.
+
+use mojave_consensus::Message as ConsensusMessage;
+use mojave_sync::Message as SyncMessage;
+use mojave_types::{Capacity, FairClass, Micros, PacedQueue, ValidatorId};
+
+use crate::cost::{self, Cost};
+use crate::message::PeerMessage;
+
+/// A fifth of the thread, and 20 ms at once for each class. Work that every round or block needs only once is free.
+const CAPACITY: Capacity =
+    Capacity { cost_per_s: 200_000_000, burst_cost: 20_000_000, quantum: 200_000, max_bytes: 8 << 20 };
+/// Each message counts as at least this size, which keeps a backlog of small and expensive ones short.
+const MIN_MESSAGE_BYTES: usize = 8 << 10;
+
+/// Faulty validators can make an honest one send more messages of some kinds. Each kind has a share of its own, so
+/// those delay no others.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum MessageKind {
+    /// What a member sends in every round or for every block.
+    Vote,
+    ConsensusRequest,
+    ConsensusReply,
+    GetCertificate,
+    Certificate,
+    Bundle,
+    ChannelPull,
+    Offer,
+    Transfer,
+    Volume,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct PeerClass {
+    pub peer: ValidatorId,
+    pub kind: MessageKind,
+}
+
+impl FairClass for PeerClass {
+    fn get_weight(&self) -> u32 {
+        match self.kind {
+            MessageKind::Vote => 16,
+            MessageKind::ConsensusReply | MessageKind::Bundle | MessageKind::Transfer => 4,
+            MessageKind::ConsensusRequest
+            | MessageKind::GetCertificate
+            | MessageKind::Certificate
+            | MessageKind::ChannelPull
+            | MessageKind::Offer
+            | MessageKind::Volume => 1,
+        }
+    }
+}
+
+impl PeerClass {
+    pub fn for_message(peer: ValidatorId, message: &PeerMessage) -> Self {
+        let kind = match message {
+            PeerMessage::Consensus(
+                ConsensusMessage::Batch(_) | ConsensusMessage::Proposal(_) | ConsensusMessage::Votes(_),
+            )
+            | PeerMessage::BatchesVerified(_)
+            | PeerMessage::BlockSignature(_) => MessageKind::Vote,
+            PeerMessage::Consensus(
+                ConsensusMessage::Vertices(_)
+                | ConsensusMessage::Rounds { .. }
+                | ConsensusMessage::FetchedBatch { .. },
+            ) => MessageKind::ConsensusReply,
+            PeerMessage::Consensus(_) => MessageKind::ConsensusRequest,
+            PeerMessage::GetCertificate { .. } => MessageKind::GetCertificate,
+            PeerMessage::Certificate(_) => MessageKind::Certificate,
+            PeerMessage::Bundle { .. } => MessageKind::Bundle,
+            PeerMessage::ChannelPull(_) => MessageKind::ChannelPull,
+            PeerMessage::Sync(SyncMessage::GetOffer { .. } | SyncMessage::Offer { .. }) => MessageKind::Offer,
+            PeerMessage::Sync(_) => MessageKind::Transfer,
+            PeerMessage::Volume(_) => MessageKind::Volume,
+        };
+        Self { peer, kind }
+    }
+}
+
+pub(crate) struct PeerQueue(PacedQueue<PeerClass, Box<PeerMessage>>);
+
+impl PeerQueue {
+    pub fn new() -> Self {
+        Self(PacedQueue::new(CAPACITY))
+    }
+
+    /// Returns `message` if its class is within its share, and otherwise queues it. A full queue drops messages of the
+    /// longest class. The protocol tolerates the loss of any.
+    pub fn admit_message(
+        &mut self,
+        class: PeerClass,
+        message: PeerMessage,
+        now: Micros,
+    ) -> Option<PeerMessage> {
+        if self.0.can_run(&class, now) {
+            return Some(message);
+        }
+        let size_bytes = borsh::object_length(&message).unwrap_or(0).max(MIN_MESSAGE_BYTES);
+        self.0.push(class, Box::new(message), size_bytes, now);
+        None
+    }
+
+    /// Returns a queued message whose turn has come.
+    pub fn pop_message(&mut self, now: Micros) -> Option<(PeerClass, PeerMessage)> {
+        self.0.pop(now).map(|(class, message)| (class, *message))
+    }
+
+    /// Charges for one message, and for the `work` that it caused.
+    pub fn charge_message(&mut self, class: PeerClass, work: Cost, now: Micros) {
+        self.0.charge(&class, cost::MESSAGE + work, now);
+    }
+
+    pub fn get_turn_time(&self) -> Option<Micros> {
+        self.0.get_turn_time()
+    }
+}
