@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use mojave_crypto::Digest;
 use mojave_sync::CheckpointId;
 use mojave_types::storage::{
-    ChangeSet, ChangeVisitor, FIRST_EXPIRING_TABLE, Partition, Watermarks, WriteClass,
+    ChangeSet, ChangeVisitor, DiskCondition, FIRST_EXPIRING_TABLE, Partition, Watermarks, WriteClass,
 };
 
 use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
@@ -206,4 +207,24 @@ fn many_tables_and_checkpoint_readers_take_a_bounded_number_of_descriptors() {
         fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| entry.ok()?.path().read_link().ok());
     let descriptor_count = targets.filter(|path| path.starts_with(fixture.get_path(""))).count();
     assert!(descriptor_count <= 1024 + 12 * 128, "{descriptor_count} descriptors are open");
+}
+
+#[test]
+fn loss_or_truncation_of_any_one_of_many_tables_is_found_at_the_start() {
+    let damages: [fn(&Path); 2] = [
+        |table| fs::remove_file(table).unwrap(),
+        |table| fs::OpenOptions::new().write(true).open(table).unwrap().set_len(100).unwrap(),
+    ];
+    for (index, table_index) in (3..27).step_by(3).enumerate() {
+        let fixture = Fixture::new();
+        let store = fixture.open().store;
+        (0..24).for_each(|value| store.ingest(vec![create_run(&[Partition(5)], 1, 0..10, value)]));
+        store.create_checkpoint(CheckpointId(1), &[]);
+        fs::remove_file(&fixture.list_files("data/state/checkpoints/0000000000000001", "sst")[table_index])
+            .unwrap();
+        assert!(store.open_checkpoint(CheckpointId(1)).is_none(), "table {table_index}");
+        drop(store);
+        damages[index % 2](&fixture.list_files("data/state/databases/genesis", "sst")[table_index]);
+        assert_eq!(fixture.open().condition, DiskCondition::Lost, "table {table_index}");
+    }
 }

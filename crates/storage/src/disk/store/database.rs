@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -45,13 +46,36 @@ pub struct Database {
     failure: Failure,
 }
 
+/// With a limit on open files, RocksDB opens only 16 tables at first, and would find the loss of another at its first
+/// read.
+fn verify_table_sizes(database: &DB, path: &Path) -> Result<()> {
+    let list_tables = || database.live_files().context("list the tables of", path);
+    for table in list_tables()? {
+        let table_path = path.join(table.name.trim_start_matches('/'));
+        let reason = match fs::metadata(&table_path) {
+            Ok(metadata) if metadata.len() == table.size as u64 => continue,
+            Ok(metadata) => format!("expected {} bytes, got {}", table.size, metadata.len()),
+            Err(error) if error.kind() == ErrorKind::NotFound => error.to_string(),
+            Err(error) => return Err(error).context("read the size of", &table_path),
+        };
+        // A compaction may have replaced the table since it was listed.
+        if list_tables()?.iter().any(|live| live.name == table.name) {
+            return Err(StorageError::damaged(&table_path, reason));
+        }
+    }
+    Ok(())
+}
+
 /// RocksDB reports some missing files as I/O errors or invalid arguments, and others as corruption.
-fn classify_open_error(result: std::result::Result<DB, rocksdb::Error>, path: &Path) -> Result<DB> {
+fn check_opened_database(result: std::result::Result<DB, rocksdb::Error>, path: &Path) -> Result<DB> {
     match result {
         Err(error) if ["No such file", "does not exist"].iter().any(|text| error.as_ref().contains(text)) => {
             Err(StorageError::damaged(path, error))
         }
-        result => result.context("open", path),
+        result => {
+            let database = result.context("open", path)?;
+            verify_table_sizes(&database, path).map(|()| database)
+        }
     }
 }
 
@@ -76,7 +100,7 @@ impl Database {
         if may_create {
             files::create_directory(path)?;
         }
-        let database = classify_open_error(DB::open(&options, path), path)?;
+        let database = check_opened_database(DB::open(&options, path), path)?;
         files::remove_path(&path.join(INCOMING_NAME))?;
         files::create_directory(&path.join(INCOMING_NAME))?;
         Ok(Self::new(database, expiry, failure))
@@ -89,7 +113,7 @@ impl Database {
             return database.link_tables(&[path.join(ONLY_TABLE_NAME)]).map(|()| database);
         }
         let result = DB::open_for_read_only(&options::create_checkpoint_options(), path, false);
-        Ok(Self::new(classify_open_error(result, path)?, SharedExpiry::default(), failure))
+        Ok(Self::new(check_opened_database(result, path)?, SharedExpiry::default(), failure))
     }
 
     pub fn get_path(&self) -> &Path {
