@@ -24,9 +24,10 @@ pub struct Discovery {
     attempt_deadline: Option<Micros>,
     request_count: u32,
     next_request_at: Micros,
-    /// The highest offered height at the last request. If it stays equal, the shard may never reach `min_height`.
+    /// The highest height that f+1 peers had offered at the last request. It never falls, and only honest peers can
+    /// raise it. If it stays equal, the shard may never reach `min_height`.
     observed_height: Height,
-    /// When the highest offered height or `min_height` last rose.
+    /// When `observed_height` or `min_height` last rose.
     advanced_at: Micros,
     is_shard_idle: bool,
     /// f faulty peers can vouch for a snapshot that only one honest peer has leased, and then withhold its manifest. So
@@ -68,14 +69,16 @@ impl Discovery {
 
     pub fn poll(&mut self, config: &Config, now: Micros, outbox: &mut Outbox) {
         let timeout = config.tuning.request_timeout;
-        let highest = self.list_offers().map(|offer| offer.scope.height).max().unwrap_or(self.above);
-        let leased_count = self.list_offers().filter(|offer| offer.scope.height >= self.min_height).count();
-        if leased_count >= config.network.committee_size.weak_quorum() {
+        let mut heights: Vec<_> = self.list_offers().map(|offer| offer.scope.height).collect();
+        heights.sort_unstable();
+        let vouched_height = heights.iter().rev().nth(config.network.committee_size.max_faulty()).copied();
+        let reached_height = vouched_height.unwrap_or(self.above).max(self.observed_height);
+        if vouched_height >= Some(self.min_height) {
             self.attempt_deadline.get_or_insert(compute_deadline(now, timeout, self.attempt_count));
         }
         if self.attempt_deadline.take_if(|deadline| outbox.poll_timer(*deadline, now)).is_some() {
             let margin = (1 << self.attempt_count.min(32)) - 1;
-            self.min_height = highest.saturating_add(margin).max(self.min_height.saturating_add(1));
+            self.min_height = reached_height.saturating_add(margin).max(self.min_height.saturating_add(1));
             self.attempt_count += 1;
             (self.request_count, self.next_request_at, self.advanced_at) = (0, now, now);
         }
@@ -86,7 +89,7 @@ impl Discovery {
             }
             self.next_request_at = compute_deadline(now, timeout, self.request_count);
             self.request_count = (self.request_count + 1).min(MAX_REPEAT_DOUBLING_COUNT);
-            let has_advanced = std::mem::replace(&mut self.observed_height, highest) != highest;
+            let has_advanced = std::mem::replace(&mut self.observed_height, reached_height) < reached_height;
             if has_advanced {
                 self.advanced_at = now;
             }
