@@ -108,3 +108,38 @@ two Merkle paths. Hashing each path only up to where it joins the previous one i
 One committee of 10 served 100,000 reads/s at a p99 of 133 ms (50 ms round trip) on 1.7 cores, with 0.7 cores for the
 clients. With turns of 4 ms, and 1,000 transfers/s besides, the p99 is 138 ms on 2.1 cores, with 0.8 for the clients.
 [client-cost.md](client-cost.md) has the later work on writes.
+
+## Requests that lose more than a round trip
+
+The p99 of an on-sale's worst window leaves about one round trip above the floor. `print_delay_table` in the client's model compares each request
+with the same one in a warm run without faults: 2,000 requests/s on two shards, a third of them purchases, and the link emulation's model of TCP.
+The figures are the share of a 10 s window that lost more than one block of 55 ms, over five runs. The model's consensus never stalls.
+
+| Case | Before | With backup watches | And the three changes to pings |
+|---|---|---|---|
+| 0.5% loss | 1.51% | 0.25% | 0.22% |
+| 2 of 10 start to withhold | 0.67% | 0.39% | 0.24% |
+| 3 of 10 start to withhold | 1.05% | 0.64% | 0.40% |
+| Both the loss and those 3 | 2.85% | 0.94% | 0.72% |
+| A new client; 3 withhold already | 0.30%, up to 440 ms | 0.24%, up to 440 ms | 0.10%, up to 110 ms |
+| A new client without connections | 0.32%, up to 110 ms | The same | The same |
+
+We expected the withholders to dominate, but they affect one window. Lost replies affect all: a reply has several packets, and delays the next one too.
+
+**Backup watches** go out when the request is saved, so a refused request costs nothing, and the primary validator's first answer still measures
+its health. They raise the watches per request from 0.67 to 1.65, and leave the writes at 0.44. On real processes (2 shards of 10, 16,000 requests/s,
+0.5% loss, three alternating runs) validators spent 430, 431 and 462 µs per request without them and 415, 466 and 445 with them, and the generator
+19 to 21 µs either way. That machine had a load average of 30, and its latencies say nothing.
+
+**The changes to pings** were measured together: a ping as soon as a validator misses a block that 2f peers answered, a timeout of 2 instead of
+2.5 round trips with rerouting every 4 instead of 20 ms, and a first ping to all. Our first test for a missed block took the replies to pings, a
+millisecond apart, for two blocks. The peers' replies must now be half a block newer.
+
+What remains at the start of withholding is the submissions of the 100 ms around it. A ping with every write would halve them by our estimate, but
+adds a reply to every write, and a timeout of little over one round trip would duplicate submissions after each lost reply. It was not built.
+
+## Refusals led to the withholders
+
+A request avoids the validators that it has tried. One that polled a moving bucket had tried all seven honest ones after 385 ms, and then went to each
+withholder, with a doubling timeout. In the model it settled 8.8 s after the bucket's activation. It now cycles through those that reply, and settles within
+a round trip of the earliest possible time. Requests that an overloaded shard refused had the same fault.

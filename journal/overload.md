@@ -115,3 +115,29 @@ A backlog that is mostly gone after the 5 s never yields, which keeps the outage
 
 The price is real: about 300,000 of the 1.1 million excess requests time out, against about 100,000. A client that prefers the latter sets
 `ClientConfig::backlog_drain_time` to its maximum.
+
+## The backlog starved
+
+A cold start at 100,000 requests/s left 3,666 requests to time out after 60 s, while later ones settled at a p99 of 0.9 s. The base latency
+came from the idle network, so under any real load every answer was slow and repaid only what a new call had cost. Slow answers also postponed
+the probes. The backlog got nothing, however small it was.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| Strictly oldest first | Fair, but after a large overload new requests wait until the whole backlog is gone |
+| A base latency that follows the load | The backlog's own traffic raises it, so it ends at the congestion delay |
+| Pace the backlog to its deadline | A few hundred requests would wait 30 s for no reason |
+| **One release per new call before the target applies, and turns once overdue** | A small backlog is gone within a few round trips. It also replaces the separate state for saturation. |
+
+In the model of `crates/client/tests/client/overload.rs`, a shard of 2,000 requests/s:
+
+| Load | Before | After |
+|---|---|---|
+| 6,000/s for 1 s, then 1,500/s at over twice the first latency; timeout 20 s | Timeouts | Longest latency 7.6 s |
+| 2,600/s for 30 s; timeout 20 s | Timeouts; 59,718 executed in that time; 18,025 refusals | Longest 12.1 s; 59,718; 9,501 |
+| 6,000/s for 10 s, then 400/s; timeout 60 s | Timeouts; 20,072 executed; 23,818 refusals | Longest 34.8 s; 20,072; 10,842 |
+| The longest latency of new requests 1, 3 and 5 s after that overload; 220 ms before it | 930, 655, 425 ms | 620, 435, 325 ms |
+
+Our first version had 57,534 refusals in the second row, and still timed out: with the target lifted, the probes added 1,600 calls/s to the
+answers' releases. A slow answer now postpones them in any case, which is also why there are fewer refusals than before.
+`overload.toml` was not repeated.

@@ -20,6 +20,9 @@ pub struct ClientConfig {
     pub initial_retry_timeout: Micros,
     /// The least time by which an answer may be later than usual before it is considered lost.
     pub min_retry_timeout: Micros,
+    /// Whether a second validator watches the last hop of each request. It keeps lost replies and silent validators out
+    /// of the tail latency, for one more watch and proof per request. See `journal/client-retries.md`.
+    pub sends_backup_watches: bool,
     /// Clones of one configuration share this cache.
     pub certificates: CertificateCache,
     /// A real network requires one. There, `None` stands for the file that `MOJAVE_CREDENTIAL` names.
@@ -35,6 +38,7 @@ impl Default for ClientConfig {
             scales_timeout: true,
             initial_retry_timeout: 1_000_000,
             min_retry_timeout: 50_000,
+            sends_backup_watches: true,
             certificates: CertificateCache::default(),
             credential: None,
         }

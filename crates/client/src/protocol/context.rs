@@ -10,6 +10,7 @@ use mojave_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use super::backup_watches::BackupWatches;
 use super::health::Health;
 use super::latency::LatencyEstimate;
 use super::liveness::{Liveness, PING_ID, PingStatus};
@@ -50,6 +51,14 @@ pub struct ShardState {
     pub round_trips: RoundTrips,
     pub stalled_resends: RateLimiter,
     pub send_queue: SendQueue,
+    pub backup_watches: BackupWatches,
+}
+
+impl ShardState {
+    /// A save takes about three block intervals.
+    pub fn estimate_block_interval(&self, config: &ClientConfig) -> Micros {
+        self.save_latency.get_mean().unwrap_or(config.initial_retry_timeout) / 3
+    }
 }
 
 pub struct Context {
@@ -92,6 +101,7 @@ impl Context {
             round_trips: RoundTrips::new(size),
             stalled_resends: RateLimiter::new(STALLED_RESENDS_PER_S, STALLED_RESEND_BURST),
             send_queue: SendQueue::new(config.backlog_drain_time),
+            backup_watches: BackupWatches::default(),
         });
         Self {
             shards: shards.collect(),
@@ -178,25 +188,20 @@ impl Context {
         self.frames.push((to, self.frame_bytes.len()));
     }
 
-    /// Sends a `Submit` or `Watch`, and the pings that are due in its shard.
+    /// Sends a `Submit` or `Watch`, and a ping if one is due.
     pub fn send_subscription(&mut self, to: ValidatorId, message: &ClientMessage) {
         self.send(to, message);
         let state = &mut self.shards[to.shard.index()];
-        // A save takes about three block intervals.
-        let max_silence = state.save_latency.get_mean().unwrap_or(self.config.initial_retry_timeout) / 3;
-        let pinged = if state.liveness.record_send(to.index, max_silence, self.now) {
-            Some(to.index)
-        } else if state.run.is_some_and(|(_, length)| length == 1) {
-            state.liveness.start_repeat(self.now)
-        } else {
-            None
-        };
-        if let Some(index) = pinged {
-            let validator = ValidatorId { index, ..to };
-            let timeout = state.liveness.get_timeout(&self.config);
-            self.timers.schedule(self.now.saturating_add(timeout), Timer::Ping(validator));
-            self.send(validator, &ClientMessage::ProbeHeight { id: PING_ID });
+        let max_silence = state.estimate_block_interval(&self.config);
+        if state.liveness.record_send(to.index, max_silence, self.now) {
+            self.send_ping(to);
         }
+    }
+
+    pub fn send_ping(&mut self, to: ValidatorId) {
+        let liveness = &self.shards[to.shard.index()].liveness;
+        self.timers.schedule(liveness.compute_check_time(self.now, &self.config, self.now), Timer::Ping(to));
+        self.send(to, &ClientMessage::ProbeHeight { id: PING_ID });
     }
 
     pub fn check_ping(&mut self, validator: ValidatorId) {
@@ -220,10 +225,16 @@ impl Context {
     }
 
     pub fn drain_frames(&mut self, mut send: impl FnMut(ValidatorId, &[u8])) {
+        for (shard, state) in self.network.shards().zip(&mut self.shards) {
+            let Some((index, _)) = state.run.take() else { continue };
+            state.backup_watches.drain_for(index, self.now, |message| {
+                encode_into(message, &mut self.frame_bytes);
+                self.frames.push((ValidatorId { shard, index }, self.frame_bytes.len()));
+            });
+        }
         let mut start = 0;
         for (to, end) in self.frames.drain(..) {
             send(to, &self.frame_bytes[start..end]);
-            self.shards.get_mut(to.shard.index()).into_iter().for_each(|state| state.run = None);
             start = end;
         }
         self.frame_bytes.clear();
@@ -239,12 +250,28 @@ impl Context {
             *length < MAX_RUN_LENGTH && !tried.contains(*index) && !state.write_health.is_suspect(*index)
         });
         let (index, length) = run.unwrap_or_else(|| {
+            let state = &mut self.shards[shard.index()];
+            let pinged = state.liveness.start_pings(state.estimate_block_interval(&self.config), self.now);
+            pinged.iter().for_each(|index| self.send_ping(ValidatorId { shard, index }));
             let preferred = self.list_preferred(shard);
             (self.shards[shard.index()].write_health.choose(preferred, *tried).unwrap_or_default(), 0)
         });
         self.shards[shard.index()].run = Some((index, length + 1));
         tried.insert(index);
         ValidatorId { shard, index }
+    }
+
+    /// Adjusts `tried` after a temporary refusal by `validator`. Once all that reply have refused, they take turns again,
+    /// ahead of those that would only cause a timeout.
+    pub fn restart_rotation(&self, validator: ValidatorId, tried: &mut ValidatorSet) {
+        let health = &self.shards[validator.shard.index()].write_health;
+        if self
+            .list_preferred(validator.shard)
+            .iter()
+            .all(|index| tried.contains(index) || health.is_suspect(index))
+        {
+            *tried = ValidatorSet::from_iter([validator.index]);
+        }
     }
 
     /// Chooses a validator to replace `failed`. Validators that fell silent at the same time may not be suspects

@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod backup_watches;
 mod calls;
 mod certificates;
 mod context;
@@ -131,7 +132,9 @@ impl ClientCore {
                 self.submissions.handle_refusal(from, key, account, signature, refusal, context);
             }
             ServerMessage::Height { id: PING_ID, .. } => {
-                context.shards[from.shard.index()].liveness.record_ping_reply(from.index, context.now);
+                if context.shards[from.shard.index()].liveness.record_ping_reply(from.index, context.now) {
+                    context.send_ping(from);
+                }
             }
             ServerMessage::Height { id, .. } if is_echo_id(id) => context.handle_echo(from, id),
             ServerMessage::Height { id, executed } => self.reads.handle_height(from, id, executed, context),

@@ -1,8 +1,9 @@
 //! Holds submissions back while a shard is overloaded, and releases them as fast as it answers.
 //!
 //! Retrying each refused request on its own timer makes the load on the client and the shard grow with the backlog,
-//! until nothing settles. New submissions go first, and the backlog gets only the capacity that they leave at a normal
-//! latency. So latency is normal as soon as the overload ends.
+//! until nothing settles. New submissions go first, so latency is normal as soon as the overload ends. The backlog is
+//! released oldest first, and is entitled to one release per new submission: from spare capacity at first, and from any
+//! once it is overdue. Beyond that it gets only what a latency target allows.
 
 use std::collections::BTreeMap;
 
@@ -39,8 +40,12 @@ pub struct SendQueue {
     unanswered_since: Option<Micros>,
     /// The lowest mean latency, and when it was measured.
     base_latency: Option<(Micros, Micros)>,
-    /// Until this time, new submissions alone exceed the capacity.
-    saturated_until: Micros,
+    /// The new submissions that have passed the backlog, less the backlog's releases, within `MAX_BORROWED_COUNT`.
+    owed_count: i64,
+    /// Until this time there are new submissions, for whose sake an overdue backlog keeps the latency target.
+    protected_until: Micros,
+    /// Whether the oldest call has waited for a quarter of its timeout.
+    is_overdue: bool,
     /// `ClientConfig::backlog_drain_time`.
     drain_time: Micros,
     /// `drain_time` after the newest push, and the releases between the two.
@@ -59,7 +64,7 @@ impl SendQueue {
 
     pub fn push(&mut self, call: CallId, started_at: Micros, now: Micros) {
         if self.calls.is_empty() {
-            (self.credit, self.next_probe_at) = (0, self.compute_probe_time(now));
+            (self.credit, self.owed_count, self.next_probe_at) = (0, 0, self.compute_probe_time(now));
         }
         self.calls.insert(call, started_at);
         (self.draining_until, self.drained_count) = (now.saturating_add(self.drain_time), 0);
@@ -78,14 +83,27 @@ impl SendQueue {
         if now.saturating_sub(started_at) > MAX_NEW_AGE {
             return false;
         }
-        let has_credit = self.credit > -MAX_BORROWED_COUNT * RELEASE_COST;
-        if has_credit {
-            // A slow answer repays this much, so that new submissions alone do not run out of credit.
-            self.credit -= RELEASE_COST - i64::from(self.is_yielding(now));
-        } else {
-            self.saturated_until = now.saturating_add(MAX_NEW_AGE);
+        self.protected_until = now.saturating_add(MAX_NEW_AGE);
+        let can_borrow = self.can_borrow();
+        if can_borrow {
+            self.charge_release(true);
         }
-        has_credit
+        can_borrow
+    }
+
+    fn can_borrow(&self) -> bool {
+        self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
+    }
+
+    fn charge_release(&mut self, is_new: bool) {
+        self.credit -= RELEASE_COST;
+        let owed_count = self.owed_count + if is_new { 1 } else { -1 };
+        self.owed_count = owed_count.clamp(-MAX_BORROWED_COUNT, MAX_BORROWED_COUNT);
+    }
+
+    /// Returns whether the oldest call may be sent on the credit that new submissions would borrow.
+    fn has_priority(&self) -> bool {
+        self.is_overdue && self.owed_count > 0 && self.can_borrow()
     }
 
     fn compute_probe_time(&self, now: Micros) -> Micros {
@@ -105,46 +123,53 @@ impl SendQueue {
             self.base_latency = Some((mean_latency, now));
         }
         if !self.is_empty() {
-            // Under saturation only refusals limit the rate, since large batches give the most goodput.
             let percent =
                 if self.is_yielding(now) { YIELDING_LATENCY_PERCENT } else { DRAINING_LATENCY_PERCENT };
-            let may_grow =
-                now < self.saturated_until || latency <= self.get_base_latency(now) * percent / 100;
-            self.credit += RELEASE_COST + if may_grow { 1 } else { -1 };
-            if !may_grow {
+            // Without a target only refusals limit the rate. Large batches then give the most goodput.
+            let has_target = self.owed_count <= 0 && (now < self.protected_until || !self.is_overdue);
+            let is_slow = latency > self.get_base_latency(now) * percent / 100;
+            self.credit += RELEASE_COST + if has_target && is_slow { -1 } else { 1 };
+            if is_slow {
                 self.next_probe_at = now.saturating_add(mean_latency);
             }
         }
     }
 
-    /// Drops the calls that are so close to their `timeout` that sending them would waste capacity.
-    pub fn remove_expiring(&mut self, timeout: Micros, now: Micros) {
+    /// Drops the calls that are so close to their `timeout` that sending them would waste capacity, and notes whether
+    /// the others are overdue.
+    pub fn check_deadlines(&mut self, timeout: Micros, now: Micros) {
         let is_expiring = |started_at: &Micros| now.saturating_sub(*started_at) > timeout - timeout / 16;
         while let Some(oldest) = self.calls.first_entry().filter(|oldest| is_expiring(oldest.get())) {
             oldest.remove();
         }
+        let oldest = self.calls.first_key_value();
+        self.is_overdue = oldest.is_some_and(|(_, started_at)| now.saturating_sub(*started_at) > timeout / 4);
     }
 
     /// Returns the next call that may be sent.
     pub fn release(&mut self, now: Micros) -> Option<CallId> {
         self.next_deadline().filter(|deadline| *deadline <= now)?;
-        if self.credit < RELEASE_COST {
+        if !self.can_release() {
             self.credit += PROBE_COUNT * RELEASE_COST;
             self.next_probe_at = self.compute_probe_time(now);
             self.unanswered_since.get_or_insert(now);
         }
-        if self.credit < RELEASE_COST {
+        if !self.can_release() {
             return None;
         }
-        self.credit -= RELEASE_COST;
+        let (_, newest_start) = self.calls.last_key_value()?;
+        let is_new = now.saturating_sub(*newest_start) <= MAX_NEW_AGE && !self.has_priority();
+        self.charge_release(is_new);
         self.drained_count += usize::from(now < self.draining_until);
-        let newest =
-            self.calls.last_entry().filter(|newest| now.saturating_sub(*newest.get()) <= MAX_NEW_AGE);
-        newest.map(|newest| newest.remove_entry()).or_else(|| self.calls.pop_first()).map(|(call, _)| call)
+        if is_new { self.calls.pop_last() } else { self.calls.pop_first() }.map(|(call, _)| call)
+    }
+
+    fn can_release(&self) -> bool {
+        self.credit >= RELEASE_COST || self.has_priority()
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        (!self.is_empty()).then_some(if self.credit >= RELEASE_COST { 0 } else { self.next_probe_at })
+        (!self.is_empty()).then_some(if self.can_release() { 0 } else { self.next_probe_at })
     }
 }
 
@@ -175,9 +200,9 @@ mod tests {
         (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));
         assert_eq!(queue.release(NOW), None);
         assert_eq!(release_after_answers(&mut queue, 4, NORMAL_LATENCY), [10_001, 10_000, 0, 1]);
-        queue.remove_expiring(2 * NOW, NOW);
+        queue.check_deadlines(2 * NOW, NOW);
         assert!(!queue.is_empty());
-        queue.remove_expiring(NOW + NORMAL_LATENCY, NOW);
+        queue.check_deadlines(NOW + NORMAL_LATENCY, NOW);
         assert_eq!(queue.next_deadline(), None);
     }
 

@@ -1,4 +1,4 @@
-//! The replicated state of one modelled shard. It knows transfers only, and no balances.
+//! The replicated state of one modelled shard. It knows transfers and purchases only, and no balances.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -8,15 +8,32 @@ use mojave_types::*;
 
 /// From the arrival of an item at a validator to the earliest block that can contain it.
 const COMMIT_DELAY: Micros = 120_000;
+/// Submissions are refused while the queue would fill this many blocks.
+const MAX_QUEUED_BLOCKS: usize = 16;
 /// No account with this first byte exists.
 pub const UNKNOWN_ACCOUNT_PREFIX: u8 = 0xee;
 
-#[derive(Default)]
 pub struct Ledger {
     pub blocks: Vec<CertifiedBlock>,
     pub records: BTreeMap<(RequestKey, AccountId), Record>,
     pub execution_count: usize,
     queue: VecDeque<(Micros, Entry)>,
+    pub commit_delay: Micros,
+    /// The most items that one block executes.
+    pub block_capacity: usize,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self {
+            blocks: Vec::new(),
+            records: BTreeMap::new(),
+            execution_count: 0,
+            queue: VecDeque::new(),
+            commit_delay: COMMIT_DELAY,
+            block_capacity: usize::MAX,
+        }
+    }
 }
 
 pub fn build_entry(key: RequestKey, account: AccountId, step: Step) -> Entry {
@@ -33,9 +50,17 @@ pub fn build_entry(key: RequestKey, account: AccountId, step: Step) -> Entry {
     }
 }
 
+fn build_tree(entries: &[Entry]) -> MerkleTree {
+    MerkleTree::new(entries.iter().map(|entry| hash_leaf(&encode(entry))).collect())
+}
+
 impl Ledger {
     pub fn order(&mut self, entry: Entry, now: Micros) {
-        self.queue.push_back((now + COMMIT_DELAY, entry));
+        self.queue.push_back((now + self.commit_delay, entry));
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.queue.len() / MAX_QUEUED_BLOCKS >= self.block_capacity
     }
 
     /// Executes the due items. Returns the new block's tree and the receipts for other shards.
@@ -48,7 +73,8 @@ impl Ledger {
     ) -> Option<(MerkleTree, Vec<Entry>)> {
         let (mut entries, mut receipts) = (Vec::new(), Vec::new());
         header.height = Height(self.blocks.len() as u64 + 1);
-        while let Some((_, entry)) = self.queue.pop_front_if(|(due_at, _)| *due_at <= now) {
+        for _ in 0..self.block_capacity {
+            let Some((_, entry)) = self.queue.pop_front_if(|(due_at, _)| *due_at <= now) else { break };
             let (entry, mut receipt) = self.execute(entry, header.height);
             entries.push(entry);
             while let Some(local) =
@@ -61,7 +87,7 @@ impl Ledger {
             receipts.extend(receipt);
         }
         entries.first()?;
-        let tree = MerkleTree::new(entries.iter().map(|entry| hash_leaf(&encode(entry))).collect());
+        let tree = build_tree(&entries);
         (header.entries_root, header.events_hash) = (tree.root(), hash_events(&[]));
         self.blocks.push(CertifiedBlock {
             certificate: certify_header(network, header),
@@ -69,6 +95,15 @@ impl Ledger {
             entries,
         });
         Some((tree, receipts))
+    }
+
+    /// Returns the reply to a watch of an existing record.
+    pub fn prove_record(&self, key: RequestKey, account: AccountId) -> ServerMessage {
+        let block = &self.blocks[self.records[&(key, account)].height.0 as usize - 1];
+        let index = block.entries.iter().rposition(|entry| entry.key == key).unwrap();
+        let proof = build_tree(&block.entries).build_multi_proof(vec![index as u32]);
+        let entries = vec![block.entries[index].clone()];
+        ServerMessage::Entries { certificate: block.certificate.clone(), entries, proof }
     }
 
     fn execute(&mut self, mut entry: Entry, height: Height) -> (Entry, Option<Entry>) {
@@ -84,6 +119,16 @@ impl Ledger {
             (Step::Request { operation: Operation::Transfer { to, amount }, .. }, None) => {
                 self.execution_count += 1;
                 emit(*to, ReceiptBody::Credit { amount: *amount })
+            }
+            (
+                Step::Request { operation: Operation::Purchase { seller, event, seats, max_total }, .. },
+                None,
+            ) => {
+                self.execution_count += 1;
+                emit(*seller, ReceiptBody::Order { event: *event, seats: seats.clone(), payment: *max_total })
+            }
+            (Step::Receipt(ReceiptBody::Order { event, .. }), _) => {
+                emit(key.account, ReceiptBody::Delivery { event: *event, seats: Vec::new(), change: 0 })
             }
             (Step::Receipt(ReceiptBody::Credit { amount }), _)
                 if entry.account.0[0] == UNKNOWN_ACCOUNT_PREFIX =>

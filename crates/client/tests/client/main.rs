@@ -5,7 +5,10 @@
 mod blocks;
 mod key_file;
 mod ledger;
+mod links;
 mod long_delay;
+mod on_sale;
+mod overload;
 mod reads;
 mod submissions;
 mod world;

@@ -9,9 +9,10 @@ use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::*;
 
 use crate::ledger::{Ledger, build_entry};
+use crate::links::{Direction, Links};
 
 pub const ONE_WAY_DELAY: Micros = 25_000;
-const BLOCK_INTERVAL: Micros = 55_000;
+pub const BLOCK_INTERVAL: Micros = 55_000;
 const TICK: Micros = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,7 +42,12 @@ pub struct World {
     pub core: ClientCore,
     pub now: Micros,
     pub one_way_delay: Micros,
+    pub links: Links,
+    /// Whether a watch of an existing record is answered at once, without ordering a proof.
+    pub proves_from_recent_blocks: bool,
     pub ownership: Ownership,
+    /// Its owner refuses submissions.
+    pub migrating_bucket: Option<BucketId>,
     pub ledgers: Vec<Ledger>,
     pub behaviors: BTreeMap<ValidatorId, Behavior>,
     pub eligible: ValidatorSet,
@@ -49,6 +55,8 @@ pub struct World {
     pub stalled_until: Micros,
     pub events: Vec<(Micros, ClientEvent)>,
     pub sent: Vec<(ValidatorId, ClientMessage)>,
+    /// The watches of these outlast entries that are not final.
+    purchases: BTreeSet<RequestKey>,
     watches: BTreeMap<RequestKey, BTreeSet<(ValidatorId, AccountId)>>,
     to_validators: BTreeMap<Micros, Vec<(ValidatorId, ClientMessage)>>,
     to_client: BTreeMap<Micros, Vec<(ValidatorId, Option<ServerMessage>)>>,
@@ -71,13 +79,17 @@ impl World {
             network,
             now: 1_000_000_000,
             one_way_delay: ONE_WAY_DELAY,
+            links: Links::new(0),
+            proves_from_recent_blocks: false,
             ownership: Ownership::for_genesis(2),
+            migrating_bucket: None,
             ledgers: vec![Ledger::default(), Ledger::default()],
             behaviors: BTreeMap::new(),
             eligible: ValidatorSet::full(10),
             stalled_until: 0,
             events: Vec::new(),
             sent: Vec::new(),
+            purchases: BTreeSet::new(),
             watches: BTreeMap::new(),
             to_validators: BTreeMap::new(),
             to_client: BTreeMap::new(),
@@ -96,8 +108,12 @@ impl World {
     }
 
     pub fn sign_transfer(&mut self, from: AccountId, to: AccountId) -> SignedRequest {
-        let key = RequestKey { account: from, id: self.core.create_request_id(self.now) };
-        let request = Request { key, expires_at_ms: None, operation: Operation::Transfer { to, amount: 5 } };
+        self.sign(from, Operation::Transfer { to, amount: 5 })
+    }
+
+    pub fn sign(&mut self, account: AccountId, operation: Operation) -> SignedRequest {
+        let key = RequestKey { account, id: self.core.create_request_id(self.now) };
+        let request = Request { key, expires_at_ms: None, operation };
         request.sign(&self.network, &derive_key("sender"))
     }
 
@@ -165,9 +181,7 @@ impl World {
                 self.core.poll(self.now);
             }
             self.events.extend(std::iter::from_fn(|| self.core.next_event()).map(|event| (self.now, event)));
-            let arrivals = self.to_validators.entry(self.now + self.one_way_delay).or_default();
-            self.core.drain_frames(|to, frame| arrivals.push((to, decode(frame).unwrap())));
-            self.sent.extend(arrivals.iter().cloned());
+            self.transmit_client_frames();
             for (to, message) in self.to_validators.remove(&self.now).unwrap_or_default() {
                 self.handle_message(to, message);
             }
@@ -178,9 +192,28 @@ impl World {
         }
     }
 
+    /// The frames of one turn for one validator share a write.
+    fn transmit_client_frames(&mut self) {
+        let (mut messages, mut byte_counts) = (Vec::new(), BTreeMap::new());
+        self.core.drain_frames(|to, frame| {
+            messages.push((to, decode(frame).unwrap()));
+            *byte_counts.entry(to).or_default() += frame.len();
+        });
+        let transmit = |(to, byte_count)| {
+            (to, self.links.transmit((to, Direction::ToValidator), byte_count, self.one_way_delay, self.now))
+        };
+        let arrival_times: BTreeMap<_, _> = byte_counts.into_iter().map(transmit).collect();
+        self.sent.extend(messages.iter().cloned());
+        for (to, message) in messages {
+            self.to_validators.entry(arrival_times[&to]).or_default().push((to, message));
+        }
+    }
+
     fn reply(&mut self, from: ValidatorId, message: ServerMessage) {
         let lead = if self.behaviors.contains_key(&from) { TICK } else { 0 };
-        self.to_client.entry(self.now + self.one_way_delay - lead).or_default().push((from, Some(message)));
+        let link = (from, Direction::ToClient);
+        let arrival = self.links.transmit(link, encode(&message).len(), self.one_way_delay, self.now);
+        self.to_client.entry(arrival - lead).or_default().push((from, Some(message)));
     }
 
     fn handle_message(&mut self, to: ValidatorId, message: ClientMessage) {
@@ -194,6 +227,7 @@ impl World {
             }
             (ClientMessage::Submit(SignedRequest { request, .. }), _) => {
                 let (key, digest) = (request.key, request.compute_digest());
+                self.purchases.extend(request.operation.is_round_trip().then_some(key));
                 let step = Step::Request { expires_at_ms: None, operation: request.operation };
                 return self.subscribe(to, Entry { digest, ..build_entry(key, key.account, step) });
             }
@@ -268,24 +302,26 @@ impl World {
         let ledger = &mut self.ledgers[to.shard.index()];
         let record = ledger.records.get(&(key, account));
         let needs_proof = record.is_some_and(|record| record.status.is_final() || account != key.account);
-        match self.behaviors.get(&to).copied() {
-            Some(Behavior::Refuse(refusal)) => {
-                return self.reply(to, ServerMessage::Refused { key, account, signature: None, refusal });
-            }
+        let (behavior, is_submit) = (self.behaviors.get(&to).copied(), entry.step != Step::Replay);
+        let refusal = match behavior {
+            Some(Behavior::Refuse(refusal)) => Some(refusal),
             Some(Behavior::ForgeCertificate) => return self.forge_outcome(to, entry),
-            _ if owner != to.shard => {
-                return self.reply(
-                    to,
-                    ServerMessage::Refused {
-                        key,
-                        account,
-                        signature: None,
-                        refusal: Refusal::WrongShard { owner },
-                    },
-                );
+            _ if owner != to.shard => Some(Refusal::WrongShard { owner }),
+            _ if is_submit && self.migrating_bucket == Some(account.bucket()) => {
+                Some(Refusal::Migrating { retry_after_ms: 50 })
             }
+            _ => (is_submit && ledger.is_overloaded()).then(|| OverloadCause::PendingRequests.into()),
+        };
+        if let Some(refusal) = refusal {
+            return self.reply(to, ServerMessage::Refused { key, account, signature: None, refusal });
+        }
+        match behavior {
             Some(Behavior::OnlyWatch) => {}
-            _ if entry.step != Step::Replay || needs_proof => ledger.order(entry, self.now),
+            _ if !is_submit && needs_proof && self.proves_from_recent_blocks => {
+                let message = ledger.prove_record(key, account);
+                return self.reply(to, message);
+            }
+            _ if is_submit || needs_proof => ledger.order(entry, self.now),
             _ => {}
         }
         self.watches.entry(key).or_default().insert((to, account));
@@ -315,8 +351,11 @@ impl World {
             let is_match = |(validator, account): &(ValidatorId, AccountId)| {
                 validator.shard == shard && (entry.status.is_final() || *account == entry.account)
             };
-            for (validator, _) in self.watches.entry(entry.key).or_default().extract_if(.., is_match) {
-                replies.entry(validator).or_default().insert(index as u32);
+            let is_awaiting_delivery = !entry.status.is_final() && self.purchases.contains(&entry.key);
+            let watches = self.watches.entry(entry.key).or_default();
+            for watch in watches.extract_if(.., is_match).collect::<Vec<_>>() {
+                replies.entry(watch.0).or_default().insert(index as u32);
+                watches.extend(is_awaiting_delivery.then_some(watch));
             }
         }
         for (validator, indexes) in replies {

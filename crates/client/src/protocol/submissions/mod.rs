@@ -25,7 +25,7 @@ use crate::{CallId, CallTable, ClientError, ClientEvent, Outcome};
 /// The most bytes of `Entries` messages that wait for the next poll to verify their certificates together.
 const MAX_UNVERIFIED_BYTES: usize = 4 << 20;
 /// Rerouting visits every submission, so it runs at most once per this interval.
-const MIN_REROUTE_INTERVAL: Micros = 20_000;
+const MIN_REROUTE_INTERVAL: Micros = 4000;
 
 /// Each reply is matched against all calls that are sent under its key, so further ones are deferred.
 const MAX_SUBMISSIONS_PER_KEY: usize = 16;
@@ -245,7 +245,7 @@ impl Submissions {
         }
         let timeout = context.get_timeout();
         for shard_index in 0..context.shards.len() {
-            context.shards[shard_index].send_queue.remove_expiring(timeout, context.now);
+            context.shards[shard_index].send_queue.check_deadlines(timeout, context.now);
             while let Some(call) = context.shards[shard_index].send_queue.release(context.now) {
                 self.calls.get_mut(call).into_iter().for_each(|submission| submission.release(context));
             }

@@ -4,6 +4,7 @@ use mojave_types::{AccountId, OverloadCause, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
+use crate::protocol::backup_watches::BackupWatch;
 use crate::protocol::context::Context;
 use crate::{ClientError, Outcome};
 
@@ -42,6 +43,12 @@ impl Submission {
         }
         let leg = &mut self.legs[role as usize];
         leg.current.was_refused = true;
+        if matches!(
+            refusal,
+            Refusal::Migrating { .. } | Refusal::WrongShard { .. } | Refusal::Overloaded { .. }
+        ) {
+            context.restart_rotation(from, &mut leg.tried);
+        }
         if let Refusal::WrongShard { owner } = refusal {
             leg.hint = context.network.get_committee(owner).map(|_| owner);
             context.routes.request_refresh(from.shard);
@@ -136,6 +143,18 @@ impl Submission {
         }
     }
 
+    fn queue_backup_watch(&self, role: Role, context: &mut Context) {
+        let leg = &self.legs[role as usize];
+        let ValidatorId { shard, index: primary } = leg.current.validator;
+        let sender_state = &context.shards[self.get_sender_validator().shard.index()];
+        let expires_at = context.add_to_now(sender_state.estimate_block_interval(&context.config));
+        let state = &mut context.shards[shard.index()];
+        if context.config.sends_backup_watches && state.send_queue.is_empty() {
+            let watch = BackupWatch { key: self.key, account: leg.account, primary, expires_at };
+            state.backup_watches.push(watch, context.now);
+        }
+    }
+
     /// Follows the route after a verified entry that is not final. Returns whether it is the first entry.
     pub fn handle_saved(&mut self, account: AccountId, context: &mut Context) -> bool {
         let is_first = self.request.take().is_some();
@@ -150,6 +169,9 @@ impl Submission {
             let waiting = [sender.is_waiting(), recipient.is_waiting()];
             for role in ROLES.into_iter().filter(|role| waiting[*role as usize]) {
                 self.start_watch_timer(role, context);
+                if role == Role::Recipient || self.is_round_trip {
+                    self.queue_backup_watch(role, context);
+                }
             }
         }
         if self.has_recipient && account == self.legs[Role::Recipient as usize].account {

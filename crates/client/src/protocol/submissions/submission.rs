@@ -32,7 +32,7 @@ pub struct Submission {
     pub(super) request: Option<SignedRequest>,
     pub(super) saved_at: Micros,
     pub(super) has_recipient: bool,
-    is_round_trip: bool,
+    pub(super) is_round_trip: bool,
     /// Indexed by role. The recipient's leg is used only if `has_recipient`.
     pub(super) legs: [Leg; 2],
     /// The distinct permanent refusals so far.

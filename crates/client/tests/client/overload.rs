@@ -1,0 +1,93 @@
+//! The backlog of a shard that refuses requests.
+
+use std::collections::BTreeMap;
+
+use mojave_client::{CallId, ClientConfig, ClientEvent};
+use mojave_types::Micros;
+
+use crate::world::{World, build_account};
+
+const SECOND: Micros = 1_000_000;
+const TURN_INTERVAL: Micros = 10_000;
+/// 2,000 requests/s.
+const BLOCK_CAPACITY: usize = 110;
+
+#[derive(Default)]
+struct Load {
+    start_times: BTreeMap<CallId, Micros>,
+}
+
+/// When a request was submitted, relative to the first, and its latency unless it timed out.
+type Sample = (Micros, Option<Micros>);
+
+impl Load {
+    fn run_phase(&mut self, world: &mut World, rate_per_s: u64, duration: Micros) {
+        for _ in 0..duration / TURN_INTERVAL {
+            for _ in 0..rate_per_s * TURN_INTERVAL / SECOND {
+                let request = world.sign_transfer(build_account(1, 0), build_account(2, 2));
+                self.start_times.insert(world.core.submit(request, world.now).unwrap(), world.now);
+            }
+            world.run_for(TURN_INTERVAL);
+        }
+    }
+
+    fn collect_samples(&self, world: &mut World) -> Vec<Sample> {
+        world.run_until_idle();
+        let first_time = self.start_times.values().min().unwrap();
+        let create_sample = |(time, event): &(Micros, ClientEvent)| {
+            let ClientEvent::Finished { call, result } = event else { return None };
+            let start_time = self.start_times[call];
+            Some((start_time - first_time, result.is_ok().then(|| time - start_time)))
+        };
+        world.events.iter().filter_map(create_sample).collect()
+    }
+}
+
+fn create_world(timeout: Micros) -> World {
+    let mut world = World::with_config(ClientConfig { timeout, ..ClientConfig::default() });
+    world.ledgers[0].block_capacity = BLOCK_CAPACITY;
+    world
+}
+
+/// Returns the longest latency of the requests that were submitted in `seconds`, or `Micros::MAX` after a timeout.
+fn find_max_latency(samples: &[Sample], seconds: std::ops::Range<u64>) -> Micros {
+    let selected = samples.iter().filter(|(start_time, _)| seconds.contains(&(start_time / SECOND)));
+    selected.map(|(_, latency)| latency.unwrap_or(Micros::MAX)).max().unwrap()
+}
+
+#[test]
+fn backlog_drains_while_later_requests_are_slower_than_the_first_ones() {
+    for later_rate_per_s in [0, 300, 1500] {
+        let (mut world, mut load) = (create_world(20 * SECOND), Load::default());
+        load.run_phase(&mut world, 100, SECOND);
+        // Other clients load the shard from here on.
+        world.ledgers[0].commit_delay = 500_000;
+        load.run_phase(&mut world, 6000, SECOND);
+        load.run_phase(&mut world, later_rate_per_s, 20 * SECOND);
+        let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..22);
+        assert!(max_latency < 15 * SECOND, "{max_latency} us at {later_rate_per_s} requests/s");
+    }
+}
+
+#[test]
+fn first_requests_do_not_time_out_under_sustained_overload() {
+    let (mut world, mut load) = (create_world(20 * SECOND), Load::default());
+    load.run_phase(&mut world, 2600, 30 * SECOND);
+    let execution_count = world.ledgers[0].execution_count;
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..30);
+    assert!(execution_count > 57_000, "{execution_count} of 60,000 possible executions");
+    assert!(max_latency < 20 * SECOND, "{max_latency}");
+}
+
+#[test]
+fn goodput_holds_at_three_times_the_capacity_and_latency_recovers_within_seconds() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 400, SECOND);
+    load.run_phase(&mut world, 6000, 10 * SECOND);
+    let execution_count = world.ledgers[0].execution_count;
+    load.run_phase(&mut world, 400, 20 * SECOND);
+    let samples = load.collect_samples(&mut world);
+    assert!(execution_count > 19_000, "{execution_count} of 20,400 possible executions");
+    assert!(find_max_latency(&samples, 1..11) < 60 * SECOND);
+    assert!(find_max_latency(&samples, 16..31) < 2 * find_max_latency(&samples, 0..1));
+}
