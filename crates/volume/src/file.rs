@@ -9,7 +9,7 @@ use mojave_types::volume::{MAX_PAGE_BYTES, Page, ProvenPages, VolumeFile, Volume
 use mojave_types::{decode, encode};
 
 /// A page takes no further row from this size on. Like `FANOUT`, it determines the root.
-const TARGET_PAGE_BYTES: usize = 2048;
+pub(crate) const TARGET_PAGE_BYTES: usize = 2048;
 pub(crate) const FANOUT: usize = 256;
 const POINTER_BYTES: usize = 79;
 /// It is above the size of every page and node.

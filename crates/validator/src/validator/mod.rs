@@ -165,8 +165,9 @@ impl Validator {
                 work
             }
             PeerMessage::Volume(message) => {
+                let work = cost::estimate_bytes(message.estimate_page_bytes());
                 self.sealed.volumes.handle_message(from, message, now);
-                0
+                work
             }
             PeerMessage::Consensus(message) => {
                 self.consensus.handle_message(from.index, message, &mut *self.log, now)

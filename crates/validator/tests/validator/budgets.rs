@@ -2,11 +2,13 @@
 
 use mojave_sync::{Message as SyncMessage, Subject};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
+use mojave_types::volume::VolumeKey;
 use mojave_types::{
     ClientId, ClientMessage, Height, MoveId, Operation, OverloadCause, ProtocolVersion, Query, Refusal,
     ServerMessage, encode,
 };
 use mojave_validator::PeerMessage;
+use mojave_volume::{Extent, Message as VolumeMessage, PageRequest};
 
 use crate::committee::{ACCOUNT, Committee};
 
@@ -55,6 +57,21 @@ fn repeated_requests_for_offers_are_bounded_and_do_not_starve_chunk_requests() {
     let offer_count = count_replies(&|reply| matches!(reply, SyncMessage::Offer { .. }));
     assert!((1..50).contains(&offer_count), "{offer_count} replies");
     assert_eq!(count_replies(&|reply| *reply == SyncMessage::Unavailable { subject, index: Some(7) }), 1);
+}
+
+#[test]
+fn requests_for_volumes_are_charged_for_their_replies() {
+    let mut committee = start_committee();
+    let request = PageRequest { root: Default::default(), key: VolumeKey::MIN, extent: Extent::Node };
+    let message = PeerMessage::Volume(VolumeMessage::GetPages(request));
+    committee.in_flight.extend(std::iter::repeat_n((1, 0, message.clone()), 1000).chain([(2, 0, message)]));
+    committee.run_for_ms(1);
+    let count_replies = |index| {
+        let messages = committee.in_flight.iter();
+        messages.filter(|(_, to, message)| *to == index && matches!(message, PeerMessage::Volume(_))).count()
+    };
+    assert!((1..100).contains(&count_replies(1)), "{} requests were answered", count_replies(1));
+    assert_eq!(count_replies(2), 1);
 }
 
 /// Floods validator 0 with messages of distinct ids for a second, and asserts that a second client is served within
