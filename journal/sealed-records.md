@@ -43,11 +43,57 @@ Late records are not sealed again: at 60 late first submissions per second they 
 **Execution does no scan for a witness.** The witness names its range, so the check is one point read. A scan costs a seek in each of up to 56
 sorted runs, and a faulty author could have ordered thousands per batch.
 
+**Validators keep their volumes.** They first deleted a volume once the archive had it. That made the archive the only copy and put it on
+the path of a resend: a store that ignored ranges broke every old resend, a manifest with a damaged part counted as a copy, and
+a read of sealed ids caused 191 requests to the store. Reading back more carefully would have fixed each case and left the kind. The
+price is disk space, an estimated 45 GB per validator at 60,000 requests/s.
+
+**A check rebuilds the file.** Verifying pages against the root misses the keys and digests in the lowest index nodes, which only a look-up
+follows. Rejecting a node for them would also reject pages that a repair could save. So a check feeds the verified pages to the writer, and compares its
+output with the file. An unchecked volume counts as missing: a quick check of sizes would have reported a disk with a flipped bit as a copy.
+
+**Inspections have no deadline.** A periodic timer would keep every simulated validator busy for ever. They run with the first poll of each second, and the
+process polls at least that often.
+
+**The own index is one more source of a repair.** It stands for the damaged file and then the archive. So one loop covers released volumes, and two copies
+that are damaged in different nodes still give a whole one.
+
+**A look-up asks one peer at a time, the one with the fewest unanswered requests.** Asking all after 200 ms multiplied the load just when peers were slow. We wanted no
+timeout at all, but a silent peer would then hold the open look-ups for good.
+
+**Sealed ids are paced by rounds.** Their cost is the witness in a vertex, so the fair queue releases 64 per round, and at any rate while consensus is idle. Holding
+a slot until the commit is more exact, but every refusal path would have had to release it. Answering repeats from a recent block removes the multiplication by retries.
+
+**A full disk pauses a validator.** Refusing requests is not enough, since it still executes those of its peers. Ignoring peers is a partition, which the
+protocol already tolerates. While it refuses, it orders a tick per snapshot interval: otherwise ledger time would stand still, and no volume would expire.
+
+**A stale seal is abandoned after half of the retention period.** Waiting until all its ids have expired would let the next seal hold the
+watermark for a whole period. Late records are counted in a row of their bucket, because the released encoding of a handoff has no field for them.
+
 ## Measurements
 
 In `aged-on-sale.toml` no move exceeded 252 KiB, and 16 wiped validators were back in 8 s. Over 25 minutes on separate machines the snapshot stayed under
 200 MiB. `docs/performance.md` and `docs/scaling.md` have both runs. We had not expected 510 moves: cheap moves pass the planner's cost test, so it kept
 refining the layout for 25 s.
+
+Eight validator processes, an emulated round trip of 50 ms, and a machine that other work overloaded; one run:
+
+| Case | Result |
+|---|---|
+| Four hosts upgrade in turn at 500 transfers/s, with four released volumes of 2 to 6 MB | Each is intact after 1.9 to 3.6 s. All 22,500 transfers settle, the slowest in 1.1 s. |
+| 1,000 old resends at once, with the archive deleted | 0.54 to 0.75 s; 1.2 to 1.4 s after the bucket has moved |
+| The volumes of three hosts are truncated, deleted and altered while they run | All are reported after 1.2 s, and repaired after 3.7 s. |
+
+One shard with all 4,096 buckets at 8,000 records/s shows what a seal costs the protocol thread. Each value is the lowest of four validators, since other work preempted them.
+
+| Step | Time | It grows with |
+|---|---|---|
+| Start | 0.4 to 0.5 ms | Buckets |
+| The row of seals, at each snapshot | 0.5 to 0.7 ms | Buckets |
+| End | 3.0 to 3.4 ms | Buckets |
+| Evicting cached records, after each flush | 0.7 to 2.6 ms | Records per snapshot interval |
+
+The scan runs on the bulk thread, in steps of 3.7 ms at the median, and compaction drops the sealed rows. A shard of 16 has a sixteenth of the buckets, so we changed nothing.
 
 ## Mistakes
 
