@@ -25,10 +25,10 @@ def wait_until(condition):
 
 @contextlib.contextmanager
 def start_server(*arguments):
-    """Runs a mojave command that prints a gateway's URL. The process gets that as its `url`."""
+    """Runs a mojave command that prints the URL of a gateway or of its metrics. The process gets that as its `url`."""
     with subprocess.Popen([EXECUTABLE, *map(str, arguments)], stdout=subprocess.PIPE, text=True) as process:
         try:
-            process.url = next(line.split()[1] for line in process.stdout if line.startswith("gateway"))
+            process.url = next(line.split()[1] for line in process.stdout if line.startswith(("gateway", "metrics")))
             yield process
         finally:
             process.terminate()

@@ -19,8 +19,24 @@ pub enum Authentication {
     #[default]
     LoopbackOnly,
     Tokens(TokenSet),
+    /// A caller without a token is accepted too, for the time in which callers get theirs.
+    OptionalTokens(TokenSet),
     /// No token, on any address.
     Anonymous,
+}
+
+impl Authentication {
+    pub fn admits_callers(&self) -> bool {
+        !matches!(self, Self::Tokens(tokens) | Self::OptionalTokens(tokens) if tokens.is_empty())
+    }
+}
+
+/// Who shares the gateway with whom. A caller gains nothing from further connections.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct CallerId {
+    pub address: IpAddr,
+    /// The hash of its token.
+    pub token: Option<Digest>,
 }
 
 /// The accepted tokens, shared by all clones. It compares hashes, so the time of a look-up reveals no token.
@@ -57,11 +73,8 @@ impl TokenSet {
         self.0.read().unwrap_or_else(PoisonError::into_inner).is_empty()
     }
 
-    fn contains(&self, token: &str) -> bool {
-        self.0
-            .read()
-            .unwrap_or_else(PoisonError::into_inner)
-            .contains(&hash_parts(&[token.trim().as_bytes()]))
+    fn contains(&self, digest: &Digest) -> bool {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).contains(digest)
     }
 }
 
@@ -75,14 +88,19 @@ pub struct AccessPolicy {
 }
 
 impl AccessPolicy {
-    /// `Mojave-Token` is for callers whose proxy uses `Authorization`.
-    pub fn check_token(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let Authentication::Tokens(tokens) = &self.authentication else { return Ok(()) };
+    /// Returns the hash of the accepted token, if any. `Mojave-Token` is for callers whose proxy uses `Authorization`.
+    pub fn check_token(&self, headers: &HeaderMap) -> Result<Option<Digest>, ApiError> {
+        let (Authentication::Tokens(tokens) | Authentication::OptionalTokens(tokens)) = &self.authentication
+        else {
+            return Ok(None);
+        };
         let authorization = get_header(headers, "authorization").and_then(|value| value.split_once(' '));
         let bearer =
             authorization.and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("bearer").then_some(token));
-        let message = match get_header(headers, "mojave-token").or(bearer) {
-            Some(token) if tokens.contains(token) => return Ok(()),
+        let token = get_header(headers, "mojave-token").or(bearer);
+        let message = match token.map(|token| hash_parts(&[token.trim().as_bytes()])) {
+            Some(digest) if tokens.contains(&digest) => return Ok(Some(digest)),
+            None if matches!(self.authentication, Authentication::OptionalTokens(_)) => return Ok(None),
             Some(_) if tokens.is_empty() => "the gateway's --token-file is unusable or empty; see its log",
             Some(_) => "the gateway does not accept this token",
             None => {
@@ -103,7 +121,8 @@ impl AccessPolicy {
 
     pub fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         let host = get_header(headers, "host").unwrap_or_default();
-        if !self.is_host_allowed(host) {
+        // A browser always sends the header, and a load balancer's check may not.
+        if headers.contains_key("host") && !self.is_host_allowed(host) {
             let message = format!("the Host header is {host:?}; pass --allowed-host to accept that name");
             return Err(ApiError::new(Code::ForbiddenOrigin, message));
         }

@@ -1,7 +1,7 @@
 //! Accepts connections, and bounds the descriptors and buffers that their callers hold.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -41,6 +41,7 @@ impl Default for ConnectionLimits {
 
 /// One connection's use of the shared limits. Each call has it as an extension.
 pub struct Caller {
+    pub address: IpAddr,
     pub stall_timeout: Duration,
     close_signal: Arc<Notify>,
     buffers: Arc<EvictionPool>,
@@ -116,13 +117,14 @@ pub async fn accept_connections(
     let (buffers, idle_connections) = (EvictionPool::new(max_buffered_bytes), EvictionPool::new(0));
     loop {
         // Unlike tokio's, this method waits and retries after an error.
-        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
+        let (stream, peer) = axum::serve::Listener::accept(&mut listener).await;
         let slot = acquire_slot(&slots, &idle_connections).await;
         drop(stream.set_nodelay(true));
         // The write timeout. It also covers a closed receive window, and frees the kernel's buffer.
         drop(SockRef::from(&stream).set_tcp_user_timeout(Some(stall_timeout)));
         let close_signal = Arc::new(Notify::new());
         let caller = Arc::new(Caller {
+            address: peer.ip(),
             stall_timeout,
             close_signal: close_signal.clone(),
             buffers: buffers.clone(),

@@ -119,6 +119,14 @@ impl ApiError {
         }
     }
 
+    pub fn has_code(&self, code: Code) -> bool {
+        self.code == ErrorCode::Gateway(code)
+    }
+
+    pub fn into_message(self) -> String {
+        self.message
+    }
+
     pub fn from_rejection(code: RejectCode) -> Self {
         Self {
             code: ErrorCode::Rejection(code),

@@ -11,12 +11,14 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use mojave_crypto::Digest;
+use mojave_monitor::ServiceStatus;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::access::AccessPolicy;
+use crate::access::{AccessPolicy, CallerId};
 use crate::connections::Caller;
 use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code};
+use crate::readiness::is_probe_path;
 use crate::subject::Subject;
 
 /// Fits a full batch of the largest requests.
@@ -33,6 +35,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 pub struct Guard {
     network_id: Digest,
     access: AccessPolicy,
+    status: ServiceStatus,
     admitted_bytes: Arc<Semaphore>,
 }
 
@@ -61,13 +64,17 @@ async fn receive_body(
 }
 
 impl Guard {
-    pub fn new(network_id: Digest, access: AccessPolicy) -> Self {
-        Self { network_id, access, admitted_bytes: Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)) }
+    pub fn new(network_id: Digest, access: AccessPolicy, status: ServiceStatus) -> Self {
+        Self { network_id, access, status, admitted_bytes: Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)) }
     }
 
-    fn check_access(&self, uri: &Uri, headers: &HeaderMap) -> Result<(), ApiError> {
+    /// Returns the hash of the caller's token, if it needs and has one.
+    fn check_access(&self, uri: &Uri, headers: &HeaderMap) -> Result<Option<Digest>, ApiError> {
+        if is_probe_path(uri.path()) {
+            return Ok(None);
+        }
         self.access.check_origin(headers)?;
-        if is_dashboard_file(uri.path()) { Ok(()) } else { self.access.check_token(headers) }
+        if is_dashboard_file(uri.path()) { Ok(None) } else { self.access.check_token(headers) }
     }
 
     /// The permit covers the work until the response's body ends.
@@ -77,13 +84,24 @@ impl Guard {
         request: Request,
         next: Next,
     ) -> Result<(Response, OwnedSemaphorePermit), ApiError> {
-        if let Err(error) = self.check_access(request.uri(), request.headers()) {
-            // Closing with unread input would reset the connection before the caller has read the error.
-            drop(receive_body(request.into_body(), caller, |_| {}).await);
-            return Err(error);
-        }
+        let token = match self.check_access(request.uri(), request.headers()) {
+            Ok(token) => token,
+            Err(error) => {
+                // Closing with unread input would reset the connection before the caller has read the error.
+                drop(receive_body(request.into_body(), caller, |_| {}).await);
+                return Err(error);
+            }
+        };
         caller.set_idle(true);
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        head.extensions.insert(CallerId { address: caller.address, token });
+        let is_anonymous = token.is_none() && head.uri.path().starts_with("/v1/");
+        self.status.add_count(
+            "anonymous_calls",
+            "API calls accepted without a token.",
+            vec![],
+            is_anonymous.into(),
+        );
         let (mut bytes, lease) = (Vec::new(), caller.create_buffer_lease());
         let append_data = |data: &[u8]| {
             lease.add_amount(data.len());
@@ -102,7 +120,7 @@ impl Guard {
         // A read can wait for minutes, in which its token may be revoked.
         let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
         let response = next.run(Request::from_parts(head, bytes.into())).await;
-        read_head.map_or(Ok(()), |(uri, headers)| self.check_access(&uri, &headers))?;
+        read_head.map_or(Ok(None), |(uri, headers)| self.check_access(&uri, &headers))?;
         Ok((response, permit))
     }
 }
@@ -146,6 +164,10 @@ pub async fn guard_call(
         Err(error) => (error.into_response(), None),
     };
     let (mut head, body) = response.into_parts();
+    if subject.is_some() {
+        let labels = vec![("status", head.status.as_str().to_owned())];
+        guard.status.add_count("calls", "API calls, by HTTP status.", labels, 1);
+    }
     for (name, value) in [
         (header::CACHE_CONTROL, "no-store"),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),

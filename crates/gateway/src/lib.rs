@@ -1,6 +1,7 @@
 //! The HTTP API and the dashboard. The gateway holds no keys: callers sign, and it routes, retries and verifies.
 
 mod access;
+mod admission;
 mod connections;
 mod dashboard;
 mod error;
@@ -8,6 +9,7 @@ mod eviction;
 mod extract;
 mod guard;
 mod overview;
+mod readiness;
 mod routes;
 mod server;
 mod services;
@@ -17,6 +19,7 @@ mod token_file;
 
 pub use access::{Authentication, TokenSet};
 pub use connections::ConnectionLimits;
+pub use readiness::Role;
 pub use routes::MAX_TIMEOUT_MS;
 pub use server::{CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig};
 pub use token_file::TokenFile;

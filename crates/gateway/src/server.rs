@@ -1,6 +1,7 @@
 //! Starts and stops the HTTP server.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use crate::access::{AccessPolicy, Authentication};
 use crate::connections::{ConnectionLimits, accept_connections, bind_listener};
 use crate::guard::Guard;
 use crate::overview::Monitor;
+use crate::readiness::{Role, build_monitor_routes};
 use crate::routes::build_router;
 use crate::services::Services;
 
@@ -31,6 +33,7 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct GatewayConfig {
+    pub role: Role,
     /// `host:port`. Port 0 selects a free one.
     pub listen_address: String,
     /// The names accepted in the `Host` header, besides `localhost` and IP addresses.
@@ -46,6 +49,7 @@ pub struct GatewayConfig {
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
+            role: Role::default(),
             listen_address: "127.0.0.1:0".to_owned(),
             allowed_hosts: Vec::new(),
             authentication: Authentication::default(),
@@ -77,8 +81,15 @@ impl Gateway {
         connect_client: impl Fn() -> anyhow::Result<Client>,
         config: GatewayConfig,
     ) -> anyhow::Result<Self> {
-        let GatewayConfig { listen_address, allowed_hosts, authentication, index, max_index_lag, mut limits } =
-            config;
+        let GatewayConfig {
+            role,
+            listen_address,
+            allowed_hosts,
+            authentication,
+            index,
+            max_index_lag,
+            mut limits,
+        } = config;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS))
             .thread_name("gateway")
@@ -98,8 +109,11 @@ impl Gateway {
         let network = clients[0].network().clone();
         limits.max_connections = limits.max_connections.min(count_spare_descriptors(&network));
         let monitor = Monitor::start(runtime.handle(), connect_client()?, clients.clone());
-        let guard = Guard::new(network.id, AccessPolicy { allowed_hosts, authentication });
-        let router = build_router(Services::new(clients, monitor, index, max_index_lag), guard);
+        let services = Arc::new(Services::new(clients, monitor, index, max_index_lag));
+        let monitor_routes = build_monitor_routes(services.clone(), role, authentication.clone());
+        let guard =
+            Guard::new(network.id, AccessPolicy { allowed_hosts, authentication }, services.status.clone());
+        let router = build_router(services, monitor_routes, guard);
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {
             runtime.block_on(async {

@@ -7,9 +7,11 @@ use std::time::Duration;
 use axum::Json;
 use mojave_client::Client;
 use mojave_indexer::{IndexError, IndexReader, ShardProgress};
+use mojave_monitor::ServiceStatus;
 use mojave_types::{AccountId, Query};
 use tokio::sync::Semaphore;
 
+use crate::admission::Admission;
 use crate::error::{ApiError, Code};
 use crate::overview::Monitor;
 
@@ -26,6 +28,9 @@ pub struct Services {
     /// Serves everything but batches.
     pub client: Client,
     pub monitor: Arc<Monitor>,
+    pub admission: Arc<Admission>,
+    /// The counters of `/metrics`.
+    pub status: ServiceStatus,
     batch_clients: Vec<Client>,
     batch_count: AtomicUsize,
     index: Option<Arc<IndexReader>>,
@@ -44,12 +49,18 @@ impl Services {
         Self {
             client: clients[0].clone(),
             monitor,
+            admission: Arc::default(),
+            status: ServiceStatus::default(),
             batch_clients: clients,
             batch_count: AtomicUsize::new(0),
             index: index.map(Arc::new),
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
             max_index_lag,
         }
+    }
+
+    pub fn has_index(&self) -> bool {
+        self.index.is_some()
     }
 
     pub fn select_batch_client(&self) -> &Client {

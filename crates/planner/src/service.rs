@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use mojave_client::{Client, ClientError, Pending};
 use mojave_crypto::SecretKey;
+use mojave_monitor::ServiceStatus;
 use mojave_types::{ControlView, PlanAction, ValidatorId, ValidatorStatus};
 
 use crate::config::PlannerConfig;
@@ -17,6 +18,8 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The same once ledger time has stood still for `IDLE_VIEW_COUNT` views. Reads cause no rounds or writes.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_VIEW_COUNT: u32 = 20;
+/// The planner is not ready once its newest view is this old.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_POLL_INTERVAL_MS: u64 = 2000;
 
 /// Asks the validators of moves in progress for their status, without waiting for the answers.
@@ -48,15 +51,31 @@ impl ProgressPoller {
 }
 
 /// Reads the control state and submits plans until `should_stop` is set. It outlasts outages of the network.
-pub fn run_planner(client: &Client, secret_key: &SecretKey, config: PlannerConfig, should_stop: &AtomicBool) {
+pub fn run_planner(
+    client: &Client,
+    secret_key: &SecretKey,
+    config: PlannerConfig,
+    status: &ServiceStatus,
+    should_stop: &AtomicBool,
+) {
+    let read_task = status.add_task("read_control_state", VIEW_TIMEOUT);
     let (mut planner, mut submitter) = (Planner::new(config), PlanSubmitter::new(client, secret_key));
     let (started_at, mut ledger_time_ms, mut unchanged_count) = (Instant::now(), 0, 0_u32);
     let mut progress = ProgressPoller::default();
     while !should_stop.load(Ordering::Relaxed) {
         unchanged_count = unchanged_count.saturating_add(1);
         let read_started_at = Instant::now();
-        match client.get_control_view().wait() {
+        let result = client.get_control_view().wait();
+        read_task.record_result(result.is_ok());
+        match result {
             Ok(view) => {
+                status.set_gauge(
+                    "paused",
+                    "1 while the operator has paused the planner.",
+                    vec![],
+                    view.is_planner_paused,
+                );
+                status.set_gauge("moves", "Moves in progress.", vec![], view.moves.len() as f64);
                 if std::mem::replace(&mut ledger_time_ms, view.ledger_time_ms) != view.ledger_time_ms {
                     unchanged_count = 0;
                 }
@@ -65,7 +84,7 @@ pub fn run_planner(client: &Client, secret_key: &SecretKey, config: PlannerConfi
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
                 progress.poll_validators(client, &view, now_ms, &mut planner);
                 if let Some(action) = planner.propose_action(client.network(), &view, now_ms, round_trip_ms) {
-                    submit_action(&mut submitter, &view, action);
+                    submit_action(&mut submitter, &view, action, status);
                 }
             }
             Err(ClientError::Stopped) => return,
@@ -77,13 +96,21 @@ pub fn run_planner(client: &Client, secret_key: &SecretKey, config: PlannerConfi
     }
 }
 
-fn submit_action(submitter: &mut PlanSubmitter, view: &ControlView, action: PlanAction) {
+fn submit_action(
+    submitter: &mut PlanSubmitter,
+    view: &ControlView,
+    action: PlanAction,
+    status: &ServiceStatus,
+) {
     let number = view.next_plan_number;
     let description = match &action {
         PlanAction::Move(routes) => format!("move {} buckets", routes.len()),
         action => format!("{action:?}"),
     };
-    match submitter.submit_action(view, action).map(|verdict| verdict.rejection) {
+    let result = submitter.submit_action(view, action).map(|verdict| verdict.rejection);
+    let verdict = result.as_ref().map_or("none", |rejection| rejection.map_or("accepted", |_| "rejected"));
+    status.add_count("plans", "Submitted plans, by verdict.", vec![("verdict", verdict.to_owned())], 1);
+    match result {
         Ok(None) => tracing::info!(number, action = description, "the plan was accepted"),
         Ok(Some(rejection)) => {
             tracing::info!(number, action = description, %rejection, "the plan was rejected")

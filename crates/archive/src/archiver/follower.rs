@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use borsh::BorshDeserialize;
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent, Driver, LinkEmulation};
 use mojave_crypto::Digest;
+use mojave_monitor::Task;
 use mojave_types::{BlockHeader, CertifiedBlock, Height, encode};
 
 use super::shard::ShardContext;
@@ -34,16 +35,18 @@ pub struct BlockFollower {
     /// Where the next segment starts, unless the archive must be listed to find out.
     resume_height: Option<Height>,
     gap_wait: Duration,
+    /// It succeeds with each stored segment, and while there is nothing to store.
+    task: Task,
 }
 
 /// The thread that stores a segment, and the height after that segment.
 type Upload<'scope> = (ScopedJoinHandle<'scope, Result<()>>, Height);
 
 impl BlockFollower {
-    pub fn connect(context: Arc<ShardContext>, emulation: Option<LinkEmulation>) -> Result<Self> {
+    pub fn connect(context: Arc<ShardContext>, emulation: Option<LinkEmulation>, task: Task) -> Result<Self> {
         let config = ClientConfig { credential: Some(context.credential.clone()), ..ClientConfig::default() };
         let driver = Driver::new(context.get_network().clone(), config, emulation)?;
-        Ok(Self { context, driver, call: None, resume_height: None, gap_wait: IDLE_WAIT })
+        Ok(Self { context, driver, call: None, resume_height: None, gap_wait: IDLE_WAIT, task })
     }
 
     /// Stores segments until an error occurs or no validator has the next block.
@@ -66,6 +69,7 @@ impl BlockFollower {
     /// Lets repairs store the oldest blocks that validators do have, and continues after those.
     fn skip_gap(&mut self, gap_height: Height) -> Result<()> {
         tracing::error!(height = %gap_height, "no validator has the next block");
+        self.task.record_result(false);
         self.context.has_repaired.store(false, Ordering::Relaxed);
         self.context.repair_end_height.store(u64::MAX, Ordering::Relaxed);
         let deadline = Instant::now() + self.gap_wait;
@@ -126,6 +130,7 @@ impl BlockFollower {
             if let Some((thread, end_height)) = upload.take_if(|(thread, _)| is_due || thread.is_finished()) {
                 thread.join().map_err(|_| anyhow!("an upload has panicked"))??;
                 self.set_resume_height(end_height);
+                self.task.record_result(true);
             }
             if is_due && blocks.is_empty() {
                 return Ok(first_height);
@@ -143,6 +148,9 @@ impl BlockFollower {
             let page = self.receive_page(next_height, if is_idle { IDLE_WAIT } else { POLL_INTERVAL })?;
             is_at_gap = page.is_none();
             let page = page.unwrap_or_default();
+            if is_idle && !is_at_gap && page.is_empty() && due_at.elapsed() > IDLE_WAIT {
+                self.task.record_result(true);
+            }
             let page_bytes = append_page(&mut blocks, &mut parent, &page)?;
             if (1..FULL_PAGE_BYTES).contains(&page_bytes) && page.len() < FULL_PAGE_BLOCK_COUNT {
                 std::thread::sleep(POLL_INTERVAL.min(due_at.saturating_duration_since(Instant::now())));

@@ -13,6 +13,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
+use mojave_monitor::{ServiceStatus, Task};
 use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::archive::Announcement;
 use mojave_types::{ClientCredential, CredentialError, ShardId};
@@ -29,11 +30,14 @@ use crate::confirmation::authenticate_archiver;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The archiver is not ready once a shard's blocks or the check of the store have had no success for this long.
+const TASK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Repeats `run_step` on a new thread, until the validators refuse the credential.
 fn spawn_worker(
     name: &str,
     shard: ShardId,
+    task: Task,
     fatal_errors: mpsc::Sender<anyhow::Error>,
     mut run_step: impl FnMut() -> Result<()> + Send + 'static,
 ) -> Result<()> {
@@ -44,6 +48,7 @@ fn spawn_worker(
                 Ok(()) => {}
                 Err(error) if error.is::<CredentialError>() => return fatal_errors.send(error),
                 Err(error) => {
+                    task.record_result(false);
                     tracing::warn!("{error:#}; retrying");
                     std::thread::sleep(RETRY_DELAY);
                 }
@@ -57,14 +62,18 @@ fn spawn_worker(
 fn prepare_backlog_round(
     context: Arc<ShardContext>,
     emulation: Option<LinkEmulation>,
+    task: Task,
 ) -> Result<impl FnMut() -> Result<()> + Send> {
     let (network, credential) = (context.get_network().clone(), Some(context.credential.clone()));
+    let weak_quorum = network.committee_size.weak_quorum();
     let mut committee = Committee::connect(network, context.shard, credential, emulation)?;
     let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context));
     Ok(move || {
         let backlogs = committee.collect_backlogs(BACKLOG_INTERVAL)?;
         // One failure must not block the other work.
-        volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))
+        volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))?;
+        task.record_result(backlogs.len() >= weak_quorum);
+        Ok(())
     })
 }
 
@@ -86,6 +95,7 @@ pub fn run_archiver(
     archive: Archive,
     credential: ClientCredential,
     emulation: Option<LinkEmulation>,
+    status: &ServiceStatus,
 ) -> Result<Infallible> {
     let (network, archive) = (archive.objects.network.clone(), Arc::new(archive));
     authenticate_archiver(&network, &credential)?
@@ -97,17 +107,22 @@ pub fn run_archiver(
     for shard in network.shards() {
         let context =
             Arc::new(ShardContext::new(archive.clone(), credential.clone(), announcer.clone(), shard));
-        let mut follower = BlockFollower::connect(context.clone(), emulation)?;
-        spawn_worker("blocks", shard, sender.clone(), move || follower.follow_blocks())?;
-        spawn_worker("backlog", shard, sender.clone(), prepare_backlog_round(context, emulation)?)?;
+        let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
+        let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
+        spawn_worker("blocks", shard, task, sender.clone(), move || follower.follow_blocks())?;
+        // A round lasts as long as the copy of a volume does.
+        let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);
+        let run_round = prepare_backlog_round(context, emulation, task.clone())?;
+        spawn_worker("backlog", shard, task, sender.clone(), run_round)?;
     }
     tracing::info!(network_id = %network.id, "started");
+    let store_task = status.add_task("check_store", TASK_TIMEOUT);
+    store_task.record_result(true);
     loop {
         if let Ok(error) = fatal_errors.recv_timeout(MARKER_CHECK_INTERVAL) {
             return Err(error);
         }
-        if let Err(error) = check_marker(&archive, &announcer) {
-            tracing::warn!("{error:#}; retrying");
-        }
+        let result = check_marker(&archive, &announcer);
+        store_task.record_result(result.inspect_err(|error| tracing::warn!("{error:#}; retrying")).is_ok());
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchiveLocation, run_archiver};
 use mojave_client::{LinkEmulation, load_credential};
 
-use super::planner::exit_at_end_of_input;
+use super::planner::{MonitorArguments, exit_at_end_of_input};
 use crate::credential::CredentialArguments;
 use crate::session::{load_network, locate_network};
 
@@ -24,6 +24,8 @@ pub struct Arguments {
     archive: Option<ArchiveLocation>,
     #[command(flatten)]
     credential: CredentialArguments,
+    #[command(flatten)]
+    monitor: MonitorArguments,
     /// Exit when standard input is closed
     #[arg(long)]
     supervised: bool,
@@ -47,5 +49,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.supervised {
         exit_at_end_of_input();
     }
-    match run_archiver(Archive::open(&location, network)?, load_credential(path)?, arguments.emulate_link)? {}
+    let status = arguments.monitor.start_monitor("archiver")?;
+    match run_archiver(
+        Archive::open(&location, network)?,
+        load_credential(path)?,
+        arguments.emulate_link,
+        &status,
+    )? {}
 }

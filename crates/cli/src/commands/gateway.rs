@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
 use mojave_gateway::{
-    Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, TokenFile,
-    TokenSet,
+    Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, Role,
+    TokenFile, TokenSet,
 };
 use mojave_indexer::{DatabaseLocation, IndexReader};
 use mojave_node::Interrupt;
@@ -51,8 +51,9 @@ pub struct ServerArguments {
     /// Require one of the tokens in this file, one per line; an edit applies at once [default: MOJAVE_GATEWAY_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Require no token off loopback; whoever can connect then reads every account
-    #[arg(long, conflicts_with = "token_file")]
+    /// Accept calls without a token; whoever can connect then reads every account. With --token-file, a wrong token is
+    /// still refused, and /metrics counts the calls without one
+    #[arg(long)]
     allow_anonymous: bool,
     /// Answer history queries with `unavailable` while the index is further behind the ledger
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_MAX_INDEX_LAG.as_secs(),
@@ -69,6 +70,7 @@ impl ServerArguments {
     /// Serves until Ctrl-C, or until `check_health` fails.
     pub fn serve_api(
         self,
+        role: Role,
         network: Arc<Network>,
         listen_address: String,
         database: Option<DatabaseLocation>,
@@ -86,9 +88,13 @@ impl ServerArguments {
         let mut token_file = self.token_file.map(TokenFile::open).transpose()?;
         let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,
+            Authentication::Tokens(tokens) if self.allow_anonymous && token_file.is_some() => {
+                Authentication::OptionalTokens(tokens)
+            }
             authentication => authentication,
         };
         let gateway_config = GatewayConfig {
+            role,
             listen_address,
             allowed_hosts: self.allowed_host,
             authentication,
@@ -127,5 +133,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // Parsed here, since clap would print an invalid URL together with its password.
     let database = arguments.database.as_deref().map(str::parse).transpose()?;
     let network = load_network(&arguments.server.network)?;
-    arguments.server.serve_api(network, arguments.listen, database, || Ok(()))
+    arguments.server.serve_api(Role::Gateway, network, arguments.listen, database, || Ok(()))
 }

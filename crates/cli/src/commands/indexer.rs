@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::Client;
+use mojave_gateway::Role;
 use mojave_indexer::{ArchivedSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 
 use super::gateway::ServerArguments;
@@ -60,5 +61,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
     let archive = arguments.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
     let mut indexer = start_indexer(client, archive, &database, options)?;
-    arguments.server.serve_api(network, arguments.listen, Some(database), || Ok(indexer.require_running()?))
+    arguments.server.serve_api(Role::Indexer, network, arguments.listen, Some(database), || {
+        Ok(indexer.require_running()?)
+    })
 }

@@ -1,10 +1,12 @@
 //! `mojave planner`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
 use mojave_client::{Client, ClientConfig, KeyFile, LinkEmulation};
+use mojave_monitor::ServiceStatus;
 use mojave_planner::{PlannerConfig, run_planner};
 use mojave_types::ClientCredential;
 
@@ -26,12 +28,31 @@ pub struct Arguments {
     /// A shard with a lower cost per second is never hot; a request costs 3 and a receipt 1
     #[arg(long, value_name = "COST", default_value_t = PlannerConfig::default().min_hot_cost_per_s)]
     min_hot_cost_per_s: u64,
+    #[command(flatten)]
+    monitor: MonitorArguments,
     /// Exit when standard input is closed
     #[arg(long)]
     supervised: bool,
     /// Delay what the planner sends: round trip in ms, jitter in ms, loss in percent. Test networks only
     #[arg(long, value_name = "RTT,JITTER,LOSS")]
     emulate_link: Option<LinkEmulation>,
+}
+
+#[derive(clap::Args)]
+pub struct MonitorArguments {
+    /// Serve /health, /ready and /metrics on this address, without authentication; port 0 selects a free one
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+}
+
+impl MonitorArguments {
+    pub fn start_monitor(&self, service: &'static str) -> Result<ServiceStatus> {
+        let status = ServiceStatus::default();
+        if let Some(address) = self.metrics_listen {
+            println!("metrics   http://{}", status.start_listener(service, address)?);
+        }
+        Ok(status)
+    }
 }
 
 /// For a process that keeps no state, and can therefore exit at any point.
@@ -65,6 +86,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let client = Client::connect(network, client_config, arguments.emulate_link)?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };
-    run_planner(&client, &secret_key, config, &AtomicBool::new(false));
+    let status = arguments.monitor.start_monitor("planner")?;
+    run_planner(&client, &secret_key, config, &status, &AtomicBool::new(false));
     Ok(())
 }

@@ -54,6 +54,10 @@ impl HeightHistory {
         true
     }
 
+    pub fn has_quorum(&self) -> bool {
+        self.sampled_at.is_some_and(|time| time.elapsed() < 2 * SAMPLE_INTERVAL)
+    }
+
     /// Only the age of the first header depends on this machine's wall clock.
     pub fn get_block_age(&self) -> Option<Duration> {
         let newest = self.observations.back()?;
@@ -66,10 +70,9 @@ impl HeightHistory {
     /// That block is younger than `indexed`, and younger than the last quorum read that did not show it.
     pub fn measure_lag(&self, indexed: &ShardProgress) -> Duration {
         let index = self.observations.partition_point(|observation| observation.height <= indexed.height);
-        let is_answering = self.sampled_at.is_some_and(|time| time.elapsed() < 2 * SAMPLE_INTERVAL);
         // Unlike the wall age, this one is right on a machine whose clock is slow.
         let ledger_age = match self.observations.get(index) {
-            None if is_answering => return Duration::ZERO,
+            None if self.has_quorum() => return Duration::ZERO,
             None => Duration::ZERO,
             Some(later) => {
                 let difference_ms = later.ledger_time_ms.saturating_sub(indexed.ledger_time_ms);

@@ -8,6 +8,7 @@ mod probe;
 mod sample;
 mod shard;
 mod timeline;
+mod topology;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -27,6 +28,7 @@ use self::probe::SAMPLE_INTERVAL;
 use self::sample::{Sample, Sampler};
 use self::shard::ShardOverview;
 use self::timeline::ShardTimeline;
+pub use self::topology::Topology;
 
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
@@ -47,6 +49,7 @@ struct History {
     timelines: Vec<ShardTimeline>,
     plan_loads: PlanLoads,
     false_replies: FalseReplies,
+    topology: Topology,
 }
 
 pub struct Monitor {
@@ -83,12 +86,23 @@ impl Monitor {
     }
 
     fn record_sample(&self, sample: &Sample, clients: &[Client]) {
-        let History { timelines, plan_loads, false_replies } = &mut *self.lock_history();
+        let History { timelines, plan_loads, false_replies, topology } = &mut *self.lock_history();
         timelines.iter_mut().zip(&sample.shards).for_each(|(timeline, shard)| timeline.record_sample(shard));
         if let Some(control) = &sample.control {
             plan_loads.record_view(&control.value, timelines);
         }
         false_replies.update_counts(clients);
+        topology.record_sample(sample);
+    }
+
+    pub fn get_topology(&self) -> Topology {
+        self.lock_history().topology.clone()
+    }
+
+    /// Returns for each shard whether a quorum answers. It waits for the gateway's first sample.
+    pub async fn list_quorums(&self) -> Vec<bool> {
+        self.first_sample.wait().await;
+        self.lock_history().timelines.iter().map(|timeline| timeline.heights.has_quorum()).collect()
     }
 
     /// Returns for each shard how outdated an index at `shards` can be. It waits for the gateway's first sample.
@@ -105,7 +119,7 @@ impl Monitor {
 
     pub async fn build_overview(&self) -> Overview {
         let (network, sample) = (self.client.network(), self.sampler.take_sample().await);
-        let History { timelines, plan_loads, false_replies } = &mut *self.lock_history();
+        let History { timelines, plan_loads, false_replies, .. } = &mut *self.lock_history();
         let shards =
             network.shards().zip(&sample.shards).zip(&mut *timelines).map(|((shard, sample), timeline)| {
                 timeline.record_header(sample);

@@ -15,7 +15,7 @@ const OVERDUE_FACTOR: u32 = 4;
 pub struct Reply<T> {
     pub value: T,
     pub received_at: Instant,
-    latency: Duration,
+    pub latency: Duration,
 }
 
 struct ProbeState<T> {

@@ -19,9 +19,11 @@ pub struct ValidatorSample {
     pub previous: Option<(ValidatorStatus, Duration)>,
 }
 
+#[derive(Default)]
 pub struct ShardSample {
     pub header: Option<BlockHeader>,
     pub header_received_at: Option<Instant>,
+    pub header_latency: Option<Duration>,
     pub validators: Vec<Option<ValidatorSample>>,
 }
 
@@ -82,6 +84,7 @@ impl ShardProbes {
         let [header, _] = self.header.get_replies();
         ShardSample {
             header_received_at: header.as_ref().map(|reply| reply.received_at),
+            header_latency: header.as_ref().map(|reply| reply.latency),
             header: header.map(|reply| reply.value.clone()),
             validators: validators.collect(),
         }

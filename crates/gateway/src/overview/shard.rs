@@ -152,7 +152,7 @@ mod tests {
         let validators = statuses
             .into_iter()
             .map(|status| Some(ValidatorSample { status: status?, previous: previous.clone() }));
-        let sample = ShardSample { header: None, header_received_at: None, validators: validators.collect() };
+        let sample = ShardSample { validators: validators.collect(), ..ShardSample::default() };
         ShardOverview::new(CommitteeSize(4), &sample, &ShardTimeline::default(), |_| 0)
     }
 

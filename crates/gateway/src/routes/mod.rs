@@ -35,7 +35,7 @@ use crate::text::PageLimit;
 )]
 struct ApiDocument;
 
-pub fn build_router(services: Services, guard: Guard) -> Router {
+pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guard) -> Router {
     let routes = [
         routes!(requests::submit_request),
         routes!(requests::submit_batch),
@@ -59,8 +59,9 @@ pub fn build_router(services: Services, guard: Guard) -> Router {
         .into_iter()
         .map(complete_route)
         .fold(OpenApiRouter::with_openapi(document), OpenApiRouter::routes);
-    let (router, document) = router.with_state(Arc::new(services)).split_for_parts();
+    let (router, document) = router.with_state(services).split_for_parts();
     add_dashboard_routes(router)
+        .merge(monitor_routes)
         .route("/openapi.json", get(async move || Json(document)))
         .fallback(async |uri: Uri| {
             ApiError::new(Code::RouteNotFound, format!("no route matches {}; see /openapi.json", uri.path()))

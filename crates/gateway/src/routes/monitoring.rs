@@ -22,7 +22,7 @@ pub struct Network {
 
 /// Read the network's identity
 ///
-/// It needs no validator, so it also serves as the gateway's health check.
+/// It needs no validator. The gateway's health check is `/ready`.
 #[utoipa::path(get, path = "/v1/network", tag = "network",
     responses((status = OK, description = "The network", body = Network), ErrorResponses))]
 pub async fn get_network(services: State) -> Json<Network> {

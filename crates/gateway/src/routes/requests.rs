@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures_util::{Stream, StreamExt};
 use mojave_types::{Height, RejectCode, ShardId};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use super::parameters::TimeoutMs;
 use super::submission::{Resolution, WaitFor, submit_requests};
+use crate::access::CallerId;
 use crate::error::{ApiError, Code, ErrorCode, ErrorResponses};
 use crate::extract::JsonBody;
 use crate::guard::STREAM_TYPE;
@@ -186,10 +187,14 @@ fn stream_results(resolutions: impl Stream<Item = (usize, Resolution)> + Send + 
     (status = UNPROCESSABLE_ENTITY, description = "Rejected, with a proof", body = SubmissionResult),
     ErrorResponses,
 ))]
-pub async fn submit_request(services: State, JsonBody(submission): JsonBody<Submission>) -> Response {
+pub async fn submit_request(
+    services: State,
+    Extension(caller): Extension<CallerId>,
+    JsonBody(submission): JsonBody<Submission>,
+) -> Response {
     let Submission { request, wait_for, timeout_ms } = submission;
-    let resolutions =
-        submit_requests(&services.client, vec![request], wait_for, Duration::from_millis(timeout_ms.0));
+    let timeout = Duration::from_millis(timeout_ms.0);
+    let resolutions = submit_requests(&services, &services.client, caller, vec![request], wait_for, timeout);
     let BatchResult { mut results, certificates, .. } = collect_results(resolutions).await;
     let body = SubmissionResult { result: results.swap_remove(0), certificates };
     match &body.result.error {
@@ -208,14 +213,21 @@ pub async fn submit_request(services: State, JsonBody(submission): JsonBody<Subm
 ))]
 pub async fn submit_batch(
     services: State,
+    Extension(caller): Extension<CallerId>,
     headers: HeaderMap,
     JsonBody(batch): JsonBody<BatchSubmission>,
 ) -> Result<Response, ApiError> {
     require_range(batch.requests.len() as u64, 1, MAX_BATCH_SIZE)
         .map_err(|error| ApiError::new(Code::InvalidParameter, format!("the length of requests {error}")))?;
     let timeout = Duration::from_millis(batch.timeout_ms.0);
-    let resolutions =
-        submit_requests(services.select_batch_client(), batch.requests, batch.wait_for, timeout);
+    let resolutions = submit_requests(
+        &services,
+        services.select_batch_client(),
+        caller,
+        batch.requests,
+        batch.wait_for,
+        timeout,
+    );
     let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
     if accepted_types.is_some_and(|types| types.contains(STREAM_TYPE)) {
         return Ok(stream_results(resolutions));

@@ -1,16 +1,22 @@
-//! The signed requests of one call, from their start to their results.
+//! The signed requests of one call, from their admission to their results.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::Stream;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, Stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{SignedRequest, Status};
+use mojave_types::{Refusal, SignedRequest, Status};
 use serde::Deserialize;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
+use crate::access::CallerId;
+use crate::admission::{Admission, Completion, Permit};
 use crate::error::{ApiError, Code};
+use crate::overview::Topology;
+use crate::services::Services;
 use crate::text::decode_hex;
 
 /// `saved`: committed and irreversible on the sender's shard. `settled`: every hop is committed.
@@ -28,29 +34,47 @@ pub struct Resolution {
     pub error: Option<ApiError>,
 }
 
-/// The first and the final outcome of a request in progress.
+/// A request that was sent. It holds its permit until it ends or is late, whether or not its caller waits that long.
 struct Call {
     first: Pending<Outcome>,
-    last: Pending<Outcome>,
+    /// `None` once it has ended.
+    last: Option<Pending<Outcome>>,
+    permit: Option<Permit>,
+    late_at: Instant,
+}
+
+/// Returns the result, unless `late_at` comes first. Either ends `permit`.
+async fn wait_with_permit(
+    last: &mut Pending<Outcome>,
+    permit: &mut Option<Permit>,
+    late_at: Instant,
+) -> Option<Result<Outcome, ClientError>> {
+    let result = timeout_at(late_at, last).await.ok();
+    permit.take()?.completion = match result {
+        Some(Ok(_)) => Completion::Timely,
+        Some(Err(_)) => Completion::Inconclusive,
+        None => Completion::Late,
+    };
+    result
 }
 
 impl Call {
-    fn start(client: &Client, text: &str) -> Result<Self, ApiError> {
-        let request: SignedRequest =
-            decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
-        if !request.request.operation.is_well_formed() {
-            return Err(ApiError::new(
-                Code::Malformed,
-                "seats must be 1 to 8, distinct and in ascending order",
-            ));
-        }
-        let (first, last) = client.submit_with_saved(request);
-        Ok(Self { first, last })
+    async fn wait_for_last(&mut self) -> Result<Outcome, ClientError> {
+        let last = self.last.as_mut().ok_or(ClientError::Stopped)?;
+        let result = match wait_with_permit(last, &mut self.permit, self.late_at).await {
+            Some(result) => result,
+            None => last.await,
+        };
+        self.last = None;
+        result
     }
 
     async fn finish(mut self, wait_for: WaitFor, deadline: Instant) -> Resolution {
-        let awaited = if wait_for == WaitFor::Saved { &mut self.first } else { &mut self.last };
-        let error = match timeout_at(deadline, awaited).await {
+        let result = match wait_for {
+            WaitFor::Saved => timeout_at(deadline, &mut self.first).await,
+            WaitFor::Settled => timeout_at(deadline, self.wait_for_last()).await,
+        };
+        let error = match result {
             Ok(Ok(outcome)) => {
                 let error = match outcome.status() {
                     Status::Rejected(code) => Some(ApiError::from_rejection(code)),
@@ -73,23 +97,101 @@ impl Call {
     }
 }
 
-/// Starts the hexadecimal `requests`, and yields each one's index and result as it ends. Dropping it cancels the rest.
+impl Drop for Call {
+    /// Otherwise a caller could escape its share by not waiting.
+    fn drop(&mut self) {
+        let (mut permit, late_at) = (self.permit.take(), self.late_at);
+        if let (Some(mut last), Some(_), Ok(runtime)) = (self.last.take(), &permit, Handle::try_current()) {
+            runtime.spawn(async move { wait_with_permit(&mut last, &mut permit, late_at).await });
+        }
+    }
+}
+
+/// What the requests of one HTTP call have in common.
+struct Batch {
+    admission: Arc<Admission>,
+    caller: CallerId,
+    client: Client,
+    topology: Topology,
+    wait_for: WaitFor,
+    deadline: Instant,
+}
+
+impl Batch {
+    async fn resolve_request(
+        &self,
+        request: SignedRequest,
+        mut permit: Permit,
+    ) -> Result<Resolution, ApiError> {
+        if permit.is_queued() {
+            let message =
+                "timeout_ms passed while the request was queued behind others of its account; resend it";
+            let turn = timeout_at(self.deadline, permit.wait_for_turn()).await;
+            turn.map_err(|_| ApiError::new(Code::Timeout, message))??;
+        }
+        if self.admission.suspects.contains(&self.caller) {
+            // Other connections get the thread between two signatures.
+            tokio::task::yield_now().await;
+            if !request.verify(self.client.network()) {
+                return Err(Refusal::BadSignature.into());
+            }
+        }
+        let (first, last) = self.client.submit_with_saved(request);
+        let late_at = Instant::now() + self.topology.get_normal_latency_limit();
+        let call = Call { first, last: Some(last), permit: Some(permit), late_at };
+        Ok(call.finish(self.wait_for, self.deadline).await)
+    }
+}
+
+fn decode_request(text: &str) -> Result<SignedRequest, ApiError> {
+    let request: SignedRequest = decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
+    if !request.request.operation.is_well_formed() {
+        return Err(ApiError::new(Code::Malformed, "seats must be 1 to 8, distinct and in ascending order"));
+    }
+    Ok(request)
+}
+
+/// Sends the hexadecimal `requests` through `client`, and yields each one's index and result as it ends.
 pub fn submit_requests(
+    services: &Services,
     client: &Client,
+    caller: CallerId,
     requests: Vec<String>,
     wait_for: WaitFor,
     timeout: Duration,
 ) -> impl Stream<Item = (usize, Resolution)> + Unpin + use<> {
-    let deadline = Instant::now() + timeout;
+    let (topology, deadline) = (services.monitor.get_topology(), Instant::now() + timeout);
+    let batch = Arc::new(Batch {
+        admission: services.admission.clone(),
+        caller,
+        client: client.clone(),
+        topology,
+        wait_for,
+        deadline,
+    });
+    services.status.add_count(
+        "submitted_requests",
+        "Signed requests received.",
+        vec![],
+        requests.len() as u64,
+    );
     let calls = requests.into_iter().enumerate().map(|(index, text)| {
-        let call = Call::start(client, &text);
-        let finish = async move {
-            match call {
-                Ok(call) => call.finish(wait_for, deadline).await,
-                Err(error) => Resolution { outcome: None, error: Some(error) },
+        let admitted = decode_request(&text).map(|signed| {
+            let route = batch.topology.find_route(&signed.request);
+            (services.admission.request_permit(caller, signed.request.key.account, route), signed)
+        });
+        let batch = batch.clone();
+        async move {
+            let result = match admitted {
+                Ok((permit, request)) => batch.resolve_request(request, permit).await,
+                Err(error) => Err(error),
+            };
+            let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
+            if resolution.error.as_ref().is_some_and(|error| error.has_code(Code::BadSignature)) {
+                batch.admission.suspects.insert(caller);
             }
-        };
-        finish.map(move |resolution| (index, resolution))
+            (index, resolution)
+        }
     });
     calls.collect::<FuturesUnordered<_>>()
 }

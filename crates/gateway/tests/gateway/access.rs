@@ -3,7 +3,8 @@
 use mojave_gateway::{Authentication, GatewayConfig, TokenFile, TokenSet};
 use serde_json::json;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, wait_until};
+use crate::mock_committee::start_committee;
 
 #[test]
 fn gateway_off_loopback_does_not_start_without_a_token() {
@@ -98,4 +99,28 @@ fn waiting_read_is_refused_if_its_token_was_revoked() {
         tokens.clear();
         assert_eq!(read.join().unwrap(), 401);
     });
+}
+
+#[test]
+fn probes_need_no_token_or_host_and_fail_without_validators_or_tokens() {
+    let tokens = TokenSet::default();
+    tokens.replace_tokens(TOKEN).unwrap();
+    let (network, state) = start_committee();
+    let config =
+        GatewayConfig { authentication: Authentication::Tokens(tokens.clone()), ..Default::default() };
+    let fixture = Fixture::connect(network, Default::default(), config).unwrap();
+    let probe = |path: &str, header| fixture.send_call(&format!("GET {path}"), &[header], "").status;
+    wait_until(|| probe("/ready", "host: balancer.example") == 200);
+    assert_eq!(
+        ["/", "/health", "/ready", "/metrics"].map(|path| probe(path, "accept: */*")),
+        [200, 200, 200, 401]
+    );
+    assert_eq!(get_status(&fixture, "/metrics"), 200);
+
+    tokens.clear();
+    assert_eq!(probe("/ready", "host: localhost"), 503);
+    tokens.replace_tokens(TOKEN).unwrap();
+    drop(state);
+    wait_until(|| probe("/ready", "host: localhost") == 503);
+    assert_eq!(probe("/health", "host: localhost"), 200);
 }

@@ -4,11 +4,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
 use crate::fixture::{Fixture, wait_until};
+use crate::mock_committee::start_committee;
 
 const CHUNKED_HEAD: &str = "POST /v1/requests HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
     transfer-encoding: chunked\r\n\r\n";
@@ -107,4 +109,38 @@ fn error_is_small_whatever_the_input() {
     }
     let response = fixture.post_json("/v1/batches", &json!("0".repeat((1 << 20) - 1)));
     assert_eq!(response.get_error(), (413, "body_too_large", true));
+}
+
+#[test]
+fn flood_of_one_account_does_not_use_up_the_calls_of_others() {
+    let fixture = Fixture::start(ClientConfig { max_in_flight: 2100, ..ClientConfig::default() });
+    let requests: Vec<_> = (0..1000).map(|_| fixture.sign_request()).collect();
+    let body = json!({"requests": requests, "timeout_ms": 600_000}).to_string();
+    let head = CHUNKED_HEAD.replace("requests", "batches");
+    let call = head.replace("transfer-encoding: chunked", &format!("content-length: {}", body.len())) + &body;
+    let _streams: Vec<_> = (0..16).map(|_| open_stream(&fixture, &call)).collect();
+    wait_until(|| {
+        let text = wait_until_closed(&open_stream(&fixture, "GET /metrics HTTP/1.0\r\n\r\n"));
+        text.contains("mojave_gateway_submitted_requests_total 16000")
+    });
+    // The account is the first 16 bytes. The validators are silent, so a request that was sent ends with `timeout`.
+    let request = format!("{}{}", "ab".repeat(16), &fixture.sign_request()[32..]);
+    let response = fixture.post_json("/v1/requests", &json!({"request": request, "timeout_ms": 300}));
+    assert_eq!(response.get_error(), (504, "timeout", false));
+    assert!(response.body.to_string().contains("may still settle"), "{}", response.body);
+}
+
+#[test]
+fn further_invalid_signatures_of_a_caller_do_not_reach_validators() {
+    let (network, state) = start_committee();
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    let submit = |request: String| {
+        let response = fixture.post_json("/v1/requests", &json!({"request": request, "timeout_ms": 60_000}));
+        assert_eq!(response.get_error(), (400, "bad_signature", true));
+        state.lock().unwrap().submitted_keys.len()
+    };
+    let forge_request = || format!("{}{}", "ab".repeat(16), &fixture.sign_request()[32..]);
+    assert_eq!([forge_request(), forge_request(), forge_request()].map(submit), [1; 3]);
+    fixture.post_json("/v1/requests", &json!({"request": fixture.sign_request(), "timeout_ms": 1}));
+    wait_until(|| state.lock().unwrap().submitted_keys.len() == 2);
 }

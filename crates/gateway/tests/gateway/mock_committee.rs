@@ -1,5 +1,6 @@
 //! Four validators on real sockets that answer reads with a header and a control view of the test's choice.
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,10 +15,12 @@ pub struct ShardState {
     pub status: ValidatorStatus,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
+    /// Every submission is refused for its signature.
+    pub submitted_keys: BTreeSet<RequestKey>,
 }
 
 impl ShardState {
-    fn build_reply(&self, index: ValidatorIndex, message: ClientMessage) -> Option<ServerMessage> {
+    fn build_reply(&mut self, index: ValidatorIndex, message: ClientMessage) -> Option<ServerMessage> {
         let answer_query = |query| match query {
             Query::Control => Answer::Control(self.control.clone().into()),
             Query::Header if self.liar == Some(index) => Answer::Header(Box::default()),
@@ -28,6 +31,15 @@ impl ShardState {
         Some(match message {
             ClientMessage::GetStatus { id } => {
                 ServerMessage::Status { id, status: self.status.clone().into() }
+            }
+            ClientMessage::Submit(SignedRequest { request: Request { key, .. }, .. }) => {
+                self.submitted_keys.insert(key);
+                ServerMessage::Refused {
+                    key,
+                    account: key.account,
+                    signature: None,
+                    refusal: Refusal::BadSignature,
+                }
             }
             ClientMessage::ProbeHeight { id } => ServerMessage::Height { id, executed: self.header.height },
             ClientMessage::Read { id, queries, .. } => {
@@ -50,7 +62,13 @@ pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
     header.totals.held.money = network.genesis.compute_supply() as u64;
     let control = mojave_control::ControlState::new(&network).build_view(0);
     let status = ValidatorStatus { is_ready: true, ..Default::default() };
-    let state = Arc::new(Mutex::new(ShardState { header, control, status, liar: None }));
+    let state = Arc::new(Mutex::new(ShardState {
+        header,
+        control,
+        status,
+        liar: None,
+        submitted_keys: BTreeSet::new(),
+    }));
     for (id, listener) in network.validators().zip(listeners) {
         let config = EndpointConfig {
             network: network.clone(),

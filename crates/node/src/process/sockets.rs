@@ -3,11 +3,10 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result};
+use mojave_monitor::MAX_MONITOR_CONNECTIONS;
 use mojave_network::{Endpoint, Limits, bind_all_interfaces};
 use mojave_types::{Lane, Network, ValidatorId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-use super::monitor::MAX_MONITOR_CONNECTIONS;
 
 /// The file descriptors that are kept for state tables, log segments and snapshots.
 const STORAGE_DESCRIPTOR_COUNT: usize = 4096;

@@ -1,0 +1,49 @@
+//! Which shards a request passes through, and how long that takes on a network that is not overloaded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mojave_types::{AccountId, CONTROL_SHARD, ControlView, Request};
+
+use super::probe::Reply;
+use super::sample::Sample;
+use crate::admission::Route;
+
+const MIN_LATENCY_LIMIT: Duration = Duration::from_secs(1);
+/// A read takes two round trips, and a purchase about twelve.
+const READS_PER_LATENCY_LIMIT: u32 = 10;
+/// The base latency follows a longer route by this factor per sample, which is too slow to follow an overload.
+const BASE_DRIFT_FACTOR: f64 = 1.02;
+
+/// It may be outdated, which affects only the order in which requests are sent.
+#[derive(Clone, Default)]
+pub struct Topology {
+    control: Option<Arc<Reply<ControlView>>>,
+    /// The latency of a quorum read of the slowest shard, at its lowest.
+    base_latency: Option<Duration>,
+}
+
+impl Topology {
+    pub fn record_sample(&mut self, sample: &Sample) {
+        self.control = sample.control.clone().or(self.control.take());
+        if let Some(latency) = sample.shards.iter().filter_map(|shard| shard.header_latency).max() {
+            let floor = MIN_LATENCY_LIMIT / READS_PER_LATENCY_LIMIT;
+            let drifted =
+                self.base_latency.map_or(latency, |base| base.max(floor).mul_f64(BASE_DRIFT_FACTOR));
+            self.base_latency = Some(drifted.min(latency));
+        }
+    }
+
+    pub fn get_normal_latency_limit(&self) -> Duration {
+        MIN_LATENCY_LIMIT.max(self.base_latency.unwrap_or_default() * READS_PER_LATENCY_LIMIT)
+    }
+
+    pub fn find_route(&self, request: &Request) -> Route {
+        let find_owner = |account: AccountId| {
+            let owners = &self.control.as_ref()?.value.ownership.owners;
+            owners.get(account.bucket().index()).copied()
+        };
+        let source = find_owner(request.key.account).unwrap_or(CONTROL_SHARD);
+        (source, request.operation.get_counterparty().and_then(find_owner).unwrap_or(source))
+    }
+}
