@@ -64,8 +64,9 @@ impl Driver {
         self.endpoint.get_waker()
     }
 
-    /// Dials every validator, so that no later call waits for a handshake.
+    /// Dials every validator, so that no later call waits for a handshake or takes TCP while its path opens.
     pub fn connect_all(&mut self) {
+        self.endpoint.enable_datagrams();
         for validator in self.core.network().validators() {
             self.endpoint.connect(validator, Lane::Data);
         }

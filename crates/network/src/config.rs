@@ -53,7 +53,7 @@ pub struct Limits {
     /// Arriving frames and timeouts end a wait no sooner than this after the previous turn began. It trades
     /// latency for fewer wake-ups; see `journal/transport-wake-ups.md`.
     pub min_turn_interval: Duration,
-    /// Whether a listening validator also exchanges small frames as UDP datagrams; see `journal/packet-loss.md`.
+    /// Whether frames take UDP where the peer and the network allow it; see `journal/datagram-streams.md`.
     pub uses_datagrams: bool,
 }
 

@@ -28,6 +28,8 @@ pub enum ConnectionError {
     Tls(rustls::Error),
     #[error("the first frame is not a credential or a verdict")]
     MalformedGreeting,
+    #[error("a message or a block of the datagram path is malformed")]
+    MalformedPathMessage,
     #[error("a frame has {size} bytes, but the limit is {limit}")]
     FrameTooLarge { size: usize, limit: usize },
     #[error("{name} exceeded its limit of {limit}")]

@@ -39,7 +39,9 @@ pub struct Statistics {
     pub dropped_frame_count: u64,
     /// Sent frames that took a datagram path.
     pub datagram_frame_count: u64,
-    /// Gaps in the numbers of received datagrams.
+    /// The UDP packets sent, with parity, repairs and reports.
+    pub sent_packet_count: u64,
+    /// Gaps in the numbers of the packets from validators.
     pub lost_packet_count: u64,
     /// Clients that were refused or disconnected because of their credential.
     pub refused_client_count: u64,

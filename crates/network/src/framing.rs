@@ -1,8 +1,11 @@
-//! The byte stream inside TLS and inside a datagram write: frames with a 4-byte little-endian length.
+//! The byte stream inside TLS and on a datagram path: frames with a 4-byte little-endian length.
 
 use crate::error::ConnectionError;
 
 pub(crate) const LENGTH_BYTES: usize = 4;
+
+/// Precedes a frame that is for the transport itself, from wire version 3. No frame has this length.
+pub(crate) const ESCAPE: [u8; LENGTH_BYTES] = [0xff; LENGTH_BYTES];
 
 pub(crate) fn append_frame(buffer: &mut Vec<u8>, frame: &[u8]) {
     buffer.reserve(LENGTH_BYTES + frame.len());
@@ -19,18 +22,31 @@ pub(crate) fn peek_frame(stream: &[u8], limit: usize) -> Result<Option<&[u8]>, C
     }
 }
 
-/// Passes each complete frame to `deliver`, and returns the number of bytes that they take in `stream`.
+/// Passes each complete frame, and whether it is escaped, to `handle`. Returns the bytes that they take in `stream`.
+pub(crate) fn decode_stream(
+    stream: &[u8],
+    max_frame_bytes: usize,
+    mut handle: impl FnMut(&[u8], bool) -> Result<(), ConnectionError>,
+) -> Result<usize, ConnectionError> {
+    let mut offset = 0;
+    loop {
+        let is_escaped = stream[offset..].starts_with(&ESCAPE);
+        let start = offset + usize::from(is_escaped) * ESCAPE.len();
+        let Some(frame) = peek_frame(&stream[start..], max_frame_bytes)? else { return Ok(offset) };
+        handle(frame, is_escaped)?;
+        offset = start + LENGTH_BYTES + frame.len();
+    }
+}
+
+/// The same for a stream that may have no escaped frame.
 pub(crate) fn decode_frames(
     stream: &[u8],
     max_frame_bytes: usize,
     mut deliver: impl FnMut(&[u8]),
 ) -> Result<usize, ConnectionError> {
-    let mut offset = 0;
-    while let Some(frame) = peek_frame(&stream[offset..], max_frame_bytes)? {
-        deliver(frame);
-        offset += LENGTH_BYTES + frame.len();
-    }
-    Ok(offset)
+    decode_stream(stream, max_frame_bytes, |frame, is_escaped| {
+        (!is_escaped).then(|| deliver(frame)).ok_or(ConnectionError::MalformedPathMessage)
+    })
 }
 
 #[cfg(test)]
@@ -64,7 +80,8 @@ mod tests {
     #[test]
     fn oversized_length_is_an_error() {
         for length in [101, u32::MAX] {
-            let result = decode_frames(&length.to_le_bytes(), 100, |_| panic!("no frame is complete"));
+            let result =
+                decode_frames(&length.to_le_bytes().repeat(2), 100, |_| panic!("no frame is complete"));
             assert!(matches!(result, Err(ConnectionError::FrameTooLarge { limit: 100, .. })));
         }
     }

@@ -2,7 +2,7 @@
 
 use mojave_types::fuzzing::FuzzTarget;
 
-use crate::framing::{append_frame, decode_frames};
+use crate::framing::{ESCAPE, append_frame, decode_stream};
 
 pub const FRAMES: FuzzTarget = FuzzTarget { build_samples, check_input };
 
@@ -11,6 +11,8 @@ const MAX_FRAME_BYTES: usize = 100;
 fn build_samples() -> Vec<Vec<u8>> {
     let mut input = vec![6];
     [0, 1, 30, MAX_FRAME_BYTES].into_iter().for_each(|length| append_frame(&mut input, &vec![0; length]));
+    input.extend(ESCAPE);
+    append_frame(&mut input, &[1; 20]);
     vec![input]
 }
 
@@ -19,9 +21,11 @@ fn decode_in_segments(stream: &[u8], segment_bytes: usize) -> (Vec<u8>, Option<V
     let (mut delivered, mut buffer) = (Vec::new(), Vec::new());
     let is_valid = stream.chunks(segment_bytes).all(|segment| {
         buffer.extend_from_slice(segment);
-        let result = decode_frames(&buffer, MAX_FRAME_BYTES, |frame| {
+        let result = decode_stream(&buffer, MAX_FRAME_BYTES, |frame, is_escaped| {
             assert!(frame.len() <= MAX_FRAME_BYTES);
+            delivered.extend(ESCAPE.iter().filter(|_| is_escaped));
             append_frame(&mut delivered, frame);
+            Ok(())
         });
         result.map(|consumed_bytes| drop(buffer.drain(..consumed_bytes))).is_ok()
     });

@@ -1,7 +1,8 @@
 //! Authenticated connections, framing, limits and link emulation, on one thread.
 //!
-//! An [`Endpoint`] delivers frames on a best-effort basis: a frame may be lost when a connection closes, a queue is
-//! full or datagrams are lost, and frames between validators may be reordered. A frame is never altered or duplicated.
+//! An [`Endpoint`] delivers frames on a best-effort basis: a frame may be lost when a connection closes or a queue is
+//! full. Only `Lane::Control` frames between validators may be reordered, or lost when UDP fails. A frame is never
+//! altered or duplicated.
 //!
 //! | Component | State |
 //! |---|---|
@@ -9,7 +10,7 @@
 //! | `sessions` | TLS connections, their buffers, limits and timeouts |
 //! | `links` | Which session carries each lane to each validator, and the dials |
 //! | `admission` | The credentials of connected clients, and the revocations |
-//! | `datagram` | The UDP paths between validators |
+//! | `datagram` | The UDP path of each client connection and each `data` connection |
 
 mod admission;
 mod buffer;

@@ -1,21 +1,21 @@
 //! Packet protection: AES-128-GCM under keys exported from a TLS session, and the replay window.
 //!
-//! A packet is the path id, the packet number, the ciphertext and the tag. The id and the number are the associated
+//! A packet is its receiver's path id, the packet number, the ciphertext and the tag. The id and the number are the associated
 //! data, and the number is the nonce. Each direction and each epoch of packet numbers has a key of its own.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Prk};
 
-/// The secrets of the dialer's and the listener's packets, and the path id.
-pub(crate) const SECRET_BYTES: usize = 32 + 32 + 8;
+/// The secrets of the dialer's and the listener's packets.
+pub(super) const SECRET_BYTES: usize = 32 + 32;
 pub(super) const PREFIX_BYTES: usize = 16;
 pub(super) const TAG_BYTES: usize = 16;
 /// Half of the confidentiality limit that RFC 9001 sets for AES-GCM.
 const PACKETS_PER_EPOCH: u64 = 1 << 22;
 
-pub(crate) type PathId = [u8; 8];
+pub(super) type PathId = [u8; 8];
 
-pub(crate) fn read_path_id(packet: &[u8]) -> Option<PathId> {
+pub(super) fn read_path_id(packet: &[u8]) -> Option<PathId> {
     packet.first_chunk().copied()
 }
 
@@ -45,8 +45,9 @@ impl Direction {
     }
 }
 
-pub(crate) struct Cipher {
-    pub path_id: PathId,
+pub(super) struct Cipher {
+    /// The id that the peer has offered. Nothing is sent before it is known.
+    pub peer_path_id: Option<PathId>,
     sending: Direction,
     receiving: Direction,
     /// Bit i tells whether packet `receiving.end_number - 1 - i` has arrived. Older packets are dropped.
@@ -56,10 +57,9 @@ pub(crate) struct Cipher {
 
 impl Cipher {
     pub fn new(secret: &[u8; SECRET_BYTES], is_dialer: bool) -> Self {
-        let (dialer, listener) = (Direction::new(&secret[..32]), Direction::new(&secret[32..64]));
+        let (dialer, listener) = (Direction::new(&secret[..32]), Direction::new(&secret[32..]));
         let (sending, receiving) = if is_dialer { (dialer, listener) } else { (listener, dialer) };
-        let path_id = std::array::from_fn(|index| secret[64 + index]);
-        Self { path_id, sending, receiving, received_bits: 0, received_count: 0 }
+        Self { peer_path_id: None, sending, receiving, received_bits: 0, received_count: 0 }
     }
 
     pub fn get_next_number(&self) -> u64 {
@@ -82,7 +82,7 @@ impl Cipher {
         }
         let (prefix, rest) = packet.split_at_mut(PREFIX_BYTES);
         let (body, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
-        prefix[..8].copy_from_slice(&self.path_id);
+        prefix[..8].copy_from_slice(&self.peer_path_id.unwrap_or_default());
         prefix[8..].copy_from_slice(&number.to_le_bytes());
         let result = direction.key.seal_in_place_separate_tag(build_nonce(number), Aad::from(&*prefix), body);
         tag.copy_from_slice(result.expect("a packet is far below the size limit of AES-GCM").as_ref());

@@ -1,18 +1,26 @@
-//! The datagram path of a connection between two validators: writes that need no retransmission and no order.
+//! The datagram path of a connection: the connection's frames over UDP, with parity, so that a lost packet delays nothing.
 //!
-//! A write is a sequence of frames. It travels as UDP packets of one size, with parity packets while the receiver
-//! sees loss, and is delivered whole or not at all. Nothing is retransmitted. When the window is full or closed,
-//! the endpoint uses the TCP streams instead. See `journal/packet-loss.md`.
+//! A path continues the byte stream of its TCP connection, so frames stay in order and arrive once, whichever way they
+//! take. The stream travels in blocks, each a burst of packets of one size with Reed-Solomon parity. When the path
+//! fails, the unacknowledged bytes are repeated over TCP. See `journal/datagram-streams.md`.
 
+mod block;
 mod cipher;
-mod fragments;
+mod congestion;
+mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 mod fuzz_packets;
 mod path;
+mod prober;
+mod receiver;
+mod route;
 mod routes;
+mod sender;
+#[cfg(test)]
+mod simulation;
 #[cfg(test)]
 mod tests;
-mod window;
+mod timers;
 
 #[cfg(any(test, feature = "fuzzing"))]
 pub use self::fuzz_packets::DATAGRAMS;

@@ -1,247 +1,290 @@
-//! The paths of all data-lane sessions: their destinations, their queued writes and their reports.
+//! The paths of all sessions: their creation, their timers, and their exchange with the sockets and the sessions.
 
-use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::{HashMap, HashSet};
 use mio::Token;
-use mojave_types::ValidatorId;
+use mojave_types::{Network, ValidatorId, decode, encode};
 
+use super::block::Coder;
 use super::cipher::{Cipher, PathId, SECRET_BYTES, read_path_id};
-use super::fragments::MAX_WRITE_BYTES;
-use super::path::{MIN_PACKET_BYTES, Path, ReceiverState};
-use super::window::REPORT_DELAY;
-use crate::buffer::clear_buffer;
+use super::format::{MIN_PACKET_BYTES, Offer};
+use super::path::{Path, Workspace};
+use super::route::Route;
+use crate::error::ConnectionError;
 use crate::event::{Event, Handler, Peer};
-use crate::framing::{LENGTH_BYTES, append_frame, decode_frames};
+use crate::framing::decode_frames;
 use crate::resolver::Resolver;
-use crate::sessions::Session;
-use crate::sockets::{Sockets, Waker};
+use crate::sessions::{ReadQueue, Session, Sessions};
+use crate::sockets::{DatagramInfo, PacketQueue, Sockets, Waker};
 
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-mojave-datagrams";
-/// Peers are asked for parity for this long after a lost packet on any path.
-const PARITY_LIFETIME: Duration = Duration::from_secs(20);
-/// A path whose probes are unanswered for this long, and for twice the handshake of its session, is reported.
-const UNANSWERED_WARNING_DELAY: Duration = Duration::from_secs(15);
-
-struct Route {
-    path: Path,
-    validator: ValidatorId,
-    /// The session's remote IP address, with the validator's port.
-    session_address: SocketAddr,
-    /// The addresses that probes try in turn. It is empty while the host name is being resolved.
-    destinations: Vec<SocketAddr>,
-    /// The frames of the next write.
-    write: Vec<u8>,
-    /// Whether the route is in `dirty_tokens`.
-    is_dirty: bool,
-    /// `None` once the warning is logged.
-    warning_delay: Option<Duration>,
-}
-
-impl Route {
-    fn mark_dirty(&mut self, token: Token, dirty_tokens: &mut Vec<Token>) {
-        if !self.destinations.is_empty() && !std::mem::replace(&mut self.is_dirty, true) {
-            dirty_tokens.push(token);
-        }
-    }
-
-    /// A host with several addresses may dial from one on which it does not listen, so the session's address comes
-    /// first only if the host name has it too.
-    fn set_resolved_addresses(&mut self, addresses: &[SocketAddr]) {
-        self.destinations =
-            addresses.iter().copied().filter(|other| *other != self.session_address).collect();
-        let index = if addresses.contains(&self.session_address) { 0 } else { self.destinations.len() };
-        self.destinations.insert(index, self.session_address);
-    }
-}
+/// The unacknowledged bytes that a validator and a client may send on one path.
+const VALIDATOR_WINDOW_BYTES: u32 = 4 << 20;
+const CLIENT_WINDOW_BYTES: u32 = 512 << 10;
+/// What one turn reads from the socket of the validators' packets.
+const MAX_VALIDATOR_READ_BYTES: usize = 16 << 20;
 
 pub(crate) struct Routes {
     /// By session.
     routes: HashMap<Token, Route>,
     tokens: HashMap<PathId, Token>,
+    socket_info: DatagramInfo,
     resolver: Resolver<ValidatorId>,
     resolving: HashSet<ValidatorId>,
     /// Those for which the warning has been logged.
     small_mtu_peers: HashSet<ValidatorId>,
+    /// The routes that the next flush visits.
     dirty_tokens: Vec<Token>,
-    /// In order of time. An entry is obsolete unless its path still has that deadline.
-    report_deadlines: VecDeque<(Instant, Token)>,
-    max_window_bytes: u32,
-    last_loss_at: Instant,
-    lost_packet_count: u64,
-    send_buffer: Vec<u8>,
+    timers: BTreeSet<(Instant, Token)>,
+    workspace: Workspace,
+    /// Those that the caller has yet to see.
+    pub urgent_frames: Vec<(Peer, Vec<u8>)>,
+    pub lost_packet_count: u64,
+    pub sent_packet_count: u64,
+}
+
+fn mark_dirty(route: &mut Route, token: Token, dirty_tokens: &mut Vec<Token>) {
+    if !std::mem::replace(&mut route.is_dirty, true) {
+        dirty_tokens.push(token);
+    }
+}
+
+/// Queues what `route` has to send over TCP.
+fn forward_messages(route: &mut Route, token: Token, sessions: &mut Sessions) {
+    for message in std::mem::take(&mut route.path.stream_messages) {
+        sessions.queue_escaped_frame(token, &encode(&message));
+    }
 }
 
 impl Routes {
-    pub fn new(max_window_bytes: u32, waker: Waker) -> Self {
+    pub fn new(socket_info: DatagramInfo, waker: Waker) -> Self {
+        Coder::start_building_tables();
         Self {
             routes: HashMap::default(),
             tokens: HashMap::default(),
+            socket_info,
             resolver: Resolver::new(waker),
             resolving: HashSet::default(),
             small_mtu_peers: HashSet::default(),
             dirty_tokens: Vec::new(),
-            report_deadlines: VecDeque::new(),
-            max_window_bytes,
-            last_loss_at: Instant::now(),
+            timers: BTreeSet::new(),
+            workspace: Workspace::default(),
+            urgent_frames: Vec::new(),
             lost_packet_count: 0,
-            send_buffer: Vec::new(),
+            sent_packet_count: 0,
         }
-    }
-
-    pub fn get_lost_packet_count(&self) -> u64 {
-        self.lost_packet_count
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.report_deadlines.front().map(|(deadline, _)| *deadline)
+        self.timers.first().map(|(deadline, _)| *deadline)
     }
 
-    /// Derives the path of a data-lane session whose handshake has completed. `address` is the validator's in genesis.
-    /// The source of a packet never becomes a destination.
+    pub fn count_unsent_bytes(&self, token: Token) -> usize {
+        self.routes.get(&token).map_or(0, |route| route.path.sender.count_unsent_bytes())
+    }
+
+    /// Derives the path of a session whose handshake has completed, and offers it to the peer.
     pub fn add_route(
         &mut self,
-        session: &Session,
-        validator: ValidatorId,
-        address: &str,
-        packet_bytes: usize,
+        token: Token,
+        sessions: &mut Sessions,
+        network: &Network,
+        (packet_bytes, is_validator): (usize, bool),
     ) -> Option<()> {
-        if packet_bytes < MIN_PACKET_BYTES {
-            if self.small_mtu_peers.insert(validator) {
+        let session = sessions.get(token)?;
+        let peer = session.get_peer()?;
+        let (mut path_id, mut window_bytes): (PathId, _) = (rand::random(), CLIENT_WINDOW_BYTES);
+        if let Peer::Validator(validator) = peer {
+            path_id[..4].copy_from_slice(&self.socket_info.validator_prefix);
+            window_bytes = VALIDATOR_WINDOW_BYTES;
+            if packet_bytes < MIN_PACKET_BYTES && is_validator && self.small_mtu_peers.insert(validator) {
                 tracing::warn!(peer = %validator, packet_bytes, "the MTU is too small for datagrams");
             }
+        }
+        if packet_bytes < MIN_PACKET_BYTES || self.tokens.contains_key(&path_id) {
             return None;
         }
         let secret = session.connection.tls.export_keying_material([0; SECRET_BYTES], EXPORTER_LABEL, None);
-        let route = Route {
-            path: Path::new(
-                Cipher::new(&secret.ok()?, session.is_outbound()),
-                packet_bytes,
-                session.opened_at,
-            ),
-            validator,
-            session_address: SocketAddr::new(
-                session.remote_address.ip(),
-                address.rsplit_once(':')?.1.parse().ok()?,
-            ),
-            destinations: address.parse().into_iter().collect(),
-            write: Vec::new(),
-            is_dirty: false,
-            warning_delay: Some(UNANSWERED_WARNING_DELAY + 2 * session.handshake_duration),
-        };
-        if route.destinations.is_empty() && self.resolving.insert(validator) {
-            self.resolver.start_lookup(validator, address.to_owned());
+        let offer = Offer { path_id, window_bytes, burst_bytes: self.socket_info.burst_bytes };
+        let path = Path::new(
+            Cipher::new(&secret.ok()?, session.is_outbound()),
+            packet_bytes,
+            offer,
+            session.opened_at,
+        );
+        let mut route = Route::new(path, path_id, peer, session.remote_address);
+        match peer {
+            Peer::Validator(validator) if is_validator => {
+                self.find_validator(&mut route, validator, session, network)?
+            }
+            Peer::Validator(_) => route.destinations.push(session.remote_address),
+            Peer::Client(_) => {}
         }
-        self.tokens.insert(route.path.get_id(), session.connection.token);
-        self.routes.insert(session.connection.token, route);
+        forward_messages(&mut route, token, sessions);
+        self.tokens.insert(path_id, token);
+        self.routes.insert(token, route);
+        Some(())
+    }
+
+    /// Sets the destination to the address in genesis, or starts to resolve it.
+    fn find_validator(
+        &mut self,
+        route: &mut Route,
+        validator: ValidatorId,
+        session: &Session,
+        network: &Network,
+    ) -> Option<()> {
+        let address = &network.get_validator(validator)?.address;
+        route.session_address.set_port(address.rsplit_once(':')?.1.parse().ok()?);
+        route.destinations.extend(address.parse::<SocketAddr>());
+        route.warning_probe_count = Some(Route::compute_warning_probe_count(session.handshake_duration));
+        if route.destinations.is_empty() && self.resolving.insert(validator) {
+            self.resolver.start_lookup(validator, address.clone());
+        }
         Some(())
     }
 
     pub fn remove_route(&mut self, token: Token) {
         if let Some(route) = self.routes.remove(&token) {
-            self.tokens.remove(&route.path.get_id());
+            self.tokens.remove(&route.path_id);
+            route.timer.map(|time| self.timers.remove(&(time, token)));
         }
     }
 
-    /// Adds `frame` to the next write on the path of a session. Returns false if it must take a stream.
-    pub fn queue_frame(&mut self, token: Token, frame: &[u8], now: Instant) -> bool {
-        let Some(route) = self.routes.get_mut(&token) else { return false };
-        let fits = route.write.len() + LENGTH_BYTES + frame.len() <= route.path.compute_capacity(now);
-        if fits {
-            append_frame(&mut route.write, frame);
-        } else if !route.path.has_due_packet(now) {
-            return false;
-        } else if route.warning_delay.take_if(|delay| route.path.measure_unanswered_time() > *delay).is_some()
-        {
-            let (peer, addresses) = (route.validator, &route.destinations);
-            tracing::warn!(%peer, ?addresses, "datagrams get no answer, so all frames use TCP; is UDP blocked?");
+    /// Queues `frame` on the path of a session, and returns whether there was room. Returns `None` if it must take TCP.
+    pub fn queue_frame(
+        &mut self,
+        token: Token,
+        (frame, is_urgent): (&[u8], bool),
+        sessions: &mut Sessions,
+        now: Instant,
+    ) -> Option<bool> {
+        let route = self.routes.get_mut(&token)?;
+        mark_dirty(route, token, &mut self.dirty_tokens);
+        if !route.prepare_frame(now) {
+            forward_messages(route, token, sessions);
+            return None;
         }
-        route.mark_dirty(token, &mut self.dirty_tokens);
-        fits
+        let has_room = route.path.sender.count_unsent_bytes() < sessions.get_limits().max_queue_bytes;
+        Some(has_room.then(|| route.path.sender.queue_frame(frame, is_urgent)).is_some())
     }
 
-    /// Marks the paths whose report is due, and drops obsolete deadlines so that they cause no wake-up.
-    fn poll_reports(&mut self, now: Instant) {
-        while let Some(&(deadline, token)) = self.report_deadlines.front() {
-            match self.routes.get_mut(&token).filter(|route| route.path.report_deadline == Some(deadline)) {
-                Some(_) if deadline > now => return,
-                Some(route) => route.mark_dirty(token, &mut self.dirty_tokens),
-                None => {}
-            }
-            self.report_deadlines.pop_front();
+    /// Counts a frame that the session has queued on its TCP connection.
+    pub fn skip_sent_frame(&mut self, token: Token, frame_bytes: usize) {
+        self.routes.entry(token).and_modify(|route| route.path.sender.skip_frame(frame_bytes));
+    }
+
+    /// Counts a frame that has arrived on the session's TCP connection.
+    pub fn skip_received_frame(&mut self, token: Token, frame_bytes: usize) {
+        if let Some(route) = self.routes.get_mut(&token).filter(|route| route.path.has_peer_offer()) {
+            route.path.receiver.skip_frame(frame_bytes);
         }
     }
 
-    /// Sends the queued writes, and the probes and reports that are due.
-    pub fn flush_writes(&mut self, sockets: &mut dyn Sockets, now: Instant) {
-        self.poll_reports(now);
-        if self.dirty_tokens.is_empty() {
-            return;
+    /// Handles an escaped frame of the session. Without a route, it is an offer that this end declines.
+    pub fn apply_message(&mut self, token: Token, frame: &[u8]) -> Result<(), ConnectionError> {
+        let Some(route) = self.routes.get_mut(&token) else { return Ok(()) };
+        mark_dirty(route, token, &mut self.dirty_tokens);
+        route.path.apply_message(decode(frame).map_err(|_| ConnectionError::MalformedPathMessage)?)
+    }
+
+    /// Delivers the frames that are next on the session's path, for about `max_bytes`, and returns their cost.
+    pub fn deliver_frames(
+        &mut self,
+        token: Token,
+        (max_bytes, max_frame_bytes): (usize, usize),
+        now: Instant,
+        handle: &mut Handler<'_>,
+    ) -> Result<usize, ConnectionError> {
+        let Some(route) = self.routes.get_mut(&token) else { return Ok(0) };
+        mark_dirty(route, token, &mut self.dirty_tokens);
+        let from = route.peer;
+        let mut deliver = |bytes: &[u8]| handle(Event::Frame { from, bytes });
+        route.path.deliver_frames((max_bytes, max_frame_bytes), &mut self.workspace, now, &mut deliver)
+    }
+
+    /// Sends what is due on the routes that have changed or whose timer has expired.
+    pub fn flush_routes(&mut self, sessions: &mut Sessions, sockets: &mut dyn Sockets) {
+        let now = Instant::now();
+        for (_, token) in self.timers.iter().take_while(|(time, _)| *time <= now) {
+            self.routes.entry(*token).and_modify(|route| mark_dirty(route, *token, &mut self.dirty_tokens));
         }
-        let needs_parity = now - self.last_loss_at < PARITY_LIFETIME;
-        let state = ReceiverState { max_window_bytes: self.max_window_bytes, needs_parity };
         for token in self.dirty_tokens.drain(..) {
             let Some(route) = self.routes.get_mut(&token) else { continue };
             route.is_dirty = false;
-            let packet_bytes = route.path.seal_packets(&route.write, state, now, &mut self.send_buffer);
-            clear_buffer(&mut route.write);
-            let destination = route.destinations[route.path.get_probe_index() % route.destinations.len()];
-            sockets.send_packets(destination, &self.send_buffer, packet_bytes);
+            route.send_packets(&mut self.workspace, now, &mut |destination, packets, packet_bytes| {
+                self.sent_packet_count += (packets.len() / packet_bytes) as u64;
+                sockets.queue_packets(destination, packets, packet_bytes);
+            });
+            forward_messages(route, token, sessions);
+            let deadline = route.get_deadline();
+            if deadline != route.timer {
+                std::mem::replace(&mut route.timer, deadline).map(|time| self.timers.remove(&(time, token)));
+                self.timers.extend(deadline.map(|time| (time, token)));
+            }
+            let byte_count =
+                route.path.sender.count_buffered_bytes() + route.path.receiver.count_buffered_bytes();
+            sessions.set_path_bytes(token, byte_count);
         }
-        self.poll_reports(now);
+        sockets.get_kernel().flush_packets();
     }
 
-    fn apply_lookups(&mut self, now: Instant) {
+    fn apply_lookups(&mut self) {
         while let Some((validator, result)) = self.resolver.take_result() {
             self.resolving.remove(&validator);
             for (token, route) in &mut self.routes {
-                if route.validator == validator && route.destinations.is_empty() {
+                if route.peer == Peer::Validator(validator) && route.destinations.is_empty() {
                     route.set_resolved_addresses(result.as_deref().unwrap_or_default());
-                    if route.path.has_due_packet(now) {
-                        route.mark_dirty(*token, &mut self.dirty_tokens);
+                    mark_dirty(route, *token, &mut self.dirty_tokens);
+                }
+            }
+        }
+    }
+
+    /// Reads the sockets. A session with a complete block joins `read_queue`, and a validator's urgent frames are
+    /// appended to `urgent_frames`.
+    pub fn receive_packets(
+        &mut self,
+        sockets: &mut dyn Sockets,
+        sessions: &mut Sessions,
+        read_queue: &mut ReadQueue,
+        now: Instant,
+    ) {
+        self.apply_lookups();
+        let max_client_bytes = sessions.get_limits().max_client_read_bytes;
+        for (queue, max_bytes) in
+            [(PacketQueue::Validators, MAX_VALIDATOR_READ_BYTES), (PacketQueue::Others, max_client_bytes)]
+        {
+            sockets.receive_packets(queue, max_bytes, &mut |source, packets, packet_bytes| {
+                for packet in packets.chunks_mut(packet_bytes) {
+                    if let Some(session) =
+                        self.receive_packet(source, packet, now).and_then(|token| sessions.get_mut(token))
+                    {
+                        session.has_path_input = true;
+                        read_queue.push_session(session);
                     }
                 }
-            }
+            });
         }
     }
 
-    pub fn receive_frames(&mut self, sockets: &mut dyn Sockets, now: Instant, handle: &mut Handler<'_>) {
-        self.apply_lookups(now);
-        sockets.receive_packets(&mut |packets, packet_bytes| {
-            for packet in packets.chunks_mut(packet_bytes) {
-                if let Some((validator, write)) = self.receive_packet(packet, now) {
-                    let from = Peer::Validator(validator);
-                    // The rest of a malformed write is dropped.
-                    decode_frames(&write, MAX_WRITE_BYTES, |bytes| handle(Event::Frame { from, bytes })).ok();
-                }
-            }
-        });
-    }
-
-    /// Returns the write that `packet` completes, and its sender.
-    fn receive_packet<'a>(
-        &mut self,
-        packet: &'a mut [u8],
-        now: Instant,
-    ) -> Option<(ValidatorId, Cow<'a, [u8]>)> {
+    /// Returns the session for which `packet` completes a block.
+    fn receive_packet(&mut self, source: SocketAddr, packet: &mut [u8], now: Instant) -> Option<Token> {
         let token = *self.tokens.get(&read_path_id(packet)?)?;
         let route = self.routes.get_mut(&token)?;
-        let previous_deadline = route.path.report_deadline;
-        let reception = route.path.receive_packet(packet, now)?;
-        match route.path.report_deadline.filter(|deadline| Some(*deadline) != previous_deadline) {
-            Some(deadline) if deadline == now + REPORT_DELAY => {
-                self.report_deadlines.push_back((deadline, token))
-            }
-            Some(_) => route.mark_dirty(token, &mut self.dirty_tokens),
-            None => {}
-        }
-        if reception.lost_packet_count > 0 {
-            self.last_loss_at = now;
+        let reception = route.receive_packet(source, packet, now)?;
+        mark_dirty(route, token, &mut self.dirty_tokens);
+        if let Peer::Validator(_) = route.peer {
             self.lost_packet_count = self.lost_packet_count.saturating_add(reception.lost_packet_count);
+            let frames =
+                route.path.receiver.get_urgent_frames(reception.completed_block?, &mut self.workspace.coder);
+            // The rest of a malformed block is dropped.
+            let mut collect_frame = |frame: &[u8]| self.urgent_frames.push((route.peer, frame.to_vec()));
+            decode_frames(frames.unwrap_or_default(), u16::MAX.into(), &mut collect_frame).ok();
         }
-        Some((route.validator, reception.write?))
+        reception.completed_block.map(|_| token)
     }
 }

@@ -14,7 +14,7 @@ use super::model::{LinkEmulation, MAX_SEGMENT_BYTES, Uplink};
 use super::packets::{HeldPackets, STAMP_BYTES, append_stamped_packet};
 use super::stream::{StreamReader, StreamWriter};
 use crate::clock::read_wall_clock;
-use crate::sockets::{KernelSockets, PacketHandler, Readiness, Sockets};
+use crate::sockets::{KernelSockets, PacketHandler, PacketQueue, Readiness, Sockets};
 
 /// With a shorter emulated delay, sleeping through socket events saves nothing.
 const MIN_DEFERRED_READ_DELAY: Duration = Duration::from_millis(2);
@@ -33,7 +33,7 @@ pub(crate) fn wrap_sockets(
             uplink: emulation.map(Uplink::new).transpose()?,
             streams: HashMap::default(),
             deliveries: BinaryHeap::new(),
-            held_packets: HeldPackets::default(),
+            held_packets: Default::default(),
             last_packet_stamps: HashMap::default(),
             packet_buffer: Vec::new(),
             last_socket_poll: Instant::now(),
@@ -76,7 +76,8 @@ struct EmulatedSockets {
     streams: HashMap<Token, Stream>,
     /// The streams whose next segment waits for its delivery time.
     deliveries: Deliveries,
-    held_packets: HeldPackets,
+    /// Indexed by `PacketQueue`.
+    held_packets: [HeldPackets; 2],
     /// The newest delivery time per destination, since jitter does not reorder.
     last_packet_stamps: HashMap<SocketAddr, Micros>,
     packet_buffer: Vec<u8>,
@@ -93,7 +94,9 @@ impl EmulatedSockets {
         ready: &mut Vec<Readiness>,
     ) -> io::Result<bool> {
         let stream_delivery = self.deliveries.peek().map(|Reverse((time, _))| *time);
-        if let Some(time) = stream_delivery.into_iter().chain(self.held_packets.get_delivery_time()).min() {
+        if let Some(time) =
+            self.held_packets.iter().filter_map(HeldPackets::get_delivery_time).chain(stream_delivery).min()
+        {
             let now = Instant::now();
             let delivery = now + Duration::from_micros(time.saturating_sub(read_wall_clock()));
             let end = deadline.map_or(delivery, |deadline| deadline.min(delivery)).max(earliest_end);
@@ -148,6 +151,7 @@ impl Sockets for EmulatedSockets {
 
     fn close_stream(&mut self, token: Token) {
         self.streams.remove(&token);
+        self.last_packet_stamps.retain(|_, stamp| *stamp > self.wall_time);
         self.kernel.close_stream(token);
     }
 
@@ -156,9 +160,9 @@ impl Sockets for EmulatedSockets {
         Ok(if self.uplink.is_some() { size.min(MAX_SEGMENT_BYTES) } else { size })
     }
 
-    fn send_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {
+    fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {
         let Some(uplink) = &mut self.uplink else {
-            return self.kernel.send_packets(destination, packets, packet_bytes);
+            return self.kernel.queue_packets(destination, packets, packet_bytes);
         };
         let stamp = self.last_packet_stamps.entry(destination).or_default();
         *stamp =
@@ -167,16 +171,17 @@ impl Sockets for EmulatedSockets {
         for packet in packets.chunks_exact(packet_bytes).filter(|_| !uplink.draw_packet_loss()) {
             append_stamped_packet(&mut self.packet_buffer, packet, *stamp);
         }
-        self.kernel.send_packets(destination, &self.packet_buffer, STAMP_BYTES + packet_bytes);
+        self.kernel.queue_packets(destination, &self.packet_buffer, STAMP_BYTES + packet_bytes);
     }
 
-    fn receive_packets(&mut self, handle: &mut PacketHandler<'_>) {
-        self.kernel.receive_packets(&mut |packets, size| {
-            if !self.held_packets.hold_packets(packets, size) {
-                handle(packets, size);
+    fn receive_packets(&mut self, queue: PacketQueue, max_bytes: usize, handle: &mut PacketHandler<'_>) {
+        let held_packets = &mut self.held_packets[queue as usize];
+        self.kernel.receive_packets(queue, max_bytes, &mut |source, packets, size| {
+            if !held_packets.hold_packets(source, packets, size) {
+                handle(source, packets, size);
             }
         });
-        self.held_packets.release_packets(self.wall_time, handle);
+        held_packets.release_packets(self.wall_time, max_bytes, handle);
     }
 
     fn wait_for_readiness(

@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use mio::Token;
 use mojave_crypto::PublicKey;
-use mojave_types::{CredentialError, Lane, SignedCredential, decode, encode};
+use mojave_types::{CredentialError, SignedCredential, decode, encode};
 
 use super::Endpoint;
 use crate::admission::MAX_GREETING_BYTES;
@@ -50,6 +50,7 @@ impl Endpoint {
                 Some(None) => {
                     session.role = Role::Validator(key);
                     self.links.clear_error(key);
+                    self.offer_path(token);
                 }
             },
             Role::Refused { discarded_bytes } => {
@@ -75,13 +76,7 @@ impl Endpoint {
             None => self.links.clear_error(key),
         }
         self.links.attach_session(key, token, &mut self.sessions);
-        if let (Some(routes), Some(session), (validator, Lane::Data)) =
-            (&mut self.routes, self.sessions.get(token), key)
-            && let Some(info) = self.network.get_validator(validator)
-            && let Ok(packet_bytes) = self.sockets.get_segment_bytes(token)
-        {
-            routes.add_route(session, validator, &info.address, packet_bytes);
-        }
+        self.offer_path(token);
     }
 
     /// Sends the verdict once the client's credential has arrived. `key` is the one that the client has proved.

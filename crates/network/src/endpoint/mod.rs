@@ -1,5 +1,6 @@
 //! The endpoint, which composes the components, and the methods that send. `turn` has those that receive.
 
+mod datagrams;
 mod handshake;
 mod turn;
 
@@ -22,7 +23,7 @@ use crate::emulation::wrap_sockets;
 use crate::error::ConnectionError;
 use crate::event::{LinkKey, Peer, Statistics};
 use crate::links::Links;
-use crate::sessions::{Class, ReadQueue, Sessions};
+use crate::sessions::{Class, ReadQueue, Session, Sessions};
 use crate::sockets::{KernelSockets, Readiness, Sockets, Waker};
 use crate::tls::TlsContext;
 
@@ -39,7 +40,10 @@ pub struct Endpoint {
     read_queue: ReadQueue,
     links: Links,
     admission: Admission,
+    /// `None` while there is no UDP socket.
     routes: Option<Routes>,
+    /// When a client binds its UDP socket. It is `None` after that, and without datagrams.
+    client_bind_time: Option<Instant>,
     /// The clients whose departure the caller has yet to see.
     closed_clients: Vec<Peer>,
     ready_streams: Vec<Readiness>,
@@ -85,6 +89,8 @@ impl Endpoint {
             tls: TlsContext::new(&network, &identity, mojave_types::WIRE_VERSIONS)
                 .map_err(io::Error::other)?,
             sockets: wrap_sockets(kernel, &network, emulation).map_err(create_input_error)?,
+            client_bind_time: (limits.uses_datagrams && local_id.is_none())
+                .then(|| Instant::now() + datagrams::CLIENT_BIND_DELAY),
             sessions: Sessions::new(limits.clone()),
             read_queue: ReadQueue::default(),
             links: Links::new(network.clone(), local_id, limits, waker.clone()),
@@ -110,8 +116,8 @@ impl Endpoint {
         }
         let (address, kernel) = (listener.local_addr()?, self.sockets.get_kernel());
         if self.sessions.get_limits().uses_datagrams {
-            match kernel.bind_datagram_socket(address) {
-                Ok(max_window_bytes) => self.routes = Some(Routes::new(max_window_bytes, self.waker.clone())),
+            match kernel.bind_datagram_sockets(Some(address)) {
+                Ok(info) => self.routes = Some(Routes::new(info, self.waker.clone())),
                 Err(error) => {
                     tracing::warn!(%address, %error, "cannot bind the UDP port, so all frames will use TCP")
                 }
@@ -126,8 +132,9 @@ impl Endpoint {
         let max_frame_bytes = get_max_frame_bytes(self.local_id.is_some(), matches!(to, Peer::Validator(_)));
         if frame.len() > max_frame_bytes {
             tracing::error!(?to, size = frame.len(), max_frame_bytes, "dropped an oversized frame");
-        } else if self.queue_datagram_frame(to, lane, frame).is_some()
-            || self.queue_stream_frame(to, lane, frame)
+        } else if self
+            .queue_datagram_frame(to, lane, frame)
+            .unwrap_or_else(|| self.queue_stream_frame(to, lane, frame))
         {
             self.statistics.sent_frame_count += 1;
             self.statistics.sent_bytes += frame.len() as u64;
@@ -136,21 +143,15 @@ impl Endpoint {
         self.statistics.dropped_frame_count += 1;
     }
 
-    /// Returns `None` if the frame must take its lane's stream.
-    fn queue_datagram_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> Option<()> {
-        let Peer::Validator(validator) = to else { return None };
-        let routes = self.routes.as_mut().filter(|_| lane != Lane::Bulk)?;
-        let token = self.links.get_active_token((validator, Lane::Data))?;
-        // A proposal must not overtake the batch that did not fit.
-        if lane == Lane::Data && self.sessions.get(token)?.connection.count_unsent_bytes() > 0 {
-            return None;
-        }
-        routes.queue_frame(token, frame, self.turn_start).then(|| self.statistics.datagram_frame_count += 1)
-    }
-
     fn queue_stream_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> bool {
         match (self.find_sending_token(to, lane), to) {
-            (Some(token), _) => self.sessions.queue_frame(token, frame),
+            (Some(token), _) => {
+                let is_queued = self.sessions.queue_frame(token, frame);
+                if let (true, Some(routes)) = (is_queued, &mut self.routes) {
+                    routes.skip_sent_frame(token, frame.len());
+                }
+                is_queued
+            }
             (None, Peer::Validator(validator)) => {
                 self.links.queue_until_connected(self.make_link_key(validator, lane), frame)
             }
@@ -174,15 +175,11 @@ impl Endpoint {
 
     /// Makes one write on each connection with queued frames. `poll` writes what the socket does not take.
     pub fn flush(&mut self) {
-        self.flush_datagrams();
+        if let Some(routes) = &mut self.routes {
+            routes.flush_routes(&mut self.sessions, &mut *self.sockets);
+        }
         self.sessions.flush_queued_frames(&mut *self.sockets);
         self.release_closed_sessions();
-    }
-
-    fn flush_datagrams(&mut self) {
-        if let Some(routes) = &mut self.routes {
-            routes.flush_writes(&mut *self.sockets, self.turn_start);
-        }
     }
 
     /// Dials `validator` once, unless `lane` is connected, so that a later frame need not wait for the handshake.
@@ -203,7 +200,10 @@ impl Endpoint {
     /// Returns the bytes for `peer` that the kernel has not yet taken.
     pub fn count_queued_bytes(&self, peer: Peer, lane: Lane) -> usize {
         match (self.find_sending_token(peer, lane).and_then(|token| self.sessions.get(token)), peer) {
-            (Some(session), _) => session.connection.count_unsent_bytes(),
+            (Some(Session { connection, .. }), _) => {
+                connection.count_unsent_bytes()
+                    + self.routes.as_ref().map_or(0, |routes| routes.count_unsent_bytes(connection.token))
+            }
             (None, Peer::Validator(validator)) => {
                 self.links.count_queued_bytes(self.make_link_key(validator, lane))
             }
@@ -237,7 +237,8 @@ impl Endpoint {
         let [validators, clients, handshakes] =
             [Class::Validator, Class::Client, Class::Handshake].map(|class| self.sessions.get_usage(class));
         Statistics {
-            lost_packet_count: self.routes.as_ref().map_or(0, Routes::get_lost_packet_count),
+            lost_packet_count: self.routes.as_ref().map_or(0, |routes| routes.lost_packet_count),
+            sent_packet_count: self.routes.as_ref().map_or(0, |routes| routes.sent_packet_count),
             refused_client_count: self.admission.get_refused_count(),
             validator_connection_count: validators.session_count,
             client_connection_count: clients.session_count,

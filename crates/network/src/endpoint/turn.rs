@@ -1,4 +1,4 @@
-//! One turn of the event loop: waiting, then new connections, streams, datagrams and timers.
+//! One turn of the event loop: waiting, then new connections, packets, frames and timers.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -10,7 +10,7 @@ use super::{Endpoint, get_max_frame_bytes};
 use crate::datagram::Routes;
 use crate::error::ConnectionError;
 use crate::event::{Event, Handler, Peer};
-use crate::framing::decode_frames;
+use crate::framing::decode_stream;
 use crate::sessions::Role;
 use crate::sockets::Readiness;
 
@@ -39,7 +39,7 @@ impl Endpoint {
             if has_events || is_woken || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
                 return Ok(());
             }
-            self.flush_datagrams();
+            self.flush();
         }
     }
 
@@ -76,6 +76,9 @@ impl Endpoint {
         }
         self.apply_readiness();
         self.accept_connections();
+        if let Some(routes) = &mut self.routes {
+            routes.receive_packets(&mut *self.sockets, &mut self.sessions, &mut self.read_queue, now);
+        }
         self.read_queue.start_turn(self.sessions.get_limits());
         while let Some((token, max_bytes)) = self.read_queue.take_next(self.sessions.get_limits()) {
             let mut byte_count = 0;
@@ -85,7 +88,10 @@ impl Endpoint {
             self.read_queue.finish_read(self.sessions.get_mut(token), byte_count);
         }
         if let Some(routes) = &mut self.routes {
-            routes.receive_frames(&mut *self.sockets, now, handle);
+            routes
+                .urgent_frames
+                .drain(..)
+                .for_each(|(from, frame)| handle(Event::Frame { from, bytes: &frame }));
         }
         self.sessions.expire_handshakes(now);
         self.links.advance_dials(&self.tls, &mut self.sessions, &mut *self.sockets, now);
@@ -128,13 +134,13 @@ impl Endpoint {
         byte_count: &mut usize,
         handle: &mut Handler<'_>,
     ) -> Result<(), ConnectionError> {
-        let mut is_readable = true;
-        while is_readable
-            && *byte_count < max_bytes
-            && let Some(session) = self.sessions.get_mut(token)
+        // The path comes first, because the socket may have the end of the stream.
+        self.read_path(token, max_bytes, byte_count, handle)?;
+        while *byte_count < max_bytes
+            && let Some(session) =
+                self.sessions.get_mut(token).filter(|session| session.connection.is_readable)
         {
             *byte_count += session.connection.read_socket(&mut *self.sockets, max_bytes - *byte_count)?;
-            is_readable = session.connection.is_readable;
             session.last_read_at = self.turn_start;
             if session.get_peer().is_none() || session.connection.tls.wants_write() {
                 self.advance_handshake(token)?;
@@ -142,19 +148,34 @@ impl Endpoint {
                 self.emit_connection_events(handle);
             }
             self.deliver_frames(token, handle)?;
+            self.read_path(token, max_bytes, byte_count, handle)?;
         }
         Ok(())
+    }
+
+    pub(super) fn get_max_received_frame_bytes(&self, from: Peer) -> usize {
+        get_max_frame_bytes(matches!(from, Peer::Validator(_)), self.local_id.is_some())
     }
 
     fn deliver_frames(&mut self, token: Token, handle: &mut Handler<'_>) -> Result<(), ConnectionError> {
         let Some(session) = self.sessions.get_mut(token) else { return Ok(()) };
         let Some(from) = session.get_peer() else { return Ok(()) };
-        let max_frame_bytes =
-            get_max_frame_bytes(matches!(from, Peer::Validator(_)), self.local_id.is_some());
-        let received = &mut session.connection.received;
+        let mut received = std::mem::take(&mut session.connection.received);
+        // Blocks may be waiting for these frames.
+        session.has_path_input = self.routes.is_some();
         let byte_count =
-            decode_frames(received, max_frame_bytes, |bytes| handle(Event::Frame { from, bytes }))?;
+            decode_stream(&received, self.get_max_received_frame_bytes(from), |bytes, is_escaped| {
+                if is_escaped {
+                    return self.apply_path_message(token, from, bytes, handle);
+                }
+                self.routes.iter_mut().for_each(|routes| routes.skip_received_frame(token, bytes.len()));
+                handle(Event::Frame { from, bytes });
+                Ok(())
+            })?;
         received.consume(byte_count);
+        if let Some(session) = self.sessions.get_mut(token) {
+            session.connection.received = received;
+        }
         self.sessions.update_buffered_bytes(token);
         Ok(())
     }

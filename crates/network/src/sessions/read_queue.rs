@@ -32,9 +32,11 @@ impl ReadQueue {
         self.validators.is_empty() && self.clients.is_empty()
     }
 
-    /// Queues `session` if its socket may have bytes.
+    /// Queues `session` if its socket or its datagram path may have bytes.
     pub fn push_session(&mut self, session: &mut Session) {
-        if session.connection.is_readable && !std::mem::replace(&mut session.is_read_queued, true) {
+        if (session.connection.is_readable || session.has_path_input)
+            && !std::mem::replace(&mut session.is_read_queued, true)
+        {
             let token = session.connection.token;
             match session.role.get_class() {
                 Class::Validator | Class::Dial => self.validators.push_back(token),

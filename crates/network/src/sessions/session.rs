@@ -56,6 +56,12 @@ pub(crate) struct Session {
     /// Zero until the handshake completes.
     pub handshake_duration: Duration,
     pub last_read_at: Instant,
+    /// Whether it may yet offer a datagram path, which it does at most once.
+    pub may_offer_path: bool,
+    /// Whether its datagram path may have frames to deliver.
+    pub has_path_input: bool,
+    /// The bytes that its datagram path holds.
+    pub(super) path_bytes: usize,
     /// The limit on an inbound handshake, and after any handshake on the peer's silence.
     pub(super) timeout: Duration,
     /// Whether the token is in the `ReadQueue`.
@@ -73,6 +79,9 @@ impl Session {
             opened_at: now,
             handshake_duration: Duration::ZERO,
             last_read_at: now,
+            may_offer_path: true,
+            has_path_input: false,
+            path_bytes: 0,
             timeout: Duration::ZERO,
             is_read_queued: false,
             buffered_bytes: 0,

@@ -13,7 +13,7 @@ use super::session::{Class, Role, Session};
 use super::timeouts::{RaisedTimeouts, SLOW_HANDSHAKE_DOUBLINGS, double_timeout, get_remote_network};
 use crate::config::Limits;
 use crate::error::ConnectionError;
-use crate::framing::append_frame;
+use crate::framing::{ESCAPE, append_frame};
 use crate::sockets::Sockets;
 
 /// What a silent peer gets beyond `Limits::dead_peer_timeout`. The kernel first retransmits after three.
@@ -215,6 +215,20 @@ impl Sessions {
         true
     }
 
+    /// Queues a frame for the peer's transport. It is never dropped, since the stream would have a gap.
+    pub fn queue_escaped_frame(&mut self, token: Token, frame: &[u8]) {
+        let Some(Session { connection, .. }) = self.sessions.get_mut(&token) else { return };
+        self.dirty_tokens.push_back(token);
+        connection.plaintext.extend(ESCAPE);
+        append_frame(&mut connection.plaintext, frame);
+    }
+
+    /// Counts the bytes that the session's datagram path holds toward the limit of its class.
+    pub fn set_path_bytes(&mut self, token: Token, byte_count: usize) {
+        self.sessions.entry(token).and_modify(|session| session.path_bytes = byte_count);
+        self.update_buffered_bytes(token);
+    }
+
     pub fn flush_queued_frames(&mut self, sockets: &mut dyn Sockets) {
         while let Some(token) = self.dirty_tokens.pop_front() {
             self.flush_session(token, sockets);
@@ -238,7 +252,8 @@ impl Sessions {
             Class::Dial | Class::Handshake => return,
         };
         let total = &mut self.usage[class as usize].buffered_bytes;
-        let byte_count = session.connection.count_unsent_bytes() + session.connection.received.len();
+        let byte_count =
+            session.connection.count_unsent_bytes() + session.connection.received.len() + session.path_bytes;
         *total = *total - std::mem::replace(&mut session.buffered_bytes, byte_count) + byte_count;
         if *total > limit {
             let candidates = self.sessions.iter().filter(|(_, other)| other.role.get_class() == class);

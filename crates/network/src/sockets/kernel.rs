@@ -1,4 +1,4 @@
-//! The listener, the TCP streams and the UDP socket of one endpoint.
+//! The listener, the TCP streams and the UDP sockets of one endpoint.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
@@ -11,17 +11,18 @@ use socket2::SockRef;
 
 use super::options;
 use super::poller::{Poller, Readiness, Waker};
-use super::udp::DatagramSocket;
+use super::udp::{DatagramInfo, DatagramSockets, PacketQueue};
 
 const LISTENER_TOKEN: Token = Token(0);
-const DATAGRAM_TOKEN: Token = Token(1);
+/// Indexed by `PacketQueue`.
+const DATAGRAM_TOKENS: [Token; 2] = [Token(1), Token(2)];
 /// The most bytes in one `read` call.
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// The delay after `accept` fails for lack of descriptors or memory.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Receives consecutive packets and the size of each. Only the last may be shorter.
-pub(crate) type PacketHandler<'a> = dyn FnMut(&mut [u8], usize) + 'a;
+/// Receives the source of consecutive packets, the packets and the size of each. Only the last may be shorter.
+pub(crate) type PacketHandler<'a> = dyn FnMut(SocketAddr, &mut [u8], usize) + 'a;
 
 /// The operations that carry traffic. Readiness is edge-triggered.
 pub(crate) trait Sockets: Send {
@@ -44,11 +45,11 @@ pub(crate) trait Sockets: Send {
     /// Returns the largest payload of one packet of the stream.
     fn get_segment_bytes(&self, token: Token) -> io::Result<usize>;
 
-    /// Sends `packets`, each of `packet_bytes`. A failure is packet loss.
-    fn send_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize);
+    /// Queues `packets`, each of `packet_bytes`, for `KernelSockets::flush_packets`. A failure is packet loss.
+    fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize);
 
-    /// Passes a bounded number of packets to `handle`. If more are left, the next wait ends at once.
-    fn receive_packets(&mut self, handle: &mut PacketHandler<'_>);
+    /// Passes packets to `handle` until their cost reaches about `max_bytes`. If more are left, the next wait ends at once.
+    fn receive_packets(&mut self, queue: PacketQueue, max_bytes: usize, handle: &mut PacketHandler<'_>);
 
     /// Blocks until a socket is ready or about `deadline`, but at least until `earliest_end`, and appends the ready
     /// streams to `ready`. Returns whether a waker was called, which ends the wait at any time.
@@ -71,7 +72,7 @@ pub(crate) struct KernelSockets {
     listener: Option<TcpListener>,
     /// The time from which `accept` may succeed without a further readiness event.
     accept_time: Option<Instant>,
-    datagram_socket: Option<DatagramSocket>,
+    datagram_sockets: Option<DatagramSockets>,
     streams: HashMap<Token, Stream>,
     /// Tokens are never reused, so a stale token in any queue refers to nothing.
     next_token: usize,
@@ -84,9 +85,9 @@ impl KernelSockets {
             poller: Poller::new()?,
             listener: None,
             accept_time: None,
-            datagram_socket: None,
+            datagram_sockets: None,
             streams: HashMap::default(),
-            next_token: DATAGRAM_TOKEN.0 + 1,
+            next_token: DATAGRAM_TOKENS[1].0 + 1,
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
         })
     }
@@ -100,11 +101,17 @@ impl KernelSockets {
         self.poller.get_registry().register(listener, LISTENER_TOKEN, Interest::READABLE)
     }
 
-    /// Returns the bytes that one peer may have in flight.
-    pub fn bind_datagram_socket(&mut self, address: SocketAddr) -> io::Result<u32> {
-        let mut socket = DatagramSocket::bind(address)?;
-        self.poller.get_registry().register(&mut socket.socket, DATAGRAM_TOKEN, Interest::READABLE)?;
-        Ok(self.datagram_socket.insert(socket).max_window_bytes)
+    /// Binds a validator's `address`, or without one an ephemeral port.
+    pub fn bind_datagram_sockets(&mut self, address: Option<SocketAddr>) -> io::Result<DatagramInfo> {
+        let mut sockets = DatagramSockets::bind(address)?;
+        for (queue, token) in sockets.queues.iter_mut().zip(DATAGRAM_TOKENS) {
+            self.poller.get_registry().register(&mut queue.socket, token, Interest::READABLE)?;
+        }
+        Ok(self.datagram_sockets.insert(sockets).info)
+    }
+
+    pub fn flush_packets(&mut self) {
+        self.datagram_sockets.iter_mut().for_each(DatagramSockets::flush_packets);
     }
 
     fn register_stream(&mut self, mut socket: TcpStream) -> io::Result<Token> {
@@ -154,9 +161,10 @@ impl KernelSockets {
         options::configure_established(&socket, round_trip, timeout).map(|()| timeout)
     }
 
-    /// Returns `deadline`, or the earlier time at which the listener or the UDP socket must be read again.
+    /// Returns `deadline`, or the earlier time at which the listener or a UDP socket must be read again.
     pub fn limit_deadline(&self, deadline: Option<Instant>, now: Instant) -> Option<Instant> {
-        let has_packets = self.datagram_socket.as_ref().is_some_and(|socket| socket.is_readable);
+        let has_packets =
+            self.datagram_sockets.iter().flat_map(|sockets| &sockets.queues).any(|queue| queue.is_readable);
         if has_packets { Some(now) } else { deadline.into_iter().chain(self.accept_time).min() }
     }
 
@@ -213,15 +221,15 @@ impl Sockets for KernelSockets {
         Ok(SockRef::from(self.get_socket(token)?).tcp_mss()? as usize)
     }
 
-    fn send_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {
-        if let Some(socket) = &self.datagram_socket {
-            socket.send_packets(destination, packets, packet_bytes);
+    fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {
+        if let Some(sockets) = &mut self.datagram_sockets {
+            sockets.queue_packets(destination, packets, packet_bytes);
         }
     }
 
-    fn receive_packets(&mut self, handle: &mut PacketHandler<'_>) {
-        if let Some(socket) = self.datagram_socket.as_mut().filter(|socket| socket.is_readable) {
-            socket.receive_packets(handle);
+    fn receive_packets(&mut self, queue: PacketQueue, max_bytes: usize, handle: &mut PacketHandler<'_>) {
+        if let Some(sockets) = &mut self.datagram_sockets {
+            sockets.receive_packets(queue, max_bytes, handle);
         }
     }
 
@@ -242,9 +250,11 @@ impl Sockets for KernelSockets {
         let timeout = if is_woken { Some(Duration::ZERO) } else { deadline.map(|deadline| deadline - now) };
         is_woken |= self.poller.poll_sockets(timeout)?;
         for event in self.poller.list_events() {
-            match (event.token(), &mut self.datagram_socket) {
+            match (event.token(), &mut self.datagram_sockets) {
                 (LISTENER_TOKEN, _) => _ = self.accept_time.get_or_insert(now),
-                (DATAGRAM_TOKEN, Some(socket)) => socket.is_readable = true,
+                (token, Some(sockets)) if DATAGRAM_TOKENS.contains(&token) => {
+                    sockets.queues[token.0 - DATAGRAM_TOKENS[0].0].is_readable = true
+                }
                 (token, _) if event.is_read_closed() || event.is_error() => {
                     self.streams.entry(token).and_modify(|stream| stream.is_closing = true);
                     ready.push(Readiness { token, is_readable: true, is_writable: false });

@@ -1,4 +1,4 @@
-//! Socket creation and TCP options. No timeout of the kernel ends a handshake before the endpoint's own does.
+//! Socket creation and options. No timeout of the kernel ends a handshake before the endpoint's own does.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -39,13 +39,29 @@ pub fn bind_all_interfaces(port: u16) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
-#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_SYNCNT")]
-fn set_syn_retry_count(socket: &Socket, count: i32) -> io::Result<()> {
-    let (value, size) = ((&raw const count).cast(), size_of_val(&count) as libc::socklen_t);
+#[allow(unsafe_code, reason = "neither socket2 nor rustix wraps these options")]
+fn set_option<T>(socket: &Socket, level: i32, name: i32, value: &T) -> io::Result<()> {
+    let (value, size) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
     // SAFETY: the descriptor is open, and `value` points to `size` readable bytes.
-    let result =
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_SYNCNT, value, size) };
+    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Makes the kernel pass the packets that start with `prefix` to the first UDP socket that was bound to the port of
+/// `socket`, and all others to the second.
+pub(super) fn steer_packets(socket: &Socket, prefix: [u8; 4]) -> io::Result<()> {
+    let build_instruction = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut instructions = [
+        // A load beyond the end of a packet would select the first socket.
+        build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_LEN, 0, 0),
+        build_instruction(libc::BPF_JMP | libc::BPF_JGE | libc::BPF_K, 3, prefix.len() as u32),
+        build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        build_instruction(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, 1, u32::from_be_bytes(prefix)),
+        build_instruction(libc::BPF_RET | libc::BPF_K, 0, 0),
+        build_instruction(libc::BPF_RET | libc::BPF_K, 0, 1),
+    ];
+    let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
 /// Returns the kernel's smoothed round trip, which is zero if it has no sample.
@@ -70,7 +86,7 @@ fn configure_socket(socket: &Socket, syn_retry_count: i32) -> io::Result<()> {
     // CUBIC carries only 400 kB/s at 0.5% loss and a 50 ms round trip; see journal/many-machines.md. If the kernel
     // lacks BBR or does not allow it for this user, the socket keeps the system's default.
     let _ = socket.set_tcp_congestion(b"bbr");
-    set_syn_retry_count(socket, syn_retry_count)
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, &syn_retry_count)
 }
 
 /// Makes the kernel detect a dead peer, which costs an idle process no wake-up.
