@@ -42,6 +42,8 @@ pub(crate) struct Routes {
     workspace: Workspace,
     /// Those that the caller has yet to see.
     pub urgent_frames: Vec<(Peer, Vec<u8>)>,
+    /// The validators whose path has opened since the caller took them.
+    pub reached_validators: Vec<ValidatorId>,
     pub lost_packet_count: u64,
     pub sent_packet_count: u64,
 }
@@ -73,6 +75,7 @@ impl Routes {
             timers: BTreeSet::new(),
             workspace: Workspace::default(),
             urgent_frames: Vec::new(),
+            reached_validators: Vec::new(),
             lost_packet_count: 0,
             sent_packet_count: 0,
         }
@@ -275,9 +278,11 @@ impl Routes {
     fn receive_packet(&mut self, source: SocketAddr, packet: &mut [u8], now: Instant) -> Option<Token> {
         let token = *self.tokens.get(&read_path_id(packet)?)?;
         let route = self.routes.get_mut(&token)?;
+        let was_open = route.path.prober.is_open();
         let reception = route.receive_packet(source, packet, now)?;
         mark_dirty(route, token, &mut self.dirty_tokens);
-        if let Peer::Validator(_) = route.peer {
+        if let Peer::Validator(validator) = route.peer {
+            self.reached_validators.extend((!was_open && route.path.prober.is_open()).then_some(validator));
             self.lost_packet_count = self.lost_packet_count.saturating_add(reception.lost_packet_count);
             let frames =
                 route.path.receiver.get_urgent_frames(reception.completed_block?, &mut self.workspace.coder);

@@ -63,6 +63,21 @@ impl Endpoint {
         Some(is_queued)
     }
 
+    /// Dials again where a path shows that an outage has ended while TCP would wait for seconds more.
+    pub(super) fn replace_stalled_connections(&mut self) {
+        while let Some(validator) = self.routes.as_mut().and_then(|routes| routes.reached_validators.pop()) {
+            for lane in [Lane::Control, Lane::Data, Lane::Bulk] {
+                let token = self.links.get_active_token((validator, lane));
+                if let Some(token) = token.filter(|token| self.sockets.get_kernel().has_long_backoff(*token))
+                {
+                    self.sessions.close_session(token, ConnectionError::Replaced);
+                    self.release_closed_sessions();
+                    self.connect(validator, lane);
+                }
+            }
+        }
+    }
+
     /// Handles an escaped frame. A validator offers a path to a client only in answer to the client's offer.
     pub(super) fn apply_path_message(
         &mut self,

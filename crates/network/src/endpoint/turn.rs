@@ -93,6 +93,7 @@ impl Endpoint {
                 .drain(..)
                 .for_each(|(from, frame)| handle(Event::Frame { from, bytes: &frame }));
         }
+        self.replace_stalled_connections();
         self.sessions.expire_handshakes(now);
         self.links.advance_dials(&self.tls, &mut self.sessions, &mut *self.sockets, now);
         self.emit_connection_events(handle);

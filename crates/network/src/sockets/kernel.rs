@@ -161,6 +161,13 @@ impl KernelSockets {
         options::configure_established(&socket, round_trip, timeout).map(|()| timeout)
     }
 
+    /// Returns whether a new connection would deliver sooner than the next retransmission of this one.
+    pub fn has_long_backoff(&self, token: Token) -> bool {
+        self.get_socket(token)
+            .and_then(|socket| options::has_long_backoff(&SockRef::from(socket)))
+            .unwrap_or(false)
+    }
+
     /// Returns `deadline`, or the earlier time at which the listener or a UDP socket must be read again.
     pub fn limit_deadline(&self, deadline: Option<Instant>, now: Instant) -> Option<Instant> {
         let has_packets =

@@ -17,6 +17,10 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
 /// BBR cuts its window to 4 packets for a round trip every 10 s, so on a longer path it hardly sends anything else.
 const MAX_BBR_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// From `linux/tcp.h`, since Linux 6.15. The value must be 1 to 120 s.
+const TCP_RTO_MAX_MS: i32 = 44;
+const MIN_RETRANSMISSION_LIMIT: Duration = Duration::from_secs(1);
+const MAX_RETRANSMISSION_LIMIT: Duration = Duration::from_secs(120);
 
 /// An IPv6 socket also carries IPv4, whatever `net.ipv6.bindv6only` says.
 pub(super) fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
@@ -64,9 +68,8 @@ pub(super) fn steer_packets(socket: &Socket, prefix: [u8; 4]) -> io::Result<()> 
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
-/// Returns the kernel's smoothed round trip, which is zero if it has no sample.
 #[allow(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
-pub(super) fn read_round_trip(socket: &Socket) -> io::Result<Duration> {
+fn read_tcp_info(socket: &Socket) -> io::Result<libc::tcp_info> {
     // SAFETY: the struct consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (value, mut size) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
@@ -74,11 +77,24 @@ pub(super) fn read_round_trip(socket: &Socket) -> io::Result<Duration> {
     let result = unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut size)
     };
-    if result == 0 {
-        Ok(Duration::from_micros(info.tcpi_rtt.into()))
-    } else {
-        Err(io::Error::last_os_error())
-    }
+    if result == 0 { Ok(info) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Returns the kernel's smoothed round trip, which is zero if it has no sample.
+pub(super) fn read_round_trip(socket: &Socket) -> io::Result<Duration> {
+    read_tcp_info(socket).map(|info| Duration::from_micros(info.tcpi_rtt.into()))
+}
+
+/// Returns the longest time between two retransmissions, so that traffic resumes that soon after an outage.
+fn compute_retransmission_limit(round_trip: Duration) -> Duration {
+    (4 * round_trip).clamp(MIN_RETRANSMISSION_LIMIT, MAX_RETRANSMISSION_LIMIT)
+}
+
+/// Returns whether an outage has made the kernel wait far longer than that limit, as one before Linux 6.15 does.
+pub(super) fn has_long_backoff(socket: &Socket) -> io::Result<bool> {
+    let info = read_tcp_info(socket)?;
+    let limit = compute_retransmission_limit(Duration::from_micros(info.tcpi_rtt.into()));
+    Ok(info.tcpi_retransmits > 2 && Duration::from_micros(info.tcpi_rto.into()) > 2 * limit)
 }
 
 fn configure_socket(socket: &Socket, syn_retry_count: i32) -> io::Result<()> {
@@ -99,6 +115,9 @@ pub(super) fn configure_established(
         // Every kernel allows Reno.
         socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
     }
+    let limit_ms = compute_retransmission_limit(round_trip).as_millis() as i32;
+    // An older kernel refuses it; see `has_long_backoff`.
+    let _ = set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, &limit_ms);
     let interval = dead_peer_timeout.saturating_sub(KEEPALIVE_IDLE_TIME) / KEEPALIVE_PROBE_COUNT;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
     socket.set_tcp_keepalive(&keepalive.with_interval(interval.max(Duration::from_secs(1))))?;
