@@ -55,9 +55,9 @@ pub(crate) struct TlsContext {
     verifier: Arc<GenesisVerifier>,
     /// Highest version first, since a listener selects the first that the dialer offers.
     protocols: Vec<Protocol>,
-    pub client_config: Arc<ClientConfig>,
+    client_config: Arc<ClientConfig>,
     /// `None` for a client.
-    pub server_config: Option<Arc<ServerConfig>>,
+    server_config: Option<Arc<ServerConfig>>,
 }
 
 impl TlsContext {

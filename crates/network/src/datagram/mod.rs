@@ -12,8 +12,6 @@ mod format;
 mod fuzz_packets;
 mod path;
 mod prober;
-#[cfg(test)]
-mod quinn_prototype;
 mod receiver;
 mod route;
 mod routes;
