@@ -12,6 +12,7 @@ import subprocess
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 
 LOCAL_ADDRESS = "192.0.2.1"
 REMOTE_ADDRESS = "192.0.2.2"
@@ -22,29 +23,42 @@ TUNSETIFF = 0x400454CA
 IFF_TUN = 0x0001
 IFF_NO_PI = 0x1000
 
+# The descriptor of a tunnel, and the packet to write to it.
+Delivery = tuple[int, bytes]
 
-def reflect_packets(descriptor: int, delay_s: float) -> None:
-    queue: deque[tuple[float, bytes]] = deque()
+
+def open_tunnel(name: str) -> int:
+    if subprocess.check_output(["ip", "link", "show", "up"]):
+        raise RuntimeError("a tunnel requires a new network namespace; use scripts/test-long-delay or test-partition")
+    descriptor = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN | IFF_NO_PI))
+    return descriptor
+
+
+def configure_tunnel(name: str, address: str, command_prefix: list[str]) -> None:
+    commands = f"link set lo up\naddress add {address} dev {name}\nlink set {name} mtu {MTU_BYTES} txqueuelen 10000 up"
+    subprocess.run([*command_prefix, "ip", "-batch", "-"], input=commands, text=True, check=True)
+
+
+def forward_packets(descriptors: list[int], delay_s: float, route_packet: Callable[[bytes], Delivery | None]) -> None:
+    """Runs forever. `route_packet` returns `None` to drop an IPv4 packet."""
+    queue: deque[tuple[float, Delivery]] = deque()
     while True:
         timeout_s = max(0.0, queue[0][0] - time.monotonic()) if queue else None
-        if select.select([descriptor], [], [], timeout_s)[0]:
+        for descriptor in select.select(descriptors, [], [], timeout_s)[0]:
             packet = os.read(descriptor, MTU_BYTES)
-            if packet[0] >> 4 == 4:
-                queue.append((time.monotonic() + delay_s, packet[:12] + packet[16:20] + packet[12:16] + packet[20:]))
+            if packet[0] >> 4 == 4 and (delivery := route_packet(packet)):
+                queue.append((time.monotonic() + delay_s, delivery))
         while queue and queue[0][0] <= time.monotonic():
-            os.write(descriptor, queue.popleft()[1])
+            os.write(*queue.popleft()[1])
 
 
 def start_delay_line(delay_s: float) -> None:
     """It runs until the process exits."""
-    if subprocess.check_output(["ip", "link", "show", "up"]):
-        raise RuntimeError("the delay line requires a new network namespace; use scripts/test-long-delay")
-    descriptor = os.open("/dev/net/tun", os.O_RDWR)
-    fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", DEVICE_NAME.encode(), IFF_TUN | IFF_NO_PI))
-    commands = [
-        "link set lo up",
-        f"address add {LOCAL_ADDRESS} peer {REMOTE_ADDRESS} dev {DEVICE_NAME}",
-        f"link set {DEVICE_NAME} mtu {MTU_BYTES} txqueuelen 10000 up",
-    ]
-    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-    threading.Thread(target=reflect_packets, args=(descriptor, delay_s), daemon=True).start()
+    descriptor = open_tunnel(DEVICE_NAME)
+    configure_tunnel(DEVICE_NAME, f"{LOCAL_ADDRESS} peer {REMOTE_ADDRESS}", [])
+
+    def reflect_packet(packet: bytes) -> Delivery:
+        return descriptor, packet[:12] + packet[16:20] + packet[12:16] + packet[20:]
+
+    threading.Thread(target=forward_packets, args=([descriptor], delay_s, reflect_packet), daemon=True).start()

@@ -6,6 +6,8 @@ import re
 import shutil
 import subprocess
 import urllib.request
+from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from delay_line import REMOTE_ADDRESS
@@ -20,8 +22,17 @@ INITIAL_BALANCE = 100
 ACCOUNT_BUCKETS = {"sender": 2, "recipient": 3, "idle": 5, "moved": 7}
 
 
+@dataclass(frozen=True)
+class Host:
+    address: str = REMOTE_ADDRESS
+    metrics_address: str = "127.0.0.1"
+    # Runs a program in the host's network namespace.
+    command_prefix: tuple[str, ...] = ()
+
+
 class Deployment:
-    def __init__(self, executable: Path, directory: Path) -> None:
+    def __init__(self, executable: Path, directory: Path, hosts: Sequence[Host] = (Host(),) * COMMITTEE_SIZE) -> None:
+        self._hosts = hosts
         self.directory = directory
         self._executable = executable
         self._environment = {name: value for name, value in os.environ.items() if not name.startswith("MOJAVE_")}
@@ -49,8 +60,8 @@ class Deployment:
             key = json.loads(path.read_text()) | {"account": f"{bucket:032x}"}
             path.write_text(json.dumps(key))
             text += f'[[accounts]]\nid = "{key["account"]}"\nkey = "{key["public_key"]}"\nbalance = {INITIAL_BALANCE}\n'
-        for index in range(COMMITTEE_SIZE):
-            text += f'[[hosts]]\naddress = "{REMOTE_ADDRESS}"\nname = "h{index}"\nsite = "s{index}"\n'
+        for index, host in enumerate(self._hosts):
+            text += f'[[hosts]]\naddress = "{host.address}"\nname = "h{index}"\nsite = "s{index}"\n'
             text += f"first_port = {FIRST_VALIDATOR_PORT + index * SHARD_COUNT}\n"
         (self.directory / "hosts.toml").write_text(text)
 
@@ -62,15 +73,21 @@ class Deployment:
             raise RuntimeError(f"mojave {line} exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result.stdout
 
+    def _get_host(self, name: str) -> Host:
+        return self._hosts[int(name.partition("-")[2])]
+
+    def _get_metrics_address(self, name: str) -> str:
+        return f"{self._get_host(name).metrics_address}:{FIRST_METRICS_PORT + VALIDATORS.index(name)}"
+
     def start_validator(self, name: str) -> None:
         line = (
             f"validator --genesis genesis.json --key validators/{name}/validator.key --stop-at-eof "
             f"--data-directory validators/{name}/data --genesis-store genesis-stores/{name.partition('-')[0]} "
-            f"--metrics-listen 127.0.0.1:{FIRST_METRICS_PORT + VALIDATORS.index(name)}"
+            f"--metrics-listen {self._get_metrics_address(name)}"
         )
         with (self.directory / f"{name}.log").open("ab") as log:
             self._validators[name] = subprocess.Popen(
-                [self._executable, *line.split()],
+                [*self._get_host(name).command_prefix, self._executable, *line.split()],
                 cwd=self.directory,
                 env=self._environment,
                 stdin=subprocess.PIPE,
@@ -97,9 +114,9 @@ class Deployment:
                 raise RuntimeError(f"validator {name} exited by itself with {process.returncode}")
 
     def read_metric(self, name: str, metric: str) -> int:
-        """Reads on loopback, without delay. Returns 0 if the validator does not answer."""
+        """Returns 0 if the validator does not answer."""
         try:
-            with self._http.open(f"http://127.0.0.1:{FIRST_METRICS_PORT + VALIDATORS.index(name)}/metrics") as response:
+            with self._http.open(f"http://{self._get_metrics_address(name)}/metrics") as response:
                 text = response.read().decode()
         except OSError:
             return 0

@@ -151,6 +151,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn retransmission_limit_is_a_second_and_follows_a_long_round_trip() {
+        let compute_limit_s =
+            |round_trip_ms| compute_retransmission_limit(Duration::from_millis(round_trip_ms)).as_secs();
+        assert_eq!([0, 50, 4000, 600_000].map(compute_limit_s), [1, 1, 16, 120]);
+    }
+
+    #[test]
     fn dead_peer_timeout_applies_only_after_the_handshake() {
         let listener = configure_listener(std::net::TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
         let dialed = start_connect(listener.local_addr().unwrap()).unwrap();
