@@ -13,8 +13,8 @@ use crate::framing::{LENGTH_BYTES, append_frame};
 const MAX_URGENT_BYTES: usize = 4 << 10;
 /// No block has to be smaller.
 const MIN_BLOCK_LIMIT_BYTES: usize = 2 * MAX_URGENT_BYTES;
-/// A path fails when a block has gained no fragment from this many repairs.
-const MAX_REPAIR_COUNT: u8 = 5;
+/// A path fails when a block is still missing after this many repairs, which also bounds what a peer can request.
+const MAX_REPAIR_COUNT: u8 = 10;
 /// With its header, a segment is below every limit on a frame.
 const MAX_SEGMENT_BYTES: usize = 32 << 10;
 
@@ -27,8 +27,6 @@ pub(super) struct SentBlock {
     pub unsent_bits: u64,
     /// The number of the packet after its newest.
     pub end_number: u64,
-    /// What the newest repair had, and how many consecutive repairs had the same.
-    repair_bits: u64,
     pub repair_count: u8,
 }
 
@@ -116,7 +114,6 @@ impl Sender {
             fragments,
             unsent_bits,
             end_number: 0,
-            repair_bits: 0,
             repair_count: 0,
         })
     }
@@ -150,8 +147,8 @@ impl Sender {
         };
         let missing_bits = block.layout.get_data_bits() & !missing.received_bits;
         if block.unsent_bits == 0 && block.end_number <= end_number && missing_bits != 0 {
-            block.repair_count = if block.repair_bits == missing_bits { block.repair_count + 1 } else { 1 };
-            (block.unsent_bits, block.repair_bits) = (missing_bits, missing_bits);
+            block.unsent_bits = missing_bits;
+            block.repair_count += 1;
             self.repairs.push_back(missing.sequence);
         }
         block.repair_count <= MAX_REPAIR_COUNT
