@@ -97,6 +97,7 @@ impl Collector for Sample {
             ("received_frames", "Frames received.", transport.received_frame_count),
             ("received_bytes", "Bytes in received frames.", transport.received_bytes),
             ("datagram_frames", "Sent frames that took UDP.", transport.datagram_frame_count),
+            ("sent_packets", "UDP packets, with parity and reports.", transport.sent_packet_count),
             ("lost_packets", "UDP packets from peers that did not arrive.", transport.lost_packet_count),
             ("refused_clients", "Clients without a valid credential.", transport.refused_client_count),
             ("dropped_frames", "Frames for a full queue or a closed client.", transport.dropped_frame_count),
