@@ -14,7 +14,7 @@ use crate::message::MAX_BATCHES_PER_FETCH;
 use crate::store::Store;
 use crate::vertex::{MAX_BATCHES_PER_VERTEX, VertexId};
 
-/// Per sender. The oldest is dropped, and fetched if it is needed after all.
+/// Per queue. The oldest is dropped, and fetched if it is needed after all.
 const MAX_QUEUED_BATCHES: usize = 2 * MAX_BATCHES_PER_VERTEX;
 
 #[derive(Clone)]
@@ -33,14 +33,15 @@ struct PendingVertex {
 }
 
 pub(crate) struct BatchIntake {
-    /// Per sender, the batches that are only in memory.
+    /// The batches that are only in memory: first a queue per author, and then one per peer for those that it has sent
+    /// ahead of a fetched vertex.
     queues: Vec<VecDeque<QueuedBatch>>,
     pending: BTreeMap<VertexId, PendingVertex>,
 }
 
 impl BatchIntake {
     pub fn new(size: CommitteeSize) -> Self {
-        Self { queues: vec![VecDeque::new(); size.0], pending: BTreeMap::new() }
+        Self { queues: vec![VecDeque::new(); 2 * size.0], pending: BTreeMap::new() }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -102,7 +103,7 @@ impl BatchIntake {
         store: &mut Store,
         context: &mut Context,
     ) {
-        let queue = &mut self.queues[owner.index()];
+        let queue = &mut self.queues[owner.index() + if is_author { 0 } else { context.size.0 }];
         if store.batches.is_logged(&batch.digest()) || queue.iter().any(|queued| queued.batch == batch) {
             return;
         }
@@ -149,9 +150,14 @@ impl BatchIntake {
                 };
                 store.payload_budget.spend_credit(id.author, if is_paid { 0 } else { weight });
                 store.payload_budget.add_vertex_weight(id, weight);
-                if let Some(QueuedBatch { batch, is_paid: is_announced, .. }) =
-                    location.and_then(|(owner, index)| self.queues[owner].remove(index))
+                if let Some((owner, index)) = location
+                    && let Some(QueuedBatch { batch, is_paid: is_announced, .. }) =
+                        self.queues[owner].remove(index)
                 {
+                    // Another author has taken the batch, and its owner will pay again when its own vertex names it.
+                    if is_announced && !is_paid {
+                        store.payload_budget.refund_credit(ValidatorIndex(owner as u8), weight);
+                    }
                     store.log_batch(&batch, log);
                     context.outputs.extend(
                         (!is_announced).then_some(Output::BatchReceived { author: id.author, batch }),

@@ -3,7 +3,9 @@
 //! The time to a certificate cannot tell a long delay from an outage, after which timeouts must still be short.
 //! A ping that is lost gives no sample, so it can.
 
-use mojave_types::{Micros, Round};
+use std::collections::BTreeMap;
+
+use mojave_types::{Micros, Round, ValidatorIndex};
 
 use crate::context::{Context, IMMEDIATELY};
 use crate::message::Message;
@@ -13,11 +15,22 @@ const PINGS_PER_ROUND_TRIP: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct DelayProbe {
+    ping_count: u64,
+    /// A peer gets at most one sample per ping.
+    pong_counts: BTreeMap<ValidatorIndex, u64>,
     /// The newest round with a quorum, and the start of the ping interval.
     timer: Option<(Round, Micros)>,
 }
 
 impl DelayProbe {
+    pub fn handle_pong(&mut self, from: ValidatorIndex, sent_at: Micros, context: &mut Context) {
+        let pong_count = self.pong_counts.entry(from).or_default();
+        if *pong_count < self.ping_count {
+            *pong_count += 1;
+            context.timeouts.record_pong_time(from, context.now.saturating_sub(sent_at));
+        }
+    }
+
     /// Pings all peers once per interval in which this validator `is_waiting` for them and sees no new quorum.
     pub fn poll_timer(&mut self, is_waiting: bool, quorum_round: Round, context: &mut Context) {
         self.timer.take_if(|timer| !is_waiting || timer.0 != quorum_round);
@@ -32,6 +45,7 @@ impl DelayProbe {
         if context.poll_elapsed(start, get_interval(context)) {
             context.timeouts.raise_long_round_trip();
             context.send_to_all(context.peers, Message::Ping { sent_at: context.now }, IMMEDIATELY);
+            self.ping_count += 1;
             self.timer = Some((quorum_round, context.now));
             context.schedule_poll(Some(context.now.saturating_add(get_interval(context))));
         }

@@ -134,6 +134,10 @@ impl PayloadBudget {
         *credit_bytes = credit_bytes.saturating_sub(charge);
     }
 
+    pub fn refund_credit(&mut self, author: ValidatorIndex, weight: usize) {
+        self.accounts[author.index()].credit_bytes += self.compute_charge(author, weight);
+    }
+
     /// Charges one batch of the vertex `id`, whether or not there is credit.
     pub fn charge_batch(&mut self, id: VertexId, weight: usize) {
         self.spend_credit(id.author, weight);

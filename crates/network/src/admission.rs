@@ -4,6 +4,7 @@
 //! validator's first frame is its verdict, an `Option<CredentialError>`. The client does not wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use mio::Token;
 use mojave_crypto::PublicKey;
-use mojave_types::{AuthenticatedClient, CredentialError, Network, RateLimiter, SignedCredential};
+use mojave_types::{AuthenticatedClient, ClientId, CredentialError, Network, RateLimiter, SignedCredential};
 
 use crate::clock::{Clock, read_wall_clock};
 
@@ -94,6 +95,12 @@ impl Admission {
             }
         }
         result
+    }
+
+    /// The hash has a secret key, so a client cannot choose a key that shares the number of another credential.
+    pub fn create_client_id(&self, token: Token, key: Option<PublicKey>) -> ClientId {
+        let credential_number = key.map_or(0, |key| self.clients.hasher().hash_one(key) as u32 | 1);
+        ClientId::new(credential_number, token.0 as u64)
     }
 
     pub fn get_client(&self, token: Token) -> Option<&AuthenticatedClient> {

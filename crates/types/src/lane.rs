@@ -20,6 +20,7 @@ impl ClientId {
     const CONNECTION_BITS: u32 = 40;
     const CONNECTION_MASK: u64 = (1 << Self::CONNECTION_BITS) - 1;
 
+    /// It keeps the low 24 bits of `credential_number`.
     pub fn new(credential_number: u32, connection_number: u64) -> Self {
         Self(
             u64::from(credential_number) << Self::CONNECTION_BITS | connection_number & Self::CONNECTION_MASK,

@@ -46,7 +46,10 @@ impl Class {
 
 impl FairClass for Class {
     fn get_parent(&self) -> Option<Self> {
-        Some(Self::Client(self.get_client())).filter(|parent| parent != self)
+        match *self {
+            Self::Client(client) => client.get_parent().map(Self::Client),
+            Self::Reads(client) | Self::Outcomes(client) => Some(Self::Client(client)),
+        }
     }
 }
 

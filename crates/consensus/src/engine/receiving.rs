@@ -12,7 +12,7 @@ use crate::fetcher::Subject;
 use crate::message::{Evidence, Message, Progress};
 use crate::record::Record;
 use crate::server::{ReplySource, Request};
-use crate::vertex::{Node, Proposal, Votes};
+use crate::vertex::{MAX_BATCHES_PER_VERTEX, Node, Proposal, Votes};
 
 /// A peer's unproven claim makes this validator propose at most this far beyond its newest quorum.
 const MAX_REQUIRED_LEAD_ROUNDS: u64 = 4;
@@ -22,6 +22,8 @@ const MAX_PROPOSAL_LEAD_ROUNDS: u64 = 50;
 
 /// Hashing and counting one fetched proposal or ballot.
 const STATEMENT_COST: Cost = 2000;
+/// Searching the DAG and the queue of the server for one requested batch.
+const BATCH_REQUEST_COST: Cost = 5000;
 /// A suspect's signature may fail again, and then its whole batch is verified again in parts.
 const SUSPECT_SIGNATURE_COST: Cost = 500_000;
 
@@ -73,7 +75,7 @@ impl Consensus {
             Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),
             Message::Rounds { evidence, progress } => self.receive_rounds(from, evidence, progress, log),
             Message::Pong { sent_at } => {
-                context.timeouts.record_pong_time(from, now.saturating_sub(sent_at));
+                self.delay_probe.handle_pong(from, sent_at, context);
                 cost::MESSAGE
             }
             Message::FenceReply { nonce, votes, progress } => {
@@ -84,8 +86,13 @@ impl Consensus {
                 cost::POLL + signature_cost
             }
             request => {
+                let batch_count = match &request {
+                    Message::FetchBatches { digests, .. } => digests.len(),
+                    Message::FetchVertexBatches { .. } => MAX_BATCHES_PER_VERTEX,
+                    _ => 0,
+                };
                 self.receive_request(from, request, log);
-                cost::POLL
+                cost::POLL + batch_count as Cost * BATCH_REQUEST_COST
             }
         }
     }

@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES, MAX_BATCHES_PER_VERTEX, Message, Vertex};
+use mojave_crypto::Digest;
 use mojave_types::storage::Log;
-use mojave_types::{Round, encode};
+use mojave_types::{Round, ValidatorIndex, encode};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
@@ -145,7 +146,7 @@ fn small_batches_are_charged_their_weight() {
     cluster.compute_batch_weight = |_| usize::MAX;
     cluster.start_all();
     cluster.run_load(&[0], 20 * MILLISECOND, 3 * SECOND);
-    // One full batch at once, and then 1.2 MB/s.
+    // Two full batches at once, and then 1.2 MB/s.
     assert!((6..=8).contains(&cluster.commits.len()), "{} commits", cluster.commits.len());
 }
 
@@ -164,5 +165,34 @@ fn budget_delays_a_sudden_uneven_load_by_at_most_a_round() {
     let latencies = cluster.requests.iter().map(|request| request.commit_time.unwrap() - request.submit_time);
     let latency_ms = latencies.max().unwrap() / MILLISECOND;
     // It is 245 ms without a budget.
+    assert!(latency_ms <= 300, "{latency_ms}");
+}
+
+/// Validator 3 streams 1 MB/s. A faulty author names each batch first, and the other faulty validators are silent.
+#[test]
+fn author_pays_once_for_a_batch_that_another_names_first() {
+    let (mut cluster, view, _) = start_honest(7, 100_000);
+    cluster.run_load(&[4], 200 * MILLISECOND, SECOND);
+    for _ in 0..60 {
+        let mut bytes = vec![0; cluster.request_bytes];
+        bytes[..8].copy_from_slice(&(cluster.submit_request(3) as u64).to_le_bytes());
+        let (batch, round) = (Batch::new(bytes), view.borrow().get_newest_round());
+        // Its links are invented, so it is never certified and does not raise the budget.
+        let parents = (0..7).map(|index| (ValidatorIndex(index), Digest([7; 32]))).collect();
+        let vertex = Vertex {
+            batches: vec![batch.digest()],
+            ..create_vertex(&cluster, get_id(round + 3, 0), parents)
+        };
+        send_proposal(&mut cluster, &vertex, &HONEST[1..], 0);
+        let process = cluster.replicas[3].process.as_mut().unwrap();
+        if process.consensus.can_stream_batch() {
+            process.mempool.ids.pop_back();
+            process.consensus.stream_batch(batch, &mut process.log);
+        }
+        cluster.run_for(100 * MILLISECOND);
+    }
+    cluster.run_for(5 * SECOND);
+    let latencies = cluster.requests.iter().map(|request| request.commit_time.unwrap() - request.submit_time);
+    let latency_ms = latencies.max().unwrap() / MILLISECOND;
     assert!(latency_ms <= 300, "{latency_ms}");
 }

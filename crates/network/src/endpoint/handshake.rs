@@ -87,7 +87,8 @@ impl Endpoint {
         let verdict = self.admission.admit_client(token, session.remote_address, key, signed.as_ref());
         match verdict {
             Ok(client) => {
-                let role = Role::Client { key: client.key };
+                let role =
+                    Role::Client { key: client.key, id: self.admission.create_client_id(token, client.key) };
                 self.sessions.establish_session(token, role, &mut *self.sockets, self.turn_start);
             }
             Err(_) => session.role = Role::Refused { discarded_bytes: std::mem::take(received).len() },

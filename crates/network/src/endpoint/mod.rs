@@ -166,8 +166,8 @@ impl Endpoint {
     fn find_sending_token(&self, to: Peer, lane: Lane) -> Option<Token> {
         match to {
             Peer::Validator(validator) => self.links.get_active_token(self.make_link_key(validator, lane)),
-            Peer::Client(ClientId(id)) => {
-                let token = Token(id as usize);
+            Peer::Client(client) => {
+                let token = Token(client.get_connection_number() as usize);
                 (self.sessions.get(token)?.role.get_class() == Class::Client).then_some(token)
             }
         }
@@ -226,7 +226,9 @@ impl Endpoint {
 
     /// Returns whether `client` is connected with the right to confirm archived objects.
     pub fn is_archiver(&self, client: ClientId) -> bool {
-        self.admission.get_client(Token(client.0 as usize)).is_some_and(|client| client.is_archiver)
+        self.admission
+            .get_client(Token(client.get_connection_number() as usize))
+            .is_some_and(|client| client.is_archiver)
     }
 
     pub fn get_waker(&self) -> Waker {

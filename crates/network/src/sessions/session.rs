@@ -24,6 +24,7 @@ pub(crate) enum Role {
     Validator(LinkKey),
     Client {
         key: Option<PublicKey>,
+        id: ClientId,
     },
 }
 
@@ -101,7 +102,7 @@ impl Session {
     pub fn get_peer(&self) -> Option<Peer> {
         match self.role {
             Role::Validator((validator, _)) => Some(Peer::Validator(validator)),
-            Role::Client { .. } => Some(Peer::Client(ClientId(self.connection.token.0 as u64))),
+            Role::Client { id, .. } => Some(Peer::Client(id)),
             Role::Dialing(_) | Role::Accepting | Role::Refused { .. } | Role::AwaitingVerdict(_) => None,
         }
     }

@@ -130,7 +130,7 @@ impl Sessions {
             return;
         }
         let get_owner = |session: &Session| match session.role {
-            Role::Client { key: Some(key) } => (Some(key), None),
+            Role::Client { key: Some(key), .. } => (Some(key), None),
             _ => (None, Some(get_remote_network(session.remote_address))),
         };
         let candidates = self.sessions.values().filter(|session| session.role.get_class() == class);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_network::{ConnectionError, EndpointConfig, Identity, read_wall_clock};
+use mojave_network::{ConnectionError, EndpointConfig, Identity, Peer, read_wall_clock};
 use mojave_types::testing::derive_key;
 use mojave_types::{ClientCredential, Credential, CredentialError, Lane};
 
@@ -125,4 +125,22 @@ fn expiry_ends_an_idle_connection() {
     poll_until([&mut validator, &mut client], |[_, client]| !client.disconnected.is_empty());
     assert!(read_wall_clock() / 1000 >= expires_at_ms);
     assert_eq!(send_frame(&mut validator, &mut client), Err(CredentialError::Expired));
+}
+
+#[test]
+fn client_ids_tell_connections_apart_and_group_them_by_credential() {
+    let fixture = create_fixture();
+    let mut validator = fixture.start_validator(1);
+    let [first, second, other] = ["gateway", "gateway", "indexer"].map(|name| {
+        let mut client = start_client(&fixture, Some(issue_credential(&fixture, name, "operator", u64::MAX)));
+        client.endpoint.send(make_peer(1), Lane::Data, b"read");
+        poll_until([&mut validator, &mut client], |[validator, _]| !validator.frames.is_empty());
+        let Some((Peer::Client(id), _)) = validator.frames.pop() else { panic!("expected a client's frame") };
+        validator.endpoint.send(Peer::Client(id), Lane::Data, b"reply");
+        poll_until([&mut validator, &mut client], |[_, client]| !client.frames.is_empty());
+        id
+    });
+    assert_ne!(first, second);
+    assert_eq!(first.get_credential(), second.get_credential());
+    assert_ne!(first.get_credential(), other.get_credential());
 }
