@@ -50,7 +50,8 @@ impl Strategy for Equivocate {
                     Message::Votes(Arc::new(context.signer.sign_votes(references, votes.sequence)));
                 context.send_faulty(shard, deceived, PeerMessage::Consensus(conflicting), 0);
             }
-            PeerMessage::BlockSignature(BlockSignature { height, header_hash, .. }) => {
+            PeerMessage::BlockSignature(BlockSignature { height, header_hash, .. })
+            | PeerMessage::TentativeSignature(BlockSignature { height, header_hash, .. }) => {
                 let mut other_hash = *header_hash;
                 other_hash.0[0] ^= 1;
                 let signature = context.secret_key.sign(&context.network.block_domain, &other_hash);
@@ -58,6 +59,11 @@ impl Strategy for Equivocate {
                 let header_hash = if context.rng.random_bool(0.5) { other_hash } else { *header_hash };
                 let conflicting = BlockSignature { height: *height, header_hash, signature };
                 context.send_faulty(shard, deceived, PeerMessage::BlockSignature(conflicting), 0);
+            }
+            PeerMessage::BundleSignature(signed) => {
+                let signature = context.secret_key.sign(&context.network.block_domain, &context.network.id);
+                let invalid = PeerMessage::BundleSignature(BlockSignature { signature, ..*signed });
+                context.send_faulty(shard, deceived, invalid, 0);
             }
             PeerMessage::Bundle { bundle, .. } => {
                 bundle

@@ -17,11 +17,16 @@ impl Strategy for SkipSignatures {
         context: &mut Context,
     ) {
         match &message {
-            PeerMessage::BlockSignature(signature) if signature.height.0 % 3 == 0 => {
+            PeerMessage::BlockSignature(signature) | PeerMessage::TentativeSignature(signature)
+                if signature.height.0 % 3 == 0 =>
+            {
                 let favored = ValidatorSet::full(context.network.committee_size.weak_quorum());
                 context.send_faulty(shard, ValidatorSet(to.0 & favored.0), message, 0);
             }
-            PeerMessage::BlockSignature(_) | PeerMessage::Certificate(_) => context.fault_count += 1,
+            PeerMessage::BlockSignature(_)
+            | PeerMessage::TentativeSignature(_)
+            | PeerMessage::BundleSignature(_)
+            | PeerMessage::Certificate(_) => context.fault_count += 1,
             _ => context.send(shard, to, message),
         }
     }

@@ -124,6 +124,8 @@ pub struct Status {
     pub round: Round,
     /// Whether this validator needs further rounds.
     pub is_active: bool,
+    /// Whether proposals wait for the others of their round, so that a vote is about to be due.
+    pub has_waiting_proposals: bool,
     pub eligible: ValidatorSet,
     /// Peers that sent an invalid or conflicting message.
     pub misbehaving: ValidatorSet,
@@ -137,7 +139,7 @@ pub struct Status {
     pub has_caught_up: bool,
     /// It has caught up, and stores the uncommitted vertices and batches that it may have voted for in a lost log.
     pub is_ready: bool,
-    /// `next_commit` has returned every decision that was in the log at the start.
+    /// `next_commit` has returned every commit whose blocks this validator may have signed before the start.
     pub has_replayed: bool,
     /// How far own timestamps stay behind the wall clock, because no other clock has confirmed it.
     pub unconfirmed_clock_jump_ms: u64,

@@ -2,13 +2,15 @@
 
 use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{CommitteeSize, Round, ValidatorSet, encode};
+use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet, encode};
 
 use crate::api::Commit;
+use crate::batch::Batch;
 use crate::batch_store::BatchStore;
 use crate::coins::Coins;
 use crate::commit_queue::CommitQueue;
 use crate::committer::{Block, Committer};
+use crate::dag::Dag;
 use crate::position::{GC_DEPTH, Position};
 use crate::record::{Decision, DecisionKind, Record};
 use crate::store::Store;
@@ -25,11 +27,30 @@ pub(crate) struct Decider {
     size: CommitteeSize,
     committer: Committer,
     pub commits: CommitQueue,
+    /// The newest prediction of the next commit, and the log position after everything that it rests on.
+    prediction: Option<(Block, Position, LogPosition)>,
+}
+
+/// Returns the batches with their authors, unless one is not held.
+fn read_batches(
+    digests: &[(VertexId, Digest)],
+    batch_store: &mut BatchStore,
+    log: &mut dyn Log,
+) -> Option<Vec<(ValidatorIndex, Batch)>> {
+    if !digests.iter().all(|(_, digest)| batch_store.is_logged(digest)) {
+        return None;
+    }
+    digests.iter().map(|(id, digest)| Some((id.author, batch_store.read_batch(digest, log)?))).collect()
 }
 
 impl Decider {
     pub fn new(size: CommitteeSize, position: Position) -> Self {
-        Self { size, committer: Committer::new(size, GC_DEPTH, position), commits: CommitQueue::new() }
+        Self {
+            size,
+            committer: Committer::new(size, GC_DEPTH, position),
+            commits: CommitQueue::new(),
+            prediction: None,
+        }
     }
 
     pub fn position(&self) -> &Position {
@@ -53,6 +74,7 @@ impl Decider {
 
     pub fn restart_at(&mut self, position: Position) {
         self.committer = Committer::new(self.size, GC_DEPTH, position);
+        self.prediction = None;
     }
 
     /// Decides and logs the next block. The caller must then raise the floor of the DAG.
@@ -64,8 +86,45 @@ impl Decider {
         Some(block)
     }
 
+    /// Predicts the next block if the proposal of `own_index` links all of its leaders, and no other is known not to.
+    pub fn predict_block(&mut self, own_index: ValidatorIndex, dag: &Dag, coins: &mut Coins, log: &dyn Log) {
+        let round = self.position().round + 1;
+        let Some(own) = dag.get_node(VertexId { round, author: own_index }) else { return };
+        if self.prediction.is_some() {
+            return;
+        }
+        // A late validator's proposal may be left out of the DAG, with the only link to a leader.
+        let nodes = || dag.iter_entries(round).filter_map(|(_, entry)| entry.node.as_ref());
+        let omission_count = nodes().filter(|node| !self.eligible().is_subset(node.parent_set)).count();
+        if omission_count <= self.size.max_faulty() {
+            let predicted = self
+                .committer
+                .predict_block(own.parent_set, dag, &mut |round| coins.compute_coin(round, dag));
+            self.prediction = predicted.map(|(block, position)| (block, position, log.get_end()));
+        }
+    }
+
+    /// Returns the predicted block if it is the next commit, has payload, and all of its batches are held. Its
+    /// `replay_from` is not known yet.
+    pub fn peek_prediction(&self, batch_store: &mut BatchStore, log: &mut dyn Log) -> Option<Commit> {
+        let (block, position, log_end) = self.prediction.as_ref()?;
+        if block.batches.is_empty() || self.commits.count_pending() > 0 {
+            return None;
+        }
+        Some(Commit {
+            round: block.last_leader.round,
+            timestamp_ms: block.timestamp_ms,
+            eligible: position.compute_eligible(self.size),
+            batches: read_batches(&block.batches, batch_store, log)?,
+            position: encode(position),
+            durable_after: *log_end,
+            replay_from: LogPosition(0),
+        })
+    }
+
     /// Logs the position after `block`, or after a jump if there is no block.
     pub fn log_decision(&mut self, block: Option<&Block>, store: &mut Store, log: &mut dyn Log) {
+        self.prediction = None;
         let position = self.position().clone();
         let batches = block.map(|block| block.batches.clone()).unwrap_or_default();
         store.log_index.set_floor(position.floor);
@@ -99,12 +158,7 @@ impl Decider {
     /// Returns the next block with payload, once all of its batches are held.
     pub fn pop_commit(&mut self, batch_store: &mut BatchStore, log: &mut dyn Log) -> Option<Commit> {
         let decision = self.commits.load_decisions(log).front()?;
-        if !decision.batches.iter().all(|(_, digest)| batch_store.is_logged(digest)) {
-            return None;
-        }
-        let read_batch =
-            |(id, digest): &(VertexId, _)| Some((id.author, batch_store.read_batch(digest, log)?));
-        let batches = decision.batches.iter().map(read_batch).collect::<Option<_>>()?;
+        let batches = read_batches(&decision.batches, batch_store, log)?;
         let (decision, record_end) = self.commits.pop_decision()?;
         decision.batches.iter().for_each(|(_, digest)| batch_store.evict_batch(digest));
         if log.get_durable_end() < record_end {

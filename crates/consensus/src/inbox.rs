@@ -23,6 +23,10 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.proposals.is_empty()
+    }
+
     pub fn get_node(&self, id: VertexId) -> Option<&Arc<Node>> {
         self.proposals.get(&id)
     }

@@ -13,6 +13,8 @@ pub struct BlockBuilder {
     pub entries: EntryList,
     pub events: Vec<ShardEvent>,
     pub refusals: Vec<RefusedItem>,
+    /// The open block's header also covers this. Tentative signatures of different rounds then never add up.
+    pub position_digest: Option<Digest>,
     /// The encoded size of the first `measured_event_count` events.
     event_bytes: usize,
     measured_event_count: usize,
@@ -28,6 +30,7 @@ impl BlockBuilder {
             entries: EntryList::default(),
             events: Vec::new(),
             refusals: Vec::new(),
+            position_digest: None,
             event_bytes: 0,
             measured_event_count: 0,
             network_id,
@@ -60,6 +63,10 @@ impl BlockBuilder {
         header.channels_root = channel_tree.root();
         header.events_hash = hash_events(&self.events);
         header.write_set_hash = state.journal.finish_block();
+        if let Some(position_digest) = self.position_digest.take() {
+            header.write_set_hash =
+                mojave_crypto::hash_parts(&[&header.write_set_hash.0, &position_digest.0]);
+        }
         header.totals.held = state.buckets.get_held();
 
         (self.event_bytes, self.measured_event_count) = (0, 0);

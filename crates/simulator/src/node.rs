@@ -149,6 +149,14 @@ impl Node {
         })
     }
 
+    /// Returns how many tentative commits were refuted since the last call.
+    pub fn take_refuted_count(&mut self) -> u64 {
+        self.process.as_mut().map_or(0, |process| {
+            let (_, count) = process.validator.count_tentative_commits();
+            count - std::mem::replace(&mut process.reported_refuted_count, count)
+        })
+    }
+
     pub fn wake(&mut self, agenda: &mut Agenda) {
         self.poll_timer.request(agenda.now + TURN_DURATION, Event::PollNode(self.index), agenda);
     }

@@ -30,6 +30,7 @@ pub struct Process {
     /// The sequence and the signature of the newest proposal or vote that has left the process.
     pub newest_signature: Option<(u64, Signature)>,
     pub reported_sync_count: u64,
+    pub reported_refuted_count: u64,
 }
 
 fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
@@ -97,6 +98,7 @@ impl Process {
             log: disk.open().log,
             newest_signature: None,
             reported_sync_count: 0,
+            reported_refuted_count: 0,
         }
     }
 

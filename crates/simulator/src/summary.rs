@@ -62,6 +62,8 @@ define_counters! {
     /// Validators that were left behind by more than the garbage collection depth.
     DeepLags,
     StateSyncs,
+    /// Commits that were executed before their decision, and then rolled back.
+    RefutedCommits,
     /// Running validators that were restarted on a newer release.
     Upgrades,
     /// Shards that switched to the latest protocol during the fault phase.

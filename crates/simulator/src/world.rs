@@ -141,6 +141,8 @@ impl World {
             }
         }
         self.chains.collect_blocks(&mut self.cluster, node)?;
+        let refuted_count = self.cluster.nodes[node].take_refuted_count();
+        self.cluster.records.summary.add(Counter::RefutedCommits, refuted_count);
         for _ in 0..self.cluster.nodes[node].take_sync_count() {
             self.cluster.count(Counter::StateSyncs);
             let synced = &self.cluster.nodes[node];
@@ -167,8 +169,9 @@ impl World {
     ) -> Result<(), String> {
         let from = self.cluster.nodes[node].id();
         if self.cluster.nodes[node].is_honest() {
-            self.cluster.monitor.observe(from, &message)?;
-            if let PeerMessage::BlockSignature(signature) = &message
+            self.cluster.monitor.observe(from, &message, self.cluster.network.committee_size)?;
+            if let PeerMessage::BlockSignature(signature) | PeerMessage::TentativeSignature(signature) =
+                &message
                 && self.cluster.nodes[node].config.tuning.supported_protocol < ProtocolVersion::LATEST
                 && self.chains.activation_heights[from.shard.index()]
                     .is_some_and(|height| signature.height >= height)

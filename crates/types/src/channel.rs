@@ -10,8 +10,6 @@ use mojave_crypto::{Digest, MerklePath, hash_bulk, hash_leaf, hash_parts};
 
 use crate::{Certificate, ProofError, ShardId, encode};
 
-/// The largest segment. A block that sends more makes several.
-pub const MAX_SEGMENT_BYTES: usize = 128 << 10;
 /// The most segment bytes in one bundle.
 pub const MAX_BUNDLE_SEGMENT_BYTES: usize = 256 << 10;
 

@@ -99,6 +99,14 @@ pub struct ProtocolConfig {
     pub abandons_stale_seals: bool,
     /// Whether the size of a bucket includes its late records.
     pub counts_late_records: bool,
+    /// The largest segment of a channel. A block that sends more makes several, which several authors can order.
+    pub segment_limit_bytes: usize,
+    /// Whether segments are relayed before their block is certified. It decides no block, but a committee must switch
+    /// together, and an older release does not understand the messages.
+    pub has_early_relay: bool,
+    /// Whether a block may be signed before its decision. Its order then comes from the coin of its own round instead of
+    /// the next, and its header depends on the consensus position.
+    pub has_tentative_blocks: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -119,6 +127,9 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     halts_on_undecodable_message: false,
     abandons_stale_seals: false,
     counts_late_records: false,
+    segment_limit_bytes: 128 << 10,
+    has_early_relay: false,
+    has_tentative_blocks: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -136,12 +147,18 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     halts_on_undecodable_message: true,
     abandons_stale_seals: false,
     counts_late_records: false,
+    segment_limit_bytes: 128 << 10,
+    has_early_relay: false,
+    has_tentative_blocks: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V3,
     abandons_stale_seals: true,
     counts_late_records: true,
+    segment_limit_bytes: 24 << 10,
+    has_early_relay: true,
+    has_tentative_blocks: true,
     ..PROTOCOL_2
 };
 

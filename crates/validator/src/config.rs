@@ -79,7 +79,7 @@ impl Default for Tuning {
             certificate_timeout: 150_000,
             stall_timeout: 10_000_000,
             verdict_timeout: 150_000,
-            verdict_delay: 30_000,
+            verdict_delay: 5_000,
             verification_delay: 5_000,
             max_pipeline_delay: 10_000,
             congestion_delay: 600_000,

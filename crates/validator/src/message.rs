@@ -4,11 +4,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Signature};
 use mojave_types::{Bundle, Certificate, Height, Lane};
 
+use crate::config::Config;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockSignature {
     pub height: Height,
     pub header_hash: Digest,
     pub signature: Signature,
+}
+
+impl BlockSignature {
+    pub(crate) fn new(config: &Config, height: Height, header_hash: Digest) -> Self {
+        Self {
+            height,
+            header_hash,
+            signature: config.secret_key.sign(&config.network.block_domain, &header_hash),
+        }
+    }
 }
 
 /// The sender's progress on both channels between two shards. It asks for whatever the sender lacks.
@@ -31,6 +43,8 @@ pub enum BundlePurpose {
     Backup,
     /// The reply to a pull: at once, unless its first needed segment is already proposed.
     Repair,
+    /// Its certificate has no signatures: at once, when 2f+1 validators of its shard have sent theirs.
+    Uncertified,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -54,6 +68,10 @@ pub enum PeerMessage {
     ChannelPull(ChannelPull),
     Sync(mojave_sync::Message),
     Volume(mojave_volume::Message),
+    /// From another shard, for an uncertified bundle.
+    BundleSignature(BlockSignature),
+    /// On a block that the sender has not decided. If its decision differs, a `BlockSignature` replaces it.
+    TentativeSignature(BlockSignature),
 }
 
 impl PeerMessage {
@@ -63,9 +81,10 @@ impl PeerMessage {
             Self::Consensus(_)
             | Self::BatchesVerified(_)
             | Self::BlockSignature(_)
+            | Self::TentativeSignature(_)
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => is_from_member,
-            Self::Bundle { .. } | Self::ChannelPull(_) => !is_from_member,
+            Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => !is_from_member,
             Self::Sync(_) | Self::Volume(_) => true,
         }
     }
@@ -76,9 +95,10 @@ impl PeerMessage {
             Self::Volume(message) => message.lane(),
             Self::BatchesVerified(_)
             | Self::BlockSignature(_)
+            | Self::TentativeSignature(_)
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => Lane::Control,
-            Self::Bundle { .. } | Self::ChannelPull(_) => Lane::Data,
+            Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => Lane::Data,
             Self::Sync(message) => message.get_lane(),
         }
     }

@@ -17,8 +17,9 @@ use crate::verification::Verification;
 const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// The part of the budget that is left for the request which passes the target weight.
 const LAST_REQUEST_WEIGHT: usize = 2048;
-/// This many verified requests are sent as a batch ahead of the next vertex.
-pub(crate) const STREAMED_BATCH_REQUESTS: usize = 1024;
+/// Verified requests and bundles of this weight are sent ahead of the next vertex, so that the round does not wait for
+/// their transmission. Less rides with the vertex, which saves a write to each peer.
+const MIN_STREAMED_WEIGHT: usize = 20 << 10;
 
 /// Builds the encoding of a `Vec<Item>` one item at a time.
 struct BatchBuilder<'a> {
@@ -119,9 +120,17 @@ impl Payload<'_> {
         Some(batch)
     }
 
-    /// Returns a batch of verified requests alone.
-    pub fn take_request_batch(&mut self) -> Option<Batch> {
-        self.finish_batch(BatchBuilder::new(self.executor), TARGET_BATCH_BYTES)
+    /// Returns a batch to send ahead of the next vertex, if enough is verified.
+    pub fn take_streamed_batch(&mut self) -> Option<Batch> {
+        let request_count = if self.allows_requests { self.mempool.admission.count_verified() } else { 0 };
+        if self.relay.get_verified_bytes() + request_count * MIN_ITEM_WEIGHT < MIN_STREAMED_WEIGHT {
+            return None;
+        }
+        let (mut builder, mut bundles) =
+            (BatchBuilder::new(self.executor), self.relay.take_verified_bundles());
+        builder.fill_from(&mut bundles);
+        self.mempool.protocol_queue.restore_items(bundles);
+        self.finish_batch(builder, TARGET_BATCH_BYTES)
     }
 }
 

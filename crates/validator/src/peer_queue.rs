@@ -17,7 +17,7 @@ const MIN_MESSAGE_BYTES: usize = 8 << 10;
 /// those delay no others.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum MessageKind {
-    /// What a member sends in every round or for every block.
+    /// What a validator sends in every round or for every block.
     Vote,
     ConsensusRequest,
     ConsensusReply,
@@ -58,7 +58,9 @@ impl PeerClass {
                 ConsensusMessage::Batch(_) | ConsensusMessage::Proposal(_) | ConsensusMessage::Votes(_),
             )
             | PeerMessage::BatchesVerified(_)
-            | PeerMessage::BlockSignature(_) => MessageKind::Vote,
+            | PeerMessage::BlockSignature(_)
+            | PeerMessage::TentativeSignature(_)
+            | PeerMessage::BundleSignature(_) => MessageKind::Vote,
             PeerMessage::Consensus(
                 ConsensusMessage::Vertices(_)
                 | ConsensusMessage::Rounds { .. }

@@ -28,10 +28,13 @@ impl Readiness {
             status.has_replayed && status.pending_commit_count == 0 && !pipeline.has_commit();
         self.has_caught_up |= status.has_caught_up && has_executed_all;
         self.can_report_height |= status.is_ready && has_executed_all;
+        let is_rolling_back = pipeline.speculation.is_rolling_back();
+        self.can_report_height &= !is_rolling_back;
         self.is_behind =
             status.pending_commit_count + pipeline.certification.count_pending() > MAX_CERTIFICATION_LAG;
         self.is_ready = self.has_caught_up
             && status.has_caught_up
+            && !is_rolling_back
             && !sync.is_execution_blocked()
             && !sync.lacks_attested_copy();
     }

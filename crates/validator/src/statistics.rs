@@ -9,6 +9,7 @@ const MAX_RECORDED_LATENCY_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(crate) struct Statistics {
+    pub state_sync_count: u64,
     commit_latency_counts: BTreeMap<u32, u64>,
     /// Since when requests have been pending without a new certified block.
     waiting_since: Option<Micros>,

@@ -40,6 +40,7 @@ fn is_reply(message: &PeerMessage) -> bool {
         PeerMessage::Consensus(Message::Vertices(_) | Message::Rounds { .. } | Message::FetchedBatch { .. })
             | PeerMessage::Certificate(_)
             | PeerMessage::Bundle { .. }
+            | PeerMessage::BundleSignature(_)
             | PeerMessage::Sync(mojave_sync::Message::Chunk { .. })
     )
 }
@@ -131,7 +132,9 @@ impl Strategy for Member {
             PeerMessage::Consensus(Message::Progress { progress, .. }) if tactics.authoring.is_some() => {
                 progress.required_round = Round(0)
             }
-            PeerMessage::BlockSignature(signature) => observations.signed_height = signature.height,
+            PeerMessage::BlockSignature(signature) | PeerMessage::TentativeSignature(signature) => {
+                observations.signed_height = signature.height
+            }
             PeerMessage::Bundle { bundle, .. } if tactics.padding_segment_count > 0 => {
                 return self.padding.send_padded_bundle(bundle.clone(), tactics, observations, context);
             }

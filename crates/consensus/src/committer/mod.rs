@@ -14,6 +14,7 @@ use crate::vertex::VertexId;
 /// Returns the coin of a round, or `None` while too few of its shares are known.
 pub(crate) type CoinSource<'a> = dyn FnMut(Round) -> Option<Digest> + 'a;
 
+#[derive(Clone)]
 pub(crate) struct Committer {
     size: CommitteeSize,
     gc_depth: u64,
@@ -76,16 +77,49 @@ impl Committer {
 
     /// Decides slots until one is undecided or the block closes. `dag` must have the floor of the position.
     pub fn decide_block(&mut self, dag: &Dag, get_coin: &mut CoinSource<'_>) -> Option<Block> {
+        self.decide_slots(dag, get_coin, ValidatorSet::default())
+    }
+
+    /// Returns the next block and the position after it, provided that every leader is committed. The `linked` authors
+    /// must be the strong links of this validator's proposal of the next round: f+1 honest ones that agree support every
+    /// leader.
+    pub fn predict_block(
+        &self,
+        linked: ValidatorSet,
+        dag: &Dag,
+        get_coin: &mut CoinSource<'_>,
+    ) -> Option<(Block, Position)> {
+        let round = self.position.round;
+        let is_complete =
+            |author| dag.get_entry(VertexId { round, author }).is_some_and(|entry| entry.is_complete);
+        if !(self.position.version().find_config()?.has_tentative_blocks
+            && self.eligible.is_subset(linked)
+            && self.eligible.iter().all(is_complete))
+        {
+            return None;
+        }
+        let mut committer = self.clone();
+        let block = committer.decide_slots(dag, get_coin, linked)?;
+        Some((block, committer.position))
+    }
+
+    /// The slots of the `assumed` authors are committed whatever their support.
+    fn decide_slots(
+        &mut self,
+        dag: &Dag,
+        get_coin: &mut CoinSource<'_>,
+        assumed: ValidatorSet,
+    ) -> Option<Block> {
         let (round, config) = (self.position.round, self.position.version().find_config()?);
         if self.author_order.is_empty() {
-            let coin = get_coin(round + 1)?;
+            let coin = get_coin(round + u64::from(!config.has_tentative_blocks))?;
             self.slots = shuffle_authors(coin, "slots", self.eligible);
             self.slots.reverse();
             self.author_order = shuffle_authors(coin, "order", self.size.members());
         }
         while let Some(&author) = self.slots.last() {
             let slot = VertexId { round, author };
-            if self.decide_slot(slot, dag, get_coin)? {
+            if assumed.contains(author) || self.decide_slot(slot, dag, get_coin)? {
                 self.commit_history(slot, dag);
                 self.last_leader = Some(slot);
             } else {

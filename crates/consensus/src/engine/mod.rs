@@ -52,6 +52,9 @@ pub struct Consensus {
 
     /// The newest decision that was in the log at the start.
     replayed_round: Round,
+    /// The newest own proposal that was in the log at the start. Earlier payload may be in a block that was signed
+    /// tentatively.
+    replayed_proposal_round: Round,
 }
 
 fn create_view<'a>(
@@ -94,6 +97,7 @@ impl Consensus {
             self.decide_blocks(log);
             self.context.request_poll();
         }
+        self.decider.predict_block(self.context.own_index, &self.store.dag, &mut self.coins, log);
         let Self { context, store, claims, inbox, decider, proposer, fetcher, .. } = self;
         let view = create_view(store, decider, claims, proposer);
         let is_waiting = view.is_active || view.is_catching_up() || store.fence.has_open_query();
@@ -142,6 +146,17 @@ impl Consensus {
             self.context.request_poll();
         }
         Some(commit)
+    }
+
+    /// Returns the commit that [`Self::next_commit`] will return next unless a leader loses its support. Its blocks may be
+    /// signed, since 2f+1 validators sign them only if it is decided.
+    pub fn peek_tentative_commit(&mut self, log: &mut dyn Log) -> Option<Commit> {
+        self.decider.peek_prediction(&mut self.store.batches, log)
+    }
+
+    /// Returns whether the decision on `round` is made, and [`Self::next_commit`] has returned it if it is a commit.
+    pub fn has_consumed_round(&self, round: Round) -> bool {
+        self.decider.position().round > round && self.decider.commits.count_pending() == 0
     }
 
     /// Lets the log delete records before `before`, the `replay_from` of the oldest retained snapshot.
@@ -209,6 +224,7 @@ impl Consensus {
         Status {
             round: self.proposer.proposed_round().max(dag.quorum_round()),
             is_active: self.proposer.is_active(),
+            has_waiting_proposals: !self.inbox.is_empty(),
             eligible: self.decider.eligible(),
             misbehaving: self.context.reputation.list_offenders(),
             dag_bytes: (dag.estimate_bytes() + batches.get_memory_bytes() + self.intake.get_memory_bytes())
@@ -220,7 +236,8 @@ impl Consensus {
             protocol_version: self.decider.position().version(),
             unsupported_version: self.unsupported_version,
             unconfirmed_clock_jump_ms: self.clock.get_unconfirmed_jump(self.context.now) / 1000,
-            has_replayed: commits.get_consumed_round() >= self.replayed_round,
+            has_replayed: commits.get_consumed_round() >= self.replayed_round
+                && !self.proposer.has_uncommitted_payload_before(self.replayed_proposal_round),
         }
     }
 

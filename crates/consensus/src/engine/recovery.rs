@@ -70,6 +70,7 @@ impl Consensus {
             consensus.jump_to(consumed, newest.floor, log);
         }
         consensus.replayed_round = consensus.decider.commits.get_commit_round();
+        consensus.replayed_proposal_round = consensus.proposer.proposed_round();
         consensus.clock.observe_start(durable_time_ms, now);
         if !PlantedBug::NoRecoveryFence.is_selected() {
             consensus.store.fence.start_query(consensus.context.rng.random());
@@ -107,6 +108,7 @@ impl Consensus {
             clock: Clock::new(&context.timeouts.timing),
             context,
             replayed_round: Round(0),
+            replayed_proposal_round: Round(0),
         }
     }
 

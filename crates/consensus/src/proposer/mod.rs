@@ -72,6 +72,10 @@ impl Proposer {
         self.is_active
     }
 
+    pub fn has_uncommitted_payload_before(&self, round: Round) -> bool {
+        self.uncommitted_vertices.first().is_some_and(|id| id.round < round)
+    }
+
     pub fn require_round(&mut self, round: Round) {
         self.required_round = self.required_round.max(round);
     }

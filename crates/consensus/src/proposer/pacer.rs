@@ -30,6 +30,13 @@ pub(super) struct Pacer {
     vote_times: Vec<Micros>,
 }
 
+/// Returns how many proposals of `round` do not link the previous vertex of `author`. More than f include an honest
+/// validator that has stopped waiting for it.
+fn count_omissions(round: Round, author: ValidatorIndex, dag: &Dag) -> usize {
+    let nodes = dag.iter_entries(round).filter_map(|(_, entry)| entry.node.as_ref());
+    nodes.filter(|node| !node.parent_set.contains(author)).count()
+}
+
 impl Pacer {
     pub fn new(size: CommitteeSize) -> Self {
         Self {
@@ -75,18 +82,19 @@ impl Pacer {
 
     /// Returns whether the minimum interval and the grace period before `round` are over.
     pub fn poll_timers(&self, round: Round, dag: &Dag, decider: &Decider, context: &mut Context) -> bool {
-        if dag.has_round_started(round) {
-            return true;
-        }
         let interval = context.timeouts.timing.min_round_interval;
-        if self.proposal_time.is_some_and(|time| !context.poll_elapsed(time, interval)) {
+        if !dag.has_round_started(round)
+            && self.proposal_time.is_some_and(|time| !context.poll_elapsed(time, interval))
+        {
             return false;
         }
         let reputation = &context.reputation;
         let trusted =
             reputation.list_punctual(context.timeouts.get_grace()).0 & !reputation.list_suspects().0;
         let uncertified = dag.iter_entries(round - 1).filter(|(author, entry)| {
-            ValidatorSet(trusted).contains(*author) && entry.certified_digest.is_none()
+            ValidatorSet(trusted).contains(*author)
+                && entry.certified_digest.is_none()
+                && count_omissions(round, *author, dag) <= context.size.max_faulty()
         });
         let wait =
             uncertified.map(|(author, entry)| self.compute_wait(author, entry, decider, context)).max();

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_state::keys::RowKey;
 use mojave_state::{RowStore, State};
-use mojave_types::{ChannelState, Epoch, MAX_SEGMENT_BYTES, SegmentRun, ShardId, extend_chain, hash_segment};
+use mojave_types::{ChannelState, Epoch, SegmentRun, ShardId, extend_chain, hash_segment};
 
 use super::message::{Message, append_message};
 
@@ -94,9 +94,15 @@ impl Channel {
     }
 
     #[inline]
-    pub(super) fn send_message(&mut self, state: &mut State, peer: ShardId, epoch: Epoch, message: &Message) {
+    pub(super) fn send_message(
+        &mut self,
+        state: &mut State,
+        peer: ShardId,
+        (epoch, limit_bytes): (Epoch, usize),
+        message: &Message,
+    ) {
         let offset = append_message(&mut self.open_segment, epoch, message);
-        if self.open_segment.len() > MAX_SEGMENT_BYTES {
+        if self.open_segment.len() > limit_bytes {
             self.open_segment.truncate(offset);
             self.close_segment(state, peer);
             append_message(&mut self.open_segment, epoch, message);

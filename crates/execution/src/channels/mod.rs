@@ -21,6 +21,8 @@ pub struct Channels {
     /// The epoch of the messages being sent.
     epoch: Epoch,
     max_backlog_bytes: u64,
+    /// That of the active protocol version.
+    pub segment_limit_bytes: usize,
     /// Indexed by shard.
     peers: Vec<Channel>,
     /// Control messages from this shard to itself. It is empty between commits.
@@ -44,6 +46,7 @@ impl Channels {
             shard,
             epoch,
             max_backlog_bytes,
+            segment_limit_bytes: usize::MAX,
             peers,
             local_messages: VecDeque::new(),
             early_segment_bytes: 0,
@@ -94,14 +97,24 @@ impl Channels {
         if destination == self.shard {
             self.local_messages.push_back(message);
         } else {
-            self.peers[destination.index()].send_message(state, destination, self.epoch, &message);
+            self.peers[destination.index()].send_message(
+                state,
+                destination,
+                (self.epoch, self.segment_limit_bytes),
+                &message,
+            );
         }
     }
 
     /// Queues `message` for every other shard.
     pub fn broadcast_message(&mut self, state: &mut State, message: &Message) {
         for peer in self.list_shards().filter(|peer| *peer != self.shard) {
-            self.peers[peer.index()].send_message(state, peer, self.epoch, message);
+            self.peers[peer.index()].send_message(
+                state,
+                peer,
+                (self.epoch, self.segment_limit_bytes),
+                message,
+            );
         }
     }
 

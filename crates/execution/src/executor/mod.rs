@@ -130,6 +130,7 @@ impl Executor {
         let (active, supported) = (self.system_config.protocol_version, self.supported_version);
         let protocol = active.find_config().filter(|_| active <= supported);
         self.protocol = protocol.ok_or(ExecutionError::UnsupportedVersion { active, supported })?;
+        self.channels.segment_limit_bytes = self.protocol.segment_limit_bytes;
         Ok(())
     }
 
@@ -151,6 +152,8 @@ impl Executor {
         self.advance_ledger_time(input.timestamp_ms);
         self.block.header.eligible = input.eligible;
         self.position = Some(input.position.to_vec());
+        self.block.position_digest =
+            self.protocol.has_tentative_blocks.then(|| mojave_crypto::hash_bulk(input.position));
         self.block.entries.reserve(MAX_RESERVED_ENTRIES.min(2 * input.items.len()));
 
         self.channels.start_commit();

@@ -87,7 +87,8 @@ fn large_block_is_split_into_bounded_segments() {
     let mut test = TestNetwork::new(2);
     send_transfers(&mut test, 3000);
     let segments = &test.shards[0].blocks[0].sent[0].1.segments;
-    assert!(segments.len() > 1 && segments.iter().all(|segment| segment.len() <= MAX_SEGMENT_BYTES));
+    let limit_bytes = ProtocolVersion::LATEST.get_config().segment_limit_bytes;
+    assert!(segments.len() > 1 && segments.iter().all(|segment| segment.len() <= limit_bytes));
     test.drain();
     assert_eq!(get_credited_amount(&mut test), 3000);
     test.verify_history();

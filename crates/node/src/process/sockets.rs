@@ -13,6 +13,9 @@ const STORAGE_DESCRIPTOR_COUNT: usize = 4096;
 /// The fewest clients and handshakes that are admitted, however low the descriptor limit is.
 const MIN_CONNECTION_LIMIT: usize = 32;
 
+/// In a larger network, a validator dials most others only when it has a frame for them.
+const MAX_FULLY_CONNECTED_VALIDATORS: usize = 256;
+
 /// Binds `listen_address`, or else the port of `genesis_address`.
 pub(super) fn bind_listener(
     genesis_address: &str,
@@ -40,10 +43,12 @@ pub(super) fn fit_limits_to_descriptors(mut limits: Limits, network: &Network) -
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    // Two connections on each of three lanes, to the own committee and to one validator of each other shard.
+    // Two connections on each of three lanes, to the own committee and to one validator of each other shard,
+    // and on one lane to every other validator.
     let reserved_count = STORAGE_DESCRIPTOR_COUNT
         + MAX_MONITOR_CONNECTIONS
-        + 6 * (network.committee_size.0 + network.shard_count());
+        + 6 * (network.committee_size.0 + network.shard_count())
+        + 2 * network.validators().count();
     let required_count = reserved_count + limits.max_clients + limits.max_handshakes;
     if descriptor_limit < required_count {
         let spare_count = descriptor_limit.saturating_sub(reserved_count);
@@ -60,13 +65,15 @@ pub(super) fn fit_limits_to_descriptors(mut limits: Limits, network: &Network) -
     limits
 }
 
-/// Dials the own committee, and the validators of other shards with the same index, which relay to this one.
+/// Dials the own committee, and the validators of other shards that relay to this one: those with the same index, and
+/// unless the network is large all others, which send their block signatures.
 pub(super) fn dial_regular_peers(endpoint: &mut Endpoint, network: &Network, id: ValidatorId) {
+    let is_small = network.validators().count() <= MAX_FULLY_CONNECTED_VALIDATORS;
     for peer in network.validators() {
         if peer.shard == id.shard {
             endpoint.connect(peer, Lane::Control);
         }
-        if peer.shard == id.shard || peer.index == id.index {
+        if is_small || peer.shard == id.shard || peer.index == id.index {
             endpoint.connect(peer, Lane::Data);
         }
     }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_consensus::{Message, VertexId, VertexRef};
 use mojave_crypto::Digest;
-use mojave_types::{Height, ShardId, ValidatorId};
-use mojave_validator::PeerMessage;
+use mojave_types::{CommitteeSize, Height, ShardId, ValidatorId, ValidatorSet};
+use mojave_validator::{BlockSignature, PeerMessage};
 
 #[derive(Default)]
 pub struct SignatureMonitor {
     headers: BTreeMap<(ShardId, Height), Digest>,
+    tentative_signers: BTreeMap<(ShardId, Height, Digest), ValidatorSet>,
     votes: BTreeMap<(ValidatorId, VertexId), Digest>,
     /// A rollback that no replying peer can reveal counts among the f faults.
     rolled_back: BTreeSet<ValidatorId>,
@@ -28,18 +29,32 @@ impl SignatureMonitor {
         Err(format!("honest validator {voter} signed two vertices for {:?}", vote.id))
     }
 
-    pub fn observe(&mut self, sender: ValidatorId, message: &PeerMessage) -> Result<(), String> {
+    fn observe_decided_header(&mut self, shard: ShardId, signature: &BlockSignature) -> Result<(), String> {
+        let first_hash = *self.headers.entry((shard, signature.height)).or_insert(signature.header_hash);
+        if first_hash == signature.header_hash {
+            return Ok(());
+        }
+        Err(format!("honest validators of shard {shard} signed two headers at height {}", signature.height))
+    }
+
+    pub fn observe(
+        &mut self,
+        sender: ValidatorId,
+        message: &PeerMessage,
+        size: CommitteeSize,
+    ) -> Result<(), String> {
         match message {
-            PeerMessage::BlockSignature(signature) => {
-                let first_hash =
-                    *self.headers.entry((sender.shard, signature.height)).or_insert(signature.header_hash);
-                if first_hash == signature.header_hash {
-                    return Ok(());
+            PeerMessage::BlockSignature(signature) => self.observe_decided_header(sender.shard, signature),
+            // With the faulty validators, f+1 honest ones make a certificate. Their header must be the decided one.
+            PeerMessage::TentativeSignature(signature) | PeerMessage::BundleSignature(signature) => {
+                let key = (sender.shard, signature.height, signature.header_hash);
+                let signers = self.tentative_signers.entry(key).or_default();
+                signers.insert(sender.index);
+                if signers.len() > size.max_faulty() {
+                    self.observe_decided_header(sender.shard, signature)
+                } else {
+                    Ok(())
                 }
-                Err(format!(
-                    "honest validators of shard {} signed two headers at height {}",
-                    sender.shard, signature.height
-                ))
             }
             PeerMessage::Consensus(Message::Proposal(proposal)) => {
                 self.observe_vote(sender, proposal.vertex.compute_reference())

@@ -14,7 +14,10 @@ use mojave_validator::PeerMessage;
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, create_forgetful_scenario, get_validator_id};
 
 fn is_certification(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::BlockSignature(_) | PeerMessage::Certificate(_))
+    matches!(
+        message,
+        PeerMessage::BlockSignature(_) | PeerMessage::TentativeSignature(_) | PeerMessage::Certificate(_)
+    )
 }
 
 /// Orders transfers without waiting for their certificates, until validator 1 applies back-pressure. Returns the
@@ -77,7 +80,9 @@ fn block_that_only_its_child_certifies_stays_provable_after_a_state_sync() -> Te
     (4..8).try_for_each(|node| script.inject_fault(Fault::SetStopped(node, true)))?;
     script.set_filter(|from, _, message| match message {
         _ if from != get_validator_id(0, 0) => true,
-        PeerMessage::BlockSignature(signature) => signature.height > Height(1),
+        PeerMessage::BlockSignature(signature) | PeerMessage::TentativeSignature(signature) => {
+            signature.height > Height(1)
+        }
         message => matches!(message, PeerMessage::Consensus(_)),
     });
     let request = script.sign_transfer(2, 1, 7);

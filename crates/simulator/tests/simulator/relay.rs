@@ -32,7 +32,9 @@ fn receipt_in_a_vertex_that_is_never_certified_is_proposed_by_another_validator(
     script.set_filter(move |from, to, message| {
         let mut relayer = filter_relayer.borrow_mut();
         match message {
-            PeerMessage::Bundle { purpose: BundlePurpose::Primary, .. } if to.shard == ShardId(1) => {
+            PeerMessage::Bundle { purpose: BundlePurpose::Primary | BundlePurpose::Uncertified, .. }
+                if to.shard == ShardId(1) =>
+            {
                 _ = relayer.get_or_insert(to)
             }
             PeerMessage::Consensus(Message::Batch(_)) if Some(from) == *relayer => {

@@ -1,7 +1,6 @@
 //! The signatures that a validator has received on one height, and the certificate that it assembles from them.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use mojave_crypto::{BatchVerifier, Digest};
 use mojave_types::{BlockHeader, Certificate, ValidatorIndex, ValidatorSet};
@@ -10,30 +9,44 @@ use rand_chacha::ChaCha20Rng;
 use crate::config::Config;
 use crate::message::BlockSignature;
 
-/// Only the first signature of each validator counts, and none is verified twice. That bounds the work per block.
+/// Only the first tentative and the first final signature of each validator count, and none is verified twice. That
+/// bounds the work per block.
 #[derive(Default)]
 pub(super) struct BlockSignatures {
     by_signer: BTreeMap<ValidatorIndex, BlockSignature>,
+    /// Those whose signature is tentative, and so may be on another header without a fault.
+    tentative: ValidatorSet,
     valid: ValidatorSet,
     invalid: ValidatorSet,
 }
 
 impl BlockSignatures {
-    /// Returns whether it is the first signature of `signer`.
-    pub fn insert(&mut self, signer: ValidatorIndex, signature: BlockSignature) -> bool {
-        let Entry::Vacant(entry) = self.by_signer.entry(signer) else { return false };
-        entry.insert(signature);
-        true
+    /// Returns whether it has replaced or added the signature of `signer`.
+    pub fn insert(&mut self, signer: ValidatorIndex, signature: BlockSignature, is_tentative: bool) -> bool {
+        if self.by_signer.contains_key(&signer) && (is_tentative || !self.tentative.contains(signer)) {
+            return false;
+        }
+        if is_tentative {
+            self.tentative.insert(signer);
+        } else {
+            self.tentative.remove(signer);
+        }
+        let is_new = self.by_signer.insert(signer, signature) != Some(signature);
+        if is_new {
+            self.valid.remove(signer);
+            self.invalid.remove(signer);
+        }
+        is_new
     }
 
     pub fn get(&self, signer: ValidatorIndex) -> Option<BlockSignature> {
         self.by_signer.get(&signer).copied()
     }
 
-    /// Returns the validators that have signed another header than the one with `hash`.
+    /// Returns the validators that have decided on another header than the one with `hash`.
     pub fn list_dissenters(&self, hash: &Digest) -> ValidatorSet {
         let differing = self.by_signer.iter().filter(|(_, signature)| signature.header_hash != *hash);
-        differing.map(|(signer, _)| *signer).collect()
+        differing.map(|(signer, _)| *signer).filter(|signer| !self.tentative.contains(*signer)).collect()
     }
 
     /// Returns a certificate if 2f+1 valid signatures match `header`, whose hash is `hash`. It adds those who sent

@@ -57,6 +57,10 @@ pub(crate) struct PendingBlock {
     pub snapshot: Option<PendingSnapshot>,
     /// The decision on the block is in the log before this position.
     pub durable_after: LogPosition,
+    /// The own signature, if it was sent before the decision.
+    pub tentative_signature: Option<BlockSignature>,
+    /// Whether the relay had the block when this validator signed it.
+    pub is_pushed: bool,
 }
 
 pub(crate) struct Certification {
@@ -131,8 +135,17 @@ impl Certification {
     }
 
     pub fn handle_signature(&mut self, from: ValidatorIndex, signature: BlockSignature) {
+        self.insert_signature(from, signature, false);
+    }
+
+    pub fn handle_tentative_signature(&mut self, from: ValidatorIndex, signature: BlockSignature) {
+        self.insert_signature(from, signature, true);
+    }
+
+    fn insert_signature(&mut self, from: ValidatorIndex, signature: BlockSignature, is_tentative: bool) {
         if (1..=MAX_SIGNATURE_LEAD).contains(&signature.height.count_since(self.certified_height)) {
-            self.has_changed |= self.signatures.entry(signature.height).or_default().insert(from, signature);
+            self.has_changed |=
+                self.signatures.entry(signature.height).or_default().insert(from, signature, is_tentative);
         }
     }
 
@@ -216,18 +229,28 @@ impl Certification {
         self.request_count = 0;
     }
 
-    fn sign_durable_blocks(&mut self, durable_end: LogPosition, outbox: &mut Outbox) {
-        while let Some((header_hash, pending)) = self.get_pending(self.signed_height + 1)
-            && pending.durable_after <= durable_end
-            && self.signed_height < self.get_certifiable_height()
+    /// Signs the next block if its decision is durable, and sends the signature to the committee.
+    pub fn sign_next_block(
+        &mut self,
+        durable_end: LogPosition,
+        outbox: &mut Outbox,
+    ) -> Option<(&mut PendingBlock, BlockSignature)> {
+        let height = self.signed_height + 1;
+        let (header_hash, pending) = self.get_pending(height)?;
+        let tentative_signature = pending.tentative_signature;
+        if tentative_signature.is_none() && pending.durable_after > durable_end
+            || height > self.get_certifiable_height()
         {
-            let signature = self.config.secret_key.sign(&self.config.network.block_domain, header_hash);
-            let signature =
-                BlockSignature { height: self.signed_height + 1, header_hash: *header_hash, signature };
-            self.signed_height += 1;
-            self.handle_signature(self.config.id.index, signature);
+            return None;
+        }
+        let signature =
+            tentative_signature.unwrap_or_else(|| BlockSignature::new(&self.config, height, *header_hash));
+        self.signed_height = height;
+        self.handle_signature(self.config.id.index, signature);
+        if tentative_signature.is_none() {
             outbox.broadcast(PeerMessage::BlockSignature(signature));
         }
+        Some((&mut self.pending[(height - self.certified_height - 1) as usize].1, signature))
     }
 
     /// Returns a certificate if 2f+1 valid signatures match the pending block at `height`.
@@ -282,7 +305,7 @@ impl Certification {
             outbox,
             now,
         );
-        self.sign_durable_blocks(log.get_durable_end(), outbox);
+        while self.sign_next_block(log.get_durable_end(), outbox).is_some() {}
         if std::mem::take(&mut self.has_changed) {
             for height in (self.certified_height + 1).iter_through(self.get_certifiable_height()) {
                 if let Some(certificate) = self.assemble_certificate(height, outbox) {

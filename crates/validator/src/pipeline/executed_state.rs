@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use mojave_execution::{Executor, PrefetchPlan, Prefetched};
+use mojave_consensus::Commit;
+use mojave_execution::{BlockInput, Executor, PrefetchPlan, Prefetched};
 use mojave_sync::{StateStore, SyncService};
-use mojave_types::Item;
+use mojave_types::{Item, MoveTask, VerifiedItems};
 
+use super::{PendingBlock, PendingSnapshot};
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
@@ -38,8 +40,42 @@ impl ExecutedState {
         self.generation += 1;
     }
 
-    pub fn get_generation(&self) -> u64 {
-        self.generation
+    /// Executes `commit`, whose valid items are `batches`. It returns no block if the executor stops with an error.
+    pub fn execute_commit(&mut self, commit: &Commit, batches: &[VerifiedItems]) -> Vec<PendingBlock> {
+        let mut items = Vec::with_capacity(batches.iter().map(|items| items.len()).sum());
+        for ((author, _), batch) in commit.batches.iter().zip(batches) {
+            items.extend(batch.iter().map(|item| (*author, item)));
+        }
+        let execution = self.executor.execute(BlockInput {
+            timestamp_ms: commit.timestamp_ms,
+            eligible: commit.eligible,
+            position: &commit.position,
+            items: &items,
+        });
+        let mut snapshot = execution.snapshot.map(|changes| {
+            let tasks = self.executor.list_move_tasks(self.config.id.index);
+            let pinned_heights = tasks.into_iter().filter_map(|task| match task {
+                MoveTask::Export { height, .. } => Some(height),
+                MoveTask::Stage { .. } => None,
+            });
+            PendingSnapshot {
+                changes,
+                position: commit.position.clone(),
+                replay_from: commit.replay_from,
+                pinned_heights: pinned_heights.collect(),
+            }
+        });
+        let blocks = execution.blocks.into_iter().map(|block| {
+            let snapshot = snapshot.take_if(|snapshot| snapshot.changes.height == block.header.height);
+            PendingBlock {
+                block,
+                snapshot,
+                durable_after: commit.durable_after,
+                tentative_signature: None,
+                is_pushed: false,
+            }
+        });
+        blocks.collect()
     }
 
     /// Loads the accounts of a large batch ahead of its commit.

@@ -5,22 +5,24 @@ mod certificate_prefetcher;
 mod certificate_server;
 mod certification;
 mod executed_state;
+mod speculation;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
 use mojave_consensus::Commit;
-use mojave_execution::{BlockInput, Execution, Executor};
+use mojave_execution::Executor;
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::BlockArchive;
-use mojave_types::{Micros, MoveTask, VerifiedItems};
+use mojave_types::{Height, Micros, VerifiedItems};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::certification::Certification;
 pub(crate) use self::certification::{PendingBlock, PendingSnapshot};
 use self::executed_state::ExecutedState;
+use self::speculation::{Speculation, Stage, Tentative};
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::outbox::Outbox;
@@ -37,6 +39,7 @@ pub(crate) struct Pipeline {
     config: Arc<Config>,
     pub verification: Verification,
     pub state: ExecutedState,
+    pub speculation: Speculation,
     pub certification: Certification,
     pub chain: Chain,
     /// The next commit to execute, while it waits for verification or for the next turn.
@@ -62,6 +65,7 @@ impl Pipeline {
         Self {
             verification: Verification::new(config.clone(), ChaCha20Rng::from_rng(rng)),
             state,
+            speculation: Speculation::default(),
             certification: Certification::new(config.clone(), height, ChaCha20Rng::from_rng(rng)),
             chain: Chain::new(archive, config.tuning.archives_entries),
             config,
@@ -76,6 +80,7 @@ impl Pipeline {
     /// Drops all work in progress, and resumes from the snapshot that has replaced the store.
     pub fn reopen(&mut self, now: Micros) {
         self.state.reopen();
+        self.speculation.stage = Stage::Decided;
         self.discard_commit(now);
         self.certification.restart(self.executor().get_height());
     }
@@ -88,6 +93,19 @@ impl Pipeline {
 
     pub fn executor(&self) -> &Executor {
         &self.state.executor
+    }
+
+    /// Returns the height of the last block that is executed and decided.
+    pub fn get_decided_height(&self) -> Height {
+        self.speculation.find_decided_height().unwrap_or_else(|| self.executor().get_height())
+    }
+
+    /// Returns the consensus position from which the next commit must continue.
+    pub fn get_position(&self) -> Option<&[u8]> {
+        match self.speculation.get_tentative() {
+            Some(tentative) => tentative.previous_position.as_deref(),
+            None => self.executor().get_position(),
+        }
     }
 
     pub fn count_executed_entries(&self) -> u64 {
@@ -103,12 +121,25 @@ impl Pipeline {
         self.postponed_until.is_some()
     }
 
+    /// Verifies the small batches of peers between this round's vote and block signature and the next proposal, when
+    /// nothing waits for this thread. Returns whether it left them only because this turn has executed a commit.
+    pub fn verify_deferred_batches(&mut self, is_voting: bool, now: Micros) -> bool {
+        let Some(deadline) = self.verification.get_deferred_deadline() else { return false };
+        let has_executed = std::mem::take(&mut self.turn_item_count) > 0;
+        if deadline <= now || !is_voting && !has_executed {
+            self.verification.verify_deferred(now);
+            return false;
+        }
+        !is_voting
+    }
+
     pub fn start_turn(&mut self) {
         (self.execute_at, self.turn_item_count) = (None, 0);
     }
 
     pub fn can_execute(&self, sync: &SyncService) -> bool {
-        self.executor().get_error().is_none()
+        (self.executor().get_error().is_none() || self.speculation.get_tentative().is_some())
+            && !matches!(self.speculation.stage, Stage::Refuted(_))
             && !self.certification.is_full()
             && !sync.is_execution_blocked()
             && sync.count_pending_flushes() < MAX_PENDING_FLUSHES
@@ -122,6 +153,41 @@ impl Pipeline {
         assert!(self.commit.replace(commit).is_none(), "the previous commit is not executed");
     }
 
+    /// Executes `commit` and returns its valid items and its blocks, or returns `None` if it must wait longer.
+    fn run_commit(
+        &mut self,
+        commit: &Commit,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) -> Option<(Vec<VerifiedItems>, Vec<PendingBlock>)> {
+        if self.turn_item_count >= MAX_ITEMS_PER_TURN {
+            self.execute_at = Some(now);
+            return None;
+        }
+        let protocol = self.executor().get_system_config().protocol_version.get_config();
+        let batches = self.verification.get_valid_items(&commit.batches, protocol, outbox, now);
+        let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
+        self.turn_item_count += batches.iter().map(|items| items.len() + BATCH_OVERHEAD_ITEMS).sum::<usize>();
+        let blocks = self.state.execute_commit(commit, &batches);
+        Some((batches, blocks))
+    }
+
+    /// Executes the undecided `commit`, unless it must wait longer, and returns its valid items.
+    pub fn execute_tentative_commit(
+        &mut self,
+        commit: Commit,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) -> Option<&[VerifiedItems]> {
+        let executor = self.executor();
+        executor.get_system_config().protocol_version.get_config().has_tentative_blocks.then_some(())?;
+        let (previous_header, previous_position) =
+            (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
+        let (items, blocks) = self.run_commit(&commit, outbox, now)?;
+        self.speculation.start(Tentative { commit, items, blocks, previous_header, previous_position });
+        Some(&self.speculation.get_tentative()?.items)
+    }
+
     /// Executes the waiting commit and returns its valid items, or returns `None` if it must wait longer.
     /// With `is_replaying`, the archive may already have the certificates of its blocks.
     pub fn execute_commit(
@@ -130,28 +196,25 @@ impl Pipeline {
         outbox: &mut Outbox,
         now: Micros,
     ) -> Option<Vec<VerifiedItems>> {
-        if self.turn_item_count >= MAX_ITEMS_PER_TURN {
-            self.execute_at = Some(now);
-            return None;
-        }
-        let protocol = self.executor().get_system_config().protocol_version.get_config();
-        let batches =
-            self.verification.get_valid_items(&self.commit.as_ref()?.batches, protocol, outbox, now);
-        let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
         let commit = self.commit.take()?;
-
-        let mut items = Vec::with_capacity(batches.iter().map(|items| items.len()).sum());
-        for ((author, _), batch) in commit.batches.iter().zip(&batches) {
-            items.extend(batch.iter().map(|item| (*author, item)));
+        let result = match self.speculation.resolve(Some(&commit)) {
+            Some(tentative) => Some((tentative.items, tentative.blocks)),
+            None if matches!(self.speculation.stage, Stage::Refuted(_)) => None,
+            None => self.run_commit(&commit, outbox, now),
+        };
+        let Some((batches, blocks)) = result else {
+            self.commit = Some(commit);
+            return None;
+        };
+        self.verification.release_batches(&commit.batches, now);
+        if matches!(self.speculation.stage, Stage::Replaying(_)) {
+            self.speculation.observe_replay(self.state.executor.get_header(), outbox);
+            return Some(batches);
         }
-        self.turn_item_count += items.len() + BATCH_OVERHEAD_ITEMS * batches.len();
-        let execution = self.state.executor.execute(BlockInput {
-            timestamp_ms: commit.timestamp_ms,
-            eligible: commit.eligible,
-            position: &commit.position,
-            items: &items,
-        });
-        for pending in self.list_pending_blocks(execution, &commit) {
+        self.speculation.count_decided_commit();
+        for mut pending in blocks {
+            pending.durable_after = commit.durable_after;
+            pending.snapshot.iter_mut().for_each(|snapshot| snapshot.replay_from = commit.replay_from);
             let height = pending.block.header.height;
             self.executed_entry_count += pending.block.entries.len() as u64;
             self.certification.push_block(pending, now);
@@ -159,35 +222,35 @@ impl Pipeline {
                 self.certification.apply_certificate(certificate, outbox, now);
             }
         }
-        self.verification.release_batches(&commit.batches, now);
         Some(batches)
     }
 
-    fn list_pending_blocks(&self, execution: Execution, commit: &Commit) -> Vec<PendingBlock> {
-        let mut snapshot = execution.snapshot.map(|changes| {
-            let tasks = self.executor().list_move_tasks(self.config.id.index);
-            let pinned_heights = tasks.into_iter().filter_map(|task| match task {
-                MoveTask::Export { height, .. } => Some(height),
-                MoveTask::Stage { .. } => None,
-            });
-            PendingSnapshot {
-                changes,
-                position: commit.position.clone(),
-                replay_from: commit.replay_from,
-                pinned_heights: pinned_heights.collect(),
-            }
-        });
-        let blocks = execution.blocks.into_iter().map(|block| {
-            let snapshot = snapshot.take_if(|snapshot| snapshot.changes.height == block.header.height);
-            PendingBlock { block, snapshot, durable_after: commit.durable_after }
-        });
-        blocks.collect()
+    /// Reopens a refuted executor if the store holds the newest snapshot of its decided blocks. Returns whether it did;
+    /// commits must then continue from [`Self::get_position`].
+    pub fn start_rollback(&mut self, sync: &SyncService, outbox: &mut Outbox, now: Micros) -> bool {
+        let Stage::Refuted(header) = &self.speculation.stage else { return false };
+        if self.chain.get_height() < header.height
+            || sync.count_pending_flushes() > 0
+            || sync.is_execution_blocked()
+        {
+            return false;
+        }
+        self.speculation.stage = Stage::Replaying(header.clone());
+        self.state.reopen();
+        self.discard_commit(now);
+        self.speculation.observe_replay(self.state.executor.get_header(), outbox);
+        true
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        let resume_at = self
-            .postponed_until
-            .or_else(|| self.execute_at.into_iter().chain(self.certification.next_deadline()).min());
+        let resume_at = self.postponed_until.or_else(|| {
+            let deadlines = [
+                self.execute_at,
+                self.certification.next_deadline(),
+                self.verification.get_deferred_deadline(),
+            ];
+            deadlines.into_iter().flatten().min()
+        });
         resume_at.into_iter().chain(self.verification.verdicts.next_deadline()).min()
     }
 }

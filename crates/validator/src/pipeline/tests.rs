@@ -50,8 +50,16 @@ impl Test {
                 sent: Vec::new(),
                 refusals: Vec::new(),
             };
-            self.certification
-                .push_block(PendingBlock { block, snapshot: None, durable_after: LogPosition(0) }, START);
+            self.certification.push_block(
+                PendingBlock {
+                    block,
+                    snapshot: None,
+                    durable_after: LogPosition(0),
+                    tentative_signature: None,
+                    is_pushed: false,
+                },
+                START,
+            );
         }
     }
 

@@ -87,7 +87,7 @@ impl Proposals {
     fn contains(&self, bundle: &Bundle, purpose: BundlePurpose, progress: &ChannelProgress) -> bool {
         let is_proposed = |sequence| self.by_anyone.contains(&sequence);
         match purpose {
-            BundlePurpose::Primary => false,
+            BundlePurpose::Primary | BundlePurpose::Uncertified => false,
             BundlePurpose::Backup => {
                 !bundle.run.segments.is_empty() && get_sequences(bundle).all(is_proposed)
             }
@@ -101,6 +101,9 @@ pub(crate) struct InboundRelay {
     rng: ChaCha20Rng,
     commit_time: CommitTime,
     held: BTreeMap<ValidatorId, VecDeque<HeldBundle>>,
+    /// Assembled bundles that are valid and wait for the next own batch, and their size.
+    verified: VecDeque<VerifiedItem>,
+    verified_bytes: usize,
     invalid_bundles: RateLimiters<ValidatorId>,
     /// Indexed by source shard.
     proposals: Vec<Proposals>,
@@ -116,6 +119,8 @@ impl InboundRelay {
             config,
             rng,
             held: BTreeMap::new(),
+            verified: VecDeque::new(),
+            verified_bytes: 0,
             invalid_bundles: RateLimiters::new(1, 0),
             proposals,
             vertex_count: 0,
@@ -134,15 +139,58 @@ impl InboundRelay {
         self.create_deadline(now, self.commit_time.get_execution_timeout(), EXECUTION_TIMEOUT_VERTICES)
     }
 
-    fn is_proposed(&self, bundle: &Bundle, purpose: BundlePurpose, executor: &Executor) -> bool {
+    pub fn is_proposed(&self, bundle: &Bundle, purpose: BundlePurpose, executor: &Executor) -> bool {
         let proposals = self.proposals.get(bundle.source().index());
         proposals.filter(|_| bundle.source() != self.config.id.shard).is_some_and(|proposals| {
             proposals.contains(bundle, purpose, &executor.get_channel_progress(bundle.source()))
         })
     }
 
-    pub fn is_proposed_at_once(&self, bundle: &Bundle, purpose: BundlePurpose, executor: &Executor) -> bool {
-        purpose != BundlePurpose::Backup && !self.is_proposed(bundle, purpose, executor)
+    /// Returns whether `bundle` adds something, and its sender has not recently sent an invalid one.
+    pub fn is_acceptable(
+        &self,
+        from: ValidatorId,
+        bundle: &Bundle,
+        executor: &Executor,
+        now: Micros,
+    ) -> bool {
+        self.invalid_bundles.has_credit(&from, now)
+            && is_useful(bundle, &executor.get_channel_progress(from.shard))
+    }
+
+    pub fn penalize_sender(&mut self, sender: ValidatorId, now: Micros) {
+        self.held.remove(&sender);
+        self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY_S, now);
+    }
+
+    /// Verifies `bundle` now, which keeps that work out of the proposal, and queues it. The error is an invalid bundle.
+    pub fn queue_assembled_bundle(
+        &mut self,
+        mut bundle: Box<Bundle>,
+        executor: &Executor,
+        now: Micros,
+    ) -> Result<(), Box<Item>> {
+        if self.verified_bytes >= MAX_PROPOSED_BYTES {
+            return Ok(());
+        }
+        let size_bytes = self.trim_bundle(&mut bundle, BundlePurpose::Uncertified, executor, now);
+        for item in self.config.get_item_verifier().verify_each(vec![Item::Bundle(bundle)], &mut self.rng) {
+            let item = item?;
+            if self.claim_proposal(&item, executor, now) {
+                self.verified.push_back(item);
+                self.verified_bytes += size_bytes;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_verified_bytes(&self) -> usize {
+        self.verified_bytes
+    }
+
+    pub fn take_verified_bundles(&mut self) -> VecDeque<VerifiedItem> {
+        self.verified_bytes = 0;
+        std::mem::take(&mut self.verified)
     }
 
     pub fn hold_bundle(
@@ -153,11 +201,6 @@ impl InboundRelay {
         executor: &Executor,
         now: Micros,
     ) {
-        if !self.invalid_bundles.has_credit(&from, now)
-            || !is_useful(&bundle, &executor.get_channel_progress(from.shard))
-        {
-            return;
-        }
         let execution_deadline = self.create_execution_deadline(now);
         let deadline = if self.is_proposed(&bundle, purpose, executor) {
             execution_deadline
@@ -211,26 +254,32 @@ impl InboundRelay {
     }
 
     pub fn has_due_bundle(&self, now: Micros) -> bool {
-        self.find_due_time().is_some_and(|due_at| due_at <= now)
+        !self.verified.is_empty() || self.find_due_time().is_some_and(|due_at| due_at <= now)
     }
 
     /// Removes the segments that are executed or that this validator has just proposed, so that a sender cannot pad
     /// its vertices. A repair that repeats a proposal keeps only the first gap: whole copies made their vertices too
-    /// slow to be committed.
-    fn trim_bundle(&self, held: &mut HeldBundle, executor: &Executor, now: Micros) {
-        let progress = executor.get_channel_progress(held.bundle.source());
-        let own = &self.proposals[held.bundle.source().index()].own;
+    /// slow to be committed. Returns the remaining size in bytes.
+    fn trim_bundle(
+        &self,
+        bundle: &mut Bundle,
+        purpose: BundlePurpose,
+        executor: &Executor,
+        now: Micros,
+    ) -> usize {
+        let progress = executor.get_channel_progress(bundle.source());
+        let own = &self.proposals[bundle.source().index()].own;
         let is_new =
             |sequence: &u64| own.get(sequence).is_none_or(|until| until.has_passed(now, self.vertex_count));
-        let mut needed = get_needed_sequences(&held.bundle, &progress);
+        let mut needed = get_needed_sequences(bundle, &progress);
         let start = needed.find(is_new).unwrap_or(u64::MAX);
-        let end = if held.purpose != BundlePurpose::Repair {
+        let end = if purpose != BundlePurpose::Repair {
             needed.find(|sequence| !is_new(sequence))
         } else {
-            let is_repeated = self.is_proposed(&held.bundle, held.purpose, executor);
-            (is_repeated && held.bundle.run.first_sequence < progress.gap_end).then_some(progress.gap_end)
+            let is_repeated = self.is_proposed(bundle, purpose, executor);
+            (is_repeated && bundle.run.first_sequence < progress.gap_end).then_some(progress.gap_end)
         };
-        let Bundle { run, state, .. } = &mut *held.bundle;
+        let Bundle { run, state, .. } = &mut *bundle;
         run.retain_segments(start..end.unwrap_or(progress.window_end));
         if run.segments.is_empty() {
             *run = SegmentRun {
@@ -239,15 +288,15 @@ impl InboundRelay {
                 ..SegmentRun::default()
             };
         }
-        held.size_bytes = borsh::object_length(&held.bundle).unwrap_or(held.size_bytes);
+        borsh::object_length(bundle).unwrap_or(0)
     }
 
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
     /// none can displace another's.
     pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
         self.vertex_count += 1;
-        let mut items = Vec::new();
-        let mut size_bytes = 0;
+        let mut size_bytes = self.verified_bytes;
+        let mut items = Vec::from(self.take_verified_bundles());
         while size_bytes < MAX_PROPOSED_BYTES {
             let due = self.held.iter_mut().filter_map(|(sender, held)| {
                 let index = held.iter().position(|held| held.deadline.has_passed(now, self.vertex_count))?;
@@ -257,18 +306,16 @@ impl InboundRelay {
             if due.is_empty() {
                 break;
             }
-            due.iter_mut().for_each(|held| self.trim_bundle(held, executor, now));
-            size_bytes += due.iter().map(|held| held.size_bytes).sum::<usize>();
+            for held in &mut due {
+                size_bytes += self.trim_bundle(&mut held.bundle, held.purpose, executor, now);
+            }
             let bundles = due.into_iter().map(|held| Item::Bundle(held.bundle)).collect();
             let results = self.config.get_item_verifier().verify_each(bundles, &mut self.rng);
             for (sender, result) in senders.into_iter().zip(results) {
-                let Ok(item) = result else {
-                    self.held.remove(&sender);
-                    self.invalid_bundles.try_spend(sender, INVALID_BUNDLE_PENALTY_S, now);
-                    continue;
-                };
-                if matches!(item.item(), Item::Bundle(bundle) if self.claim_proposal(bundle, executor, now)) {
-                    items.push(item);
+                match result {
+                    Ok(item) if self.claim_proposal(&item, executor, now) => items.push(item),
+                    Ok(_) => {}
+                    Err(_) => self.penalize_sender(sender, now),
                 }
             }
         }
@@ -276,8 +323,9 @@ impl InboundRelay {
         items
     }
 
-    /// Returns whether this validator has not recently proposed all of the valid `bundle`, and notes that it now has.
-    fn claim_proposal(&mut self, bundle: &Bundle, executor: &Executor, now: Micros) -> bool {
+    /// Returns whether this validator has not recently proposed all of the bundle in `item`, and notes that it now has.
+    fn claim_proposal(&mut self, item: &VerifiedItem, executor: &Executor, now: Micros) -> bool {
+        let Item::Bundle(bundle) = item.item() else { return false };
         let progress = executor.get_channel_progress(bundle.source());
         let repeat_at = self.create_execution_deadline(now);
         let proposals = &mut self.proposals[bundle.source().index()];

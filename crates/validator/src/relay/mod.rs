@@ -1,31 +1,37 @@
 //! Carries the segments and acknowledgements of channels between this shard and the others.
 
+mod assembly;
 mod inbound;
 mod outbound;
 mod pulls;
+mod routes;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mojave_consensus::MAX_BATCH_BYTES;
-use mojave_execution::Executor;
+use mojave_execution::{ExecutedBlock, Executor};
 use mojave_types::{
-    Bundle, Item, MAX_CERTIFICATE_DESCENDANTS, Micros, Round, SegmentRun, ShardId, ValidatorId, VerifiedItem,
+    Bundle, Certificate, Item, MAX_CERTIFICATE_DESCENDANTS, Micros, Round, ShardId, ValidatorId, VerifiedItem,
 };
 use rand_chacha::ChaCha20Rng;
 
+use self::assembly::Assembly;
 use self::inbound::InboundRelay;
 use self::outbound::OutboundRelay;
 use crate::chain::CertifiedTip;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::cost::{self, Cost};
-use crate::message::{BundlePurpose, ChannelPull};
+use crate::message::{BlockSignature, BundlePurpose, ChannelPull};
 use crate::outbox::Outbox;
 
 pub(crate) struct Relay {
     config: Arc<Config>,
+    /// Indexed by source shard.
+    assemblies: Vec<Assembly>,
     inbound: InboundRelay,
     outbound: OutboundRelay,
 }
@@ -37,6 +43,7 @@ fn get_bundle(item: &Item) -> Option<&Bundle> {
 impl Relay {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         Self {
+            assemblies: config.network.shards().map(|_| Assembly::default()).collect(),
             inbound: InboundRelay::new(config.clone(), rng),
             outbound: OutboundRelay::new(config.clone()),
             config,
@@ -66,22 +73,59 @@ impl Relay {
         // Honest validators push only to their own index. Otherwise one sender could have all n propose a segment.
         let is_expected = match purpose {
             BundlePurpose::Primary | BundlePurpose::Backup => from.index == self.config.id.index,
+            BundlePurpose::Uncertified => {
+                from.index == self.config.id.index && bundle.certificate.descendants.is_empty()
+            }
             BundlePurpose::Repair => self.outbound.claim_reply(from),
         };
         if !is_expected
             || bundle.source() != from.shard
             || size_bytes > MAX_BATCH_BYTES
             || bundle.certificate.descendants.len() > MAX_CERTIFICATE_DESCENDANTS
+            || !self.inbound.is_acceptable(from, &bundle, executor, now)
         {
             return cost::estimate_bytes(size_bytes);
         }
         let verification_cost = cost::estimate_verification(&bundle.certificate)
             + cost::DIGEST * (2 * bundle.run.segments.len() + bundle.run.later_digests.len()) as Cost;
-        if self.inbound.is_proposed_at_once(&bundle, purpose, executor) {
+        if purpose == BundlePurpose::Uncertified {
+            self.assemblies[from.shard.index()].insert_bundle(bundle);
+            let assembly_cost = self.assemble_bundles(from.shard, executor, now);
+            return cost::estimate_bytes(size_bytes) + verification_cost + assembly_cost;
+        }
+        if purpose == BundlePurpose::Repair && !self.inbound.is_proposed(&bundle, purpose, executor) {
             self.outbound.continue_pull(from, &bundle, executor, outbox);
         }
         self.inbound.hold_bundle(from, (bundle, size_bytes), purpose, executor, now);
         cost::estimate_bytes(size_bytes) + verification_cost
+    }
+
+    /// Handles a block signature of another shard.
+    pub fn handle_signature(
+        &mut self,
+        from: ValidatorId,
+        signature: BlockSignature,
+        executor: &Executor,
+        now: Micros,
+    ) -> Cost {
+        self.assemblies[from.shard.index()].insert_signature(from.index, signature);
+        cost::TABLE_ENTRY + self.assemble_bundles(from.shard, executor, now)
+    }
+
+    /// Verifies and queues the bundles of `source` that have 2f+1 signatures.
+    fn assemble_bundles(&mut self, source: ShardId, executor: &Executor, now: Micros) -> Cost {
+        let (assembly, network) = (&mut self.assemblies[source.index()], &self.config.network);
+        let mut total_cost = 0;
+        while let Some(bundle) = assembly.take_signed_bundle(network) {
+            total_cost += cost::estimate_verification(&bundle.certificate);
+            if let Err(item) = self.inbound.queue_assembled_bundle(bundle, executor, now)
+                && let Item::Bundle(bundle) = *item
+                && !assembly.restore_bundle(bundle, network)
+            {
+                self.inbound.penalize_sender(ValidatorId { shard: source, index: self.config.id.index }, now);
+            }
+        }
+        total_cost
     }
 
     pub fn handle_pull(
@@ -116,17 +160,34 @@ impl Relay {
         }
     }
 
-    /// Pushes the segments that the block `tip` has `sent`, on each channel where it is this validator's turn.
-    pub fn push_segments(
+    pub fn push_signed_block(
         &self,
-        tip: &CertifiedTip,
-        sent: &[(ShardId, SegmentRun)],
+        block: &ExecutedBlock,
+        signature: BlockSignature,
         executor: &mut Executor,
         outbox: &mut Outbox,
     ) {
-        for (peer, run) in sent {
-            self.outbound.push_segments(tip, *peer, run.first_sequence, executor, outbox);
-        }
+        self.outbound.push_signed_block(block, signature, executor, outbox);
+    }
+
+    pub fn push_certified_block(
+        &self,
+        block: (&ExecutedBlock, &Certificate),
+        is_pushed: bool,
+        executor: &mut Executor,
+        outbox: &mut Outbox,
+    ) {
+        self.outbound.push_certified_block(block, is_pushed, executor, outbox);
+    }
+
+    /// Returns the size of the bundles that [`Self::take_verified_bundles`] would return.
+    pub fn get_verified_bytes(&self) -> usize {
+        self.inbound.get_verified_bytes()
+    }
+
+    /// Returns the bundles that may be sent ahead of this validator's next vertex.
+    pub fn take_verified_bundles(&mut self) -> VecDeque<VerifiedItem> {
+        self.inbound.take_verified_bundles()
     }
 
     pub fn has_due_bundle(&self, now: Micros) -> bool {

@@ -1,31 +1,37 @@
-//! Sends this shard's certified segments to other shards, and repairs channels that have stalled.
+//! Sends this shard's segments to other shards, and repairs channels that have stalled.
 //!
 //! Two validators push each new segment, each to the validator with its own index on the destination. Pushes only
 //! make the common case fast. Liveness comes from pulls: while a channel has a gap or unacknowledged segments,
 //! every validator in turn exchanges its progress with every validator of the other shard in turn.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
-use mojave_execution::{ChannelProgress, Executor};
-use mojave_types::{Bundle, MAX_BUNDLE_SEGMENT_BYTES, Micros, Round, ShardId, ValidatorId, ValidatorSet};
+use mojave_crypto::MerkleTree;
+use mojave_execution::{ChannelProgress, ExecutedBlock, Executor};
+use mojave_types::{
+    Bundle, Certificate, ChannelState, MAX_BUNDLE_SEGMENT_BYTES, Micros, Round, ShardId, ValidatorId,
+    ValidatorSet,
+};
 
 use super::pulls::Pulls;
+use super::routes::{Part, Routes};
 use crate::chain::CertifiedTip;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::cost::{self, Cost};
-use crate::message::{BundlePurpose, ChannelPull, PeerMessage};
+use crate::message::{BlockSignature, BundlePurpose, ChannelPull, PeerMessage};
 use crate::outbox::Outbox;
 
-/// The most bundles that one block pushes to one shard. The destination pulls the rest.
+/// The most bundles that one relayer pushes of one block to one shard. The destination pulls the rest.
 const MAX_PUSHED_BUNDLES: usize = 6;
+/// A block is relayed before its certificate on at most this many channels, since each costs every validator a message.
+const MAX_EARLY_CHANNELS: usize = 16;
 /// A pull for segments that its sender was given before is charged this many times its cost. An honest validator
 /// repeats one only after a timeout.
 const REPEATED_PULL_FACTOR: Cost = 32;
 
 struct Channel {
-    /// The other shard's reliable validators, from its newest executed bundle.
-    eligible: ValidatorSet,
     pulls: Pulls,
     /// For each validator of the other shard, the end of the segments that it has pulled.
     served_ends: Vec<u64>,
@@ -36,33 +42,71 @@ pub(crate) struct OutboundRelay {
     commit_time: CommitTime,
     /// The current round, or `None` while consensus is idle.
     active_round: Option<Round>,
+    routes: Routes,
     /// Indexed by shard.
     channels: Vec<Channel>,
 }
 
-fn build_bundle(
-    tip: &CertifiedTip,
-    peer: ShardId,
-    first_sequence: u64,
-    executor: &mut Executor,
-) -> Option<Box<Bundle>> {
-    let state = *tip.channel_states.get(peer.index())?;
-    let run =
-        executor.get_segments(&state, first_sequence.min(state.sent_count), MAX_BUNDLE_SEGMENT_BYTES)?;
-    let path = tip.channel_tree.build_path(peer.index());
-    Some(Box::new(Bundle { certificate: tip.certificate.clone(), state, path, run }))
+/// What proves the segments of one block.
+#[derive(Clone, Copy)]
+struct ChannelProof<'a> {
+    certificate: &'a Certificate,
+    states: &'a [ChannelState],
+    tree: &'a MerkleTree,
+}
+
+impl<'a> ChannelProof<'a> {
+    fn for_tip(tip: &'a CertifiedTip) -> Self {
+        Self { certificate: &tip.certificate, states: &tip.channel_states, tree: &tip.channel_tree }
+    }
+
+    fn build_bundle(
+        self,
+        peer: ShardId,
+        first_sequence: u64,
+        max_bytes: usize,
+        executor: &mut Executor,
+    ) -> Option<Box<Bundle>> {
+        let state = *self.states.get(peer.index())?;
+        let max_bytes = max_bytes.min(MAX_BUNDLE_SEGMENT_BYTES);
+        let run = executor.get_segments(&state, first_sequence.min(state.sent_count), max_bytes)?;
+        let path = self.tree.build_path(peer.index());
+        Some(Box::new(Bundle { certificate: self.certificate.clone(), state, path, run }))
+    }
+
+    /// Sends the segments of `part` that are not acknowledged.
+    fn push_part(
+        self,
+        to: ValidatorId,
+        part: &Part,
+        purpose: BundlePurpose,
+        executor: &mut Executor,
+        outbox: &mut Outbox,
+    ) {
+        let (mut sequence, mut size_bytes) = (part.sequences.start, part.size_bytes);
+        for _ in 0..MAX_PUSHED_BUNDLES {
+            let bundle = self.build_bundle(to.shard, sequence, size_bytes, executor);
+            let Some(bundle) = bundle.filter(|bundle| part.sequences.contains(&bundle.run.first_sequence))
+            else {
+                return;
+            };
+            sequence = bundle.run.end_sequence();
+            size_bytes = size_bytes.saturating_sub(bundle.run.segments.iter().map(Vec::len).sum());
+            outbox.send(to, PeerMessage::Bundle { bundle, purpose });
+            if sequence >= part.sequences.end {
+                return;
+            }
+        }
+    }
 }
 
 impl OutboundRelay {
     pub fn new(config: Arc<Config>) -> Self {
         let size = config.network.committee_size;
-        let create_channel = |peer| Channel {
-            eligible: size.members(),
-            pulls: Pulls::new(peer, size),
-            served_ends: vec![0; size.0],
-        };
+        let create_channel = |peer| Channel { pulls: Pulls::new(peer, size), served_ends: vec![0; size.0] };
         let channels = config.network.shards().map(create_channel).collect();
-        Self { commit_time: CommitTime::new(&config.tuning), config, active_round: None, channels }
+        let routes = Routes::new(config.id.shard, size, config.network.shard_count());
+        Self { commit_time: CommitTime::new(&config.tuning), routes, config, active_round: None, channels }
     }
 
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
@@ -75,54 +119,69 @@ impl OutboundRelay {
 
     /// Notes the eligible set in a valid bundle.
     pub fn observe_bundle(&mut self, bundle: &Bundle) {
-        self.channels[bundle.source().index()].eligible = bundle.certificate.header.eligible;
+        self.routes.observe_header(&bundle.certificate.header);
     }
 
-    /// Returns this validator's turn in work on the channel with `peer`. Those that both shards find reliable come
-    /// first, in an order that `rotation` shifts.
-    fn get_rank(&self, peer: ShardId, eligible: ValidatorSet, rotation: u64) -> usize {
-        let size = self.config.network.committee_size;
-        // Only f+1 are eligible after a stall of the whole shard, and relaying everything would keep their links full.
-        let widen = |set: ValidatorSet| if set.len() > size.weak_quorum() { set } else { size.members() };
-        let common = ValidatorSet(widen(eligible).0 & widen(self.channels[peer.index()].eligible).0);
-        let preferred = if common.len() >= 2 { common } else { size.members() };
-        let own_index = self.config.id.index;
-        match preferred.iter().position(|index| index == own_index) {
-            Some(position) => {
-                let shift = rotation.wrapping_add(u64::from(peer.0) + 3 * u64::from(self.config.id.shard.0));
-                let position = (position + (shift % preferred.len() as u64) as usize) % preferred.len();
-                // Neighbors tend to fail together, so turns alternate between the two halves of the committee.
-                let half = preferred.len().div_ceil(2);
-                2 * (position % half) + position / half
+    /// Returns the parts of the segments that `block` has sent, each with its destination and whether it is relayed
+    /// before the certificate.
+    fn plan_parts(&self, block: &ExecutedBlock, executor: &Executor) -> Vec<(ShardId, Part, bool)> {
+        let protocol = executor.get_system_config().protocol_version.get_config();
+        let mut sent: Vec<_> = block.sent.iter().collect();
+        sent.sort_by_cached_key(|(_, run)| Reverse(run.segments.iter().map(Vec::len).sum::<usize>()));
+        let mut parts = Vec::new();
+        for (rank, sent) in sent.into_iter().enumerate() {
+            for part in self.routes.plan_parts(&block.header, sent, protocol) {
+                let is_early = protocol.has_early_relay
+                    && rank < MAX_EARLY_CHANNELS
+                    && part.size_bytes <= MAX_BUNDLE_SEGMENT_BYTES;
+                parts.push((sent.0, part, is_early));
             }
-            None => preferred.len() + own_index.index(),
         }
+        parts
     }
 
-    /// Pushes the segments from `first_sequence` that the block `tip` sent to `peer`, if it is this validator's turn.
-    pub fn push_segments(
+    /// Sends the own `signature` on `block` to the recipients of its primary relayers, and the segments of which this
+    /// validator is the primary.
+    pub fn push_signed_block(
         &self,
-        tip: &CertifiedTip,
-        peer: ShardId,
-        mut first_sequence: u64,
+        block: &ExecutedBlock,
+        signature: BlockSignature,
         executor: &mut Executor,
         outbox: &mut Outbox,
     ) {
-        let header = &tip.certificate.header;
-        let rank = self.get_rank(peer, header.eligible, header.height.0);
-        if rank > 1 {
-            return;
+        let certificate = &Certificate {
+            header: block.header.clone(),
+            descendants: Vec::new(),
+            signers: ValidatorSet::default(),
+            signatures: Vec::new(),
+        };
+        let proof = ChannelProof { certificate, states: &block.channel_states, tree: &block.channel_tree };
+        for (shard, part, _) in self.plan_parts(block, executor).iter().filter(|(.., is_early)| *is_early) {
+            let to = ValidatorId { shard: *shard, index: part.primary };
+            outbox.send(to, PeerMessage::BundleSignature(signature));
+            if part.primary == self.config.id.index {
+                proof.push_part(to, part, BundlePurpose::Uncertified, executor, outbox);
+            }
         }
-        for _ in 0..MAX_PUSHED_BUNDLES {
-            let bundle = build_bundle(tip, peer, first_sequence, executor);
-            let Some(bundle) = bundle.filter(|bundle| !bundle.run.segments.is_empty()) else { return };
-            first_sequence = bundle.run.end_sequence();
-            let is_last = bundle.run.later_digests.is_empty();
-            let to = ValidatorId { shard: peer, index: self.config.id.index };
-            let purpose = if rank == 0 { BundlePurpose::Primary } else { BundlePurpose::Backup };
-            outbox.send(to, PeerMessage::Bundle { bundle, purpose });
-            if is_last {
-                return;
+    }
+
+    /// Pushes the segments of `block` for which this validator is a relayer. `is_pushed` tells whether
+    /// [`Self::push_signed_block`] has had the block.
+    pub fn push_certified_block(
+        &self,
+        (block, certificate): (&ExecutedBlock, &Certificate),
+        is_pushed: bool,
+        executor: &mut Executor,
+        outbox: &mut Outbox,
+    ) {
+        let proof = ChannelProof { certificate, states: &block.channel_states, tree: &block.channel_tree };
+        let index = self.config.id.index;
+        for (shard, part, is_early) in self.plan_parts(block, executor) {
+            let to = ValidatorId { shard, index };
+            if part.backup == index {
+                proof.push_part(to, &part, BundlePurpose::Backup, executor, outbox);
+            } else if part.primary == index && !(is_early && is_pushed) {
+                proof.push_part(to, &part, BundlePurpose::Primary, executor, outbox);
             }
         }
     }
@@ -137,8 +196,9 @@ impl OutboundRelay {
     ) -> Cost {
         let channel = &mut self.channels[from.shard.index()];
         let (mut work, mut is_repeated) = (cost::MESSAGE, true);
-        if let Some(bundle) = tip.and_then(|tip| build_bundle(tip, from.shard, pull.first_sequence, executor))
-            && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
+        if let Some(bundle) = tip.and_then(|tip| {
+            ChannelProof::for_tip(tip).build_bundle(from.shard, pull.first_sequence, usize::MAX, executor)
+        }) && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
         {
             if !bundle.run.segments.is_empty() {
                 let served_end = &mut channel.served_ends[from.index.index()];
@@ -161,7 +221,7 @@ impl OutboundRelay {
         self.channels[from.shard.index()].pulls.claim_reply(from.index)
     }
 
-    /// Continues with the sender of `bundle` if it has more segments than it pushes.
+    /// Continues with the sender of `bundle` if it has many more segments than that reply to a pull.
     pub fn continue_pull(
         &mut self,
         from: ValidatorId,
@@ -185,7 +245,8 @@ impl OutboundRelay {
         outbox: &mut Outbox,
         now: Micros,
     ) {
-        let rank = self.get_rank(peer, eligible, progress.received_count) as u64;
+        let rank =
+            self.routes.compute_rank(self.config.id.index, peer, eligible, progress.received_count) as u64;
         let pulls = &mut self.channels[peer.index()].pulls;
         pulls.send_continuations(progress, outbox);
         pulls.update_timers(progress, rank, self.commit_time, self.active_round, now);

@@ -24,6 +24,7 @@ impl Validator {
     /// Reopens the executor after a state sync has replaced the store.
     pub(super) fn handle_state_replaced(&mut self, now: Micros) {
         self.pipeline.reopen(now);
+        self.statistics.state_sync_count += 1;
         let executor = self.pipeline.executor();
         tracing::info!(height = executor.get_height().0, "installed a snapshot from peers");
         self.mempool.admission.forget_proposals();
@@ -32,7 +33,7 @@ impl Validator {
 
     /// Abandons the chosen snapshot if the log continues from the executed state.
     pub(super) fn resume_from_log(&mut self, now: Micros) {
-        if self.consensus.rewind_position(self.pipeline.executor().get_position()) {
+        if self.consensus.rewind_position(self.pipeline.get_position()) {
             tracing::info!("peers refuse the chosen snapshot; executing the log instead");
             self.sync.abandon_snapshot();
             self.pipeline.discard_commit(now);
@@ -68,6 +69,7 @@ impl Validator {
     pub(super) fn execute_commits(&mut self, now: Micros) {
         self.pipeline.start_turn();
         let is_replaying = !self.readiness.is_ready;
+        self.roll_back_if_refuted(now);
         while self.pipeline.can_execute(&self.sync)
             && (self.pipeline.has_commit() || self.pull_commit(now))
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
@@ -75,13 +77,47 @@ impl Validator {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             self.follow_execution(now);
         }
+        if !is_replaying
+            && self.pipeline.speculation.can_start()
+            && self.pipeline.can_execute(&self.sync)
+            && !self.pipeline.has_commit()
+            && let Some(commit) = self.consensus.peek_tentative_commit(&mut *self.log)
+            && let Some(batches) = self.pipeline.execute_tentative_commit(commit, &mut self.outbox, now)
+        {
+            self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+        }
+        self.roll_back_if_refuted(now);
+    }
+
+    fn roll_back_if_refuted(&mut self, now: Micros) {
+        let Self { pipeline, consensus, .. } = self;
+        // A round in which the leaders with payload were skipped yields no commit to compare with.
+        if !pipeline.has_commit()
+            && !self.sync.is_execution_blocked()
+            && pipeline
+                .speculation
+                .get_tentative()
+                .is_some_and(|own| consensus.has_consumed_round(own.commit.round))
+        {
+            pipeline.speculation.resolve(None);
+        }
+        if pipeline.start_rollback(&self.sync, &mut self.outbox, now) {
+            let is_logged = consensus.rewind_position(pipeline.get_position());
+            assert!(is_logged, "the log is retained from the newest snapshot on");
+        }
     }
 
     /// Brings consensus, the relay, the mempool and the bulk work in line with the executed state.
     fn follow_execution(&mut self, now: Micros) {
+        if self.pipeline.speculation.find_decided_height().is_some() {
+            return;
+        }
         let executor = self.pipeline.executor();
         if let Some(error) = executor.get_error() {
             return self.outbox.halt(HaltCause::OutdatedRelease, error.to_string());
+        }
+        if self.system_config.0 != executor.get_header().epoch {
+            self.system_config = (executor.get_header().epoch, executor.get_system_config().clone());
         }
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor);
@@ -93,6 +129,21 @@ impl Validator {
 
     /// Returns whether a block was certified.
     pub(super) fn certify_blocks(&mut self, now: Micros) -> bool {
+        let Self { pipeline, relay, log, outbox, .. } = self;
+        // While it catches up, `poll` prefers the certificates of peers to signing.
+        if self.readiness.is_ready && !self.sync.is_replacing_store() {
+            while let Some((pending, signature)) =
+                pipeline.certification.sign_next_block(log.get_durable_end(), outbox)
+            {
+                if !std::mem::replace(&mut pending.is_pushed, true) {
+                    relay.push_signed_block(&pending.block, signature, &mut pipeline.state.executor, outbox);
+                }
+            }
+            let executor = &mut pipeline.state.executor;
+            pipeline.speculation.sign_blocks(&self.config, &mut **log, outbox, |block, signature, outbox| {
+                relay.push_signed_block(block, signature, executor, outbox)
+            });
+        }
         let certified = self.pipeline.certification.poll(&mut *self.log, &mut self.outbox, now);
         if certified.is_empty() {
             return false;
@@ -106,13 +157,13 @@ impl Validator {
 
     /// Shows a certified block to other shards and to clients, archives it, and flushes its snapshot.
     fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock, now: Micros) {
-        let ExecutedBlock {
-            entries, entry_tree, events, channel_states, channel_tree, sent, refusals, ..
-        } = pending.block;
-        let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
         if self.readiness.is_ready && !self.sync.is_replacing_store() {
-            self.relay.push_segments(&tip, &sent, &mut self.pipeline.state.executor, &mut self.outbox);
+            let (block, executor) = ((&pending.block, &certificate), &mut self.pipeline.state.executor);
+            self.relay.push_certified_block(block, pending.is_pushed, executor, &mut self.outbox);
         }
+        let ExecutedBlock { entries, entry_tree, events, channel_states, channel_tree, refusals, .. } =
+            pending.block;
+        let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
         self.clients.notify_watchers(&block, refusals, &mut self.outbox);
         self.pipeline.chain.append(tip, block, &events);

@@ -28,7 +28,7 @@ impl Validator {
         let is_refused = match self.disk.pressure {
             DiskPressure::Normal | DiskPressure::Warning => false,
             DiskPressure::Refusing => {
-                self.sync.is_replacing_store()
+                !self.can_read_state()
                     || self.pipeline.state.executor.get_record(key, key.account) == Ok(None)
             }
             DiskPressure::Paused => true,

@@ -54,6 +54,8 @@ pub struct Validator {
     confirmations: Option<Confirmations>,
 
     peer_queue: PeerQueue,
+    /// The configuration after the last decided block, and its epoch.
+    system_config: (Epoch, SystemConfig),
     readiness: Readiness,
     disk: DiskGuard,
     stall_timer: StallTimer,
@@ -96,6 +98,10 @@ impl Validator {
             relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             peer_queue: PeerQueue::new(),
+            system_config: (
+                pipeline.executor().get_header().epoch,
+                pipeline.executor().get_system_config().clone(),
+            ),
             readiness: Readiness::default(),
             disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
@@ -157,6 +163,7 @@ impl Validator {
 
     /// Returns the work to charge to `from`.
     fn dispatch_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) -> Cost {
+        let can_read_state = self.can_read_state();
         let Self { pipeline: Pipeline { verification, state, certification, chain, .. }, outbox, .. } = self;
         match message {
             PeerMessage::Sync(message) => {
@@ -175,8 +182,15 @@ impl Validator {
             PeerMessage::BatchesVerified(digests) => {
                 verification.verdicts.handle_verdicts(from.index, &digests)
             }
+            PeerMessage::BundleSignature(signature) => {
+                self.relay.handle_signature(from, signature, &state.executor, now)
+            }
             PeerMessage::BlockSignature(signature) => {
                 certification.handle_signature(from.index, signature);
+                cost::TABLE_ENTRY
+            }
+            PeerMessage::TentativeSignature(signature) => {
+                certification.handle_tentative_signature(from.index, signature);
                 cost::TABLE_ENTRY
             }
             PeerMessage::GetCertificate { certified, executed } => {
@@ -189,7 +203,7 @@ impl Validator {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 self.relay.handle_bundle(from, bundle, purpose, &state.executor, outbox, now)
             }
-            PeerMessage::ChannelPull(pull) if !self.sync.is_replacing_store() => {
+            PeerMessage::ChannelPull(pull) if can_read_state => {
                 self.relay.handle_pull(from, pull, chain.tip.as_ref(), &mut state.executor, outbox)
             }
             PeerMessage::Bundle { .. } | PeerMessage::ChannelPull(_) => 0,
@@ -225,8 +239,7 @@ impl Validator {
     }
 
     pub fn get_system_config(&self) -> (Epoch, &SystemConfig) {
-        let executor = self.pipeline.executor();
-        (executor.get_header().epoch, executor.get_system_config())
+        (self.system_config.0, &self.system_config.1)
     }
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
@@ -274,8 +287,14 @@ impl Validator {
         }
     }
 
+    /// Returns whether the executor holds every certified block, and its store is the one that it was opened on.
+    fn can_read_state(&self) -> bool {
+        !self.sync.is_replacing_store() && !self.pipeline.speculation.is_rolling_back()
+    }
+
     /// Returns the client service, and the other components as far as it may use them.
     fn borrow_clients(&mut self, now: Micros) -> (&mut ClientService, ClientContext<'_>) {
+        let can_read_state = self.can_read_state();
         let context = ClientContext {
             executor: &mut self.pipeline.state.executor,
             chain: &self.pipeline.chain,
@@ -283,7 +302,7 @@ impl Validator {
             mempool: &mut self.mempool,
             outbox: &mut self.outbox,
             readiness: self.readiness,
-            can_read_state: !self.sync.is_replacing_store(),
+            can_read_state,
             unconfirmed_times: self.consensus.get_unconfirmed_times(now),
             now,
         };
@@ -302,7 +321,7 @@ impl Validator {
                 && self.readiness.admits_requests()
                 && self.disk.pressure < DiskPressure::Refusing,
             round: consensus.round,
-            executed_height: executor.get_height(),
+            executed_height: self.pipeline.get_decided_height(),
             certified_height: self.pipeline.chain.get_height(),
             archived_height: self.pipeline.chain.blocks.get_archived_height(),
             epoch: executor.get_header().epoch,
@@ -330,7 +349,12 @@ impl Validator {
 
     /// Returns how many snapshots from peers this process has installed.
     pub fn count_state_syncs(&self) -> u64 {
-        self.pipeline.state.get_generation()
+        self.statistics.state_sync_count
+    }
+
+    /// Returns how many commits this process has executed before their decision, and how many of those it rolled back.
+    pub fn count_tentative_commits(&self) -> (u64, u64) {
+        (self.pipeline.speculation.tentative_count, self.pipeline.speculation.rollback_count)
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {

@@ -6,7 +6,7 @@ use mojave_types::Micros;
 use super::Validator;
 use crate::effect::{HaltCause, JobQueue, JobResult};
 use crate::message::PeerMessage;
-use crate::payload::{Payload, STREAMED_BATCH_REQUESTS};
+use crate::payload::Payload;
 use crate::pipeline::Pipeline;
 
 impl Validator {
@@ -36,6 +36,8 @@ impl Validator {
         }
         let was_execution_paused = self.pipeline.certification.is_full();
         let has_certified = !is_postponed && self.certify_blocks(now);
+        let has_deferred_batches =
+            !is_postponed && self.pipeline.verify_deferred_batches(status.has_waiting_proposals, now);
         self.update_readiness(now);
         self.process_consensus_outputs(now);
         self.process_sync_outputs(now);
@@ -57,8 +59,12 @@ impl Validator {
             || !had_protocol_items && !self.mempool.protocol_queue.is_empty();
         let can_resume =
             if is_postponed { !self.outbox.has_held() } else { self.pipeline.verification.has_received() };
-        self.has_more_work =
-            has_new_payload || has_resumed_clients || can_resume || was_execution_paused && has_certified;
+        self.has_more_work = has_new_payload
+            || has_deferred_batches
+            || has_certified && self.pipeline.speculation.is_rolling_back()
+            || has_resumed_clients
+            || can_resume
+            || was_execution_paused && has_certified;
     }
 
     /// Returns when to poll again if no event arrives. `None` means that the validator is idle.
@@ -105,16 +111,17 @@ impl Validator {
             &mut self.outbox,
             now,
         ) {
-            self.sync.start_state_sync(self.pipeline.executor().get_height(), now);
+            self.sync.start_state_sync(self.pipeline.get_decided_height(), now);
         }
     }
 
     /// Returns whether it handled deferred client messages, or has more to start.
     fn poll_volumes(&mut self, now: Micros) -> bool {
+        let can_read_state = self.can_read_state();
         let Pipeline { state, chain, .. } = &mut self.pipeline;
         let status = self.consensus.get_status();
         let active_round = status.is_active.then_some(status.round);
-        let has_queued = !self.sync.is_replacing_store()
+        let has_queued = can_read_state
             && self.sealed.serve_queue(active_round, &state.executor, chain, &mut self.outbox, now);
         let flushed_height = self.sync.get_certificate().map(|certificate| certificate.header.height);
         self.sealed.volumes.poll(flushed_height.unwrap_or_default(), self.readiness.is_ready, now);
@@ -158,9 +165,8 @@ impl Validator {
             now,
         };
         self.consensus.poll(&mut payload, &mut *self.log, now);
-        while payload.mempool.admission.count_verified() >= STREAMED_BATCH_REQUESTS
-            && self.consensus.can_stream_batch()
-            && let Some(batch) = payload.take_request_batch()
+        while self.consensus.can_stream_batch()
+            && let Some(batch) = payload.take_streamed_batch()
         {
             self.consensus.stream_batch(batch, &mut *self.log);
         }
@@ -177,7 +183,7 @@ impl Validator {
                     self.pipeline.verification.push_received(author, batch, now)
                 }
                 mojave_consensus::Output::SnapshotNeeded => {
-                    self.sync.start_state_sync(self.pipeline.executor().get_height(), now)
+                    self.sync.start_state_sync(self.pipeline.get_decided_height(), now)
                 }
             }
         }

@@ -42,12 +42,22 @@ struct Slot {
     prepared: Option<PreparedBatch>,
 }
 
+/// Small batches that this validator is designated to verify. They wait until no vote or signature is due.
+#[derive(Default)]
+struct DeferredBatches {
+    batches: Vec<(ValidatorIndex, Digest)>,
+    lists: Vec<UnverifiedItems>,
+    signature_count: usize,
+    deadline: Option<Micros>,
+}
+
 pub(crate) struct Verification {
     config: Arc<Config>,
     rng: ChaCha20Rng,
     slots: HashMap<Digest, Slot>,
     /// Indexed by author.
     early_batches: Vec<EarlyBatches>,
+    deferred: DeferredBatches,
     pub verdicts: Verdicts,
     /// Batches decoded since the last `take_decoded`.
     decoded: Vec<UnverifiedItems>,
@@ -77,6 +87,7 @@ impl Verification {
             rng,
             slots: HashMap::new(),
             early_batches: (0..size.0).map(|_| EarlyBatches::new()).collect(),
+            deferred: DeferredBatches::default(),
             verdicts: Verdicts::new(size),
             decoded: Vec::new(),
             eligible: size.members(),
@@ -148,7 +159,7 @@ impl Verification {
     }
 
     /// Decodes a batch that has just arrived, and verifies it if this validator is designated to. Returns the number
-    /// of signatures that it has verified on this thread.
+    /// of signatures that it has left to this thread.
     fn prepare_batch(
         &mut self,
         author: ValidatorIndex,
@@ -164,8 +175,28 @@ impl Verification {
             self.start_job(author, batch, Preparation::Verify, outbox);
             return 0;
         }
-        self.verify_inline(&[(author, batch.digest())], &[items], now);
+        let deferred = &mut self.deferred;
+        deferred.batches.push((author, batch.digest()));
+        deferred.lists.push(items);
+        deferred.signature_count += signature_count.max(1);
+        deferred
+            .deadline
+            .get_or_insert(now.saturating_add(self.config.tuning.max_pipeline_delay.saturating_mul(2)));
+        if deferred.signature_count >= MAX_INLINE_SIGNATURES / 2 {
+            self.verify_deferred(now);
+        }
         signature_count
+    }
+
+    /// Returns the latest time to call [`Self::verify_deferred`].
+    pub fn get_deferred_deadline(&self) -> Option<Micros> {
+        self.deferred.deadline
+    }
+
+    pub fn verify_deferred(&mut self, now: Micros) {
+        let DeferredBatches { batches, lists, .. } = std::mem::take(&mut self.deferred);
+        self.verify_inline(&batches, &lists, now);
+        self.verdicts.expedite(now);
     }
 
     /// Decodes `batch` unless it has a slot. If that takes a job, then with `should_verify` the job also verifies it.
@@ -290,6 +321,11 @@ impl Verification {
             if self.early_batches[author.index()].remove_committed(batch) {
                 inline_count += self.prepare_batch(author, batch, outbox, now);
             }
+        }
+        if batches.iter().any(|(author, batch)| self.deferred.batches.contains(&(*author, batch.digest()))) {
+            self.verify_deferred(now);
+        }
+        for &(author, ref batch) in batches {
             let lacks_verdicts = self.verdicts.find_quorum(author, &batch.digest()).is_none();
             // Verdicts on a batch that is replayed or fetched late will not come.
             self.create_slot(author, batch, lacks_verdicts, 0, outbox);

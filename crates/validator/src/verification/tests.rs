@@ -59,6 +59,7 @@ impl Test {
 
     fn run_turn(&mut self) {
         self.verification.prepare_received(ValidatorSet::full(4), &mut self.outbox, self.now);
+        self.verification.verify_deferred(self.now);
     }
 
     fn receive_batch(&mut self, author: ValidatorIndex, batch: &Batch) {

@@ -57,6 +57,11 @@ impl Verdicts {
         self.unsent.get_or_insert((Vec::new(), deadline)).0.push(digest);
     }
 
+    /// Makes the next [`Self::poll`] send the own verdicts.
+    pub fn expedite(&mut self, now: Micros) {
+        self.unsent.iter_mut().for_each(|(_, deadline)| *deadline = now);
+    }
+
     /// Sends the own verdicts, if possible together with another message.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
         if let Some((digests, _)) =

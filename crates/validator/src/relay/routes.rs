@@ -1,0 +1,151 @@
+//! Which validators relay which segments. A validator relays to the one with its own index on the other shard.
+//!
+//! The result depends on executed blocks alone, so the validators of a shard agree on it without a message. Where they
+//! do not, as after a restart, a backup or a pull delivers the segments.
+
+use std::ops::Range;
+
+use mojave_types::{
+    BlockHeader, CommitteeSize, ProtocolConfig, SegmentRun, ShardId, ValidatorIndex, ValidatorSet,
+};
+
+/// Relayers change this often in ledger time. With fixed ones, a slow round would have all its bundles in a few vertices.
+const ROTATION_INTERVAL_MS: u64 = 128;
+
+/// Consecutive segments of one block on one channel, with their relayers.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Part {
+    pub sequences: Range<u64>,
+    pub size_bytes: usize,
+    pub primary: ValidatorIndex,
+    pub backup: ValidatorIndex,
+}
+
+pub(super) struct Routes {
+    shard: ShardId,
+    size: CommitteeSize,
+    /// The reliable validators of each shard, from its newest executed bundle.
+    eligible: Vec<ValidatorSet>,
+}
+
+impl Routes {
+    pub fn new(shard: ShardId, size: CommitteeSize, shard_count: usize) -> Self {
+        Self { shard, size, eligible: vec![size.members(); shard_count] }
+    }
+
+    /// Notes the eligible set in a certified header of another shard.
+    pub fn observe_header(&mut self, header: &BlockHeader) {
+        self.eligible[header.shard.index()] = header.eligible;
+    }
+
+    /// Returns at least two validators that both shards find reliable.
+    fn list_preferred(&self, peer: ShardId, eligible: ValidatorSet) -> ValidatorSet {
+        // Only f+1 are eligible after a stall of the whole shard, and relaying everything would keep their links full.
+        let widen =
+            |set: ValidatorSet| if set.len() > self.size.weak_quorum() { set } else { self.size.members() };
+        let common = ValidatorSet(widen(eligible).0 & widen(self.eligible[peer.index()]).0);
+        if common.len() >= 2 { common } else { self.size.members() }
+    }
+
+    /// Returns the `preferred` validators in the order of their turns, which `shift` rotates.
+    fn list_turns(preferred: ValidatorSet, shift: u64) -> impl Iterator<Item = ValidatorIndex> {
+        let count = preferred.len();
+        let first_position = count - (shift % count as u64) as usize;
+        // Neighbors tend to fail together, so turns alternate between the two halves of the committee.
+        (0..count).filter_map(move |turn| {
+            preferred.iter().nth((first_position + turn / 2 + turn % 2 * count.div_ceil(2)) % count)
+        })
+    }
+
+    fn compute_rotating_shift(&self, peer: ShardId, rotation: u64) -> u64 {
+        rotation.wrapping_add(u64::from(peer.0) + 3 * u64::from(self.shard.0))
+    }
+
+    /// Returns how many validators precede `index` in repairing the channel with `peer`.
+    pub fn compute_rank(
+        &self,
+        index: ValidatorIndex,
+        peer: ShardId,
+        eligible: ValidatorSet,
+        rotation: u64,
+    ) -> usize {
+        let preferred = self.list_preferred(peer, eligible);
+        Self::list_turns(preferred, self.compute_rotating_shift(peer, rotation))
+            .position(|other| other == index)
+            .unwrap_or(preferred.len() + index.index())
+    }
+
+    /// Divides the `run` that the block with `header` has sent to `peer` among the relayers.
+    pub fn plan_parts(
+        &self,
+        header: &BlockHeader,
+        (peer, run): &(ShardId, SegmentRun),
+        protocol: &ProtocolConfig,
+    ) -> Vec<Part> {
+        let preferred = self.list_preferred(*peer, header.eligible);
+        // All sources rotate together, which gives each author of the destination equally many of them.
+        let (first_shift, part_count) = if protocol.has_early_relay {
+            let rotation = header.ledger_time_ms / ROTATION_INTERVAL_MS;
+            (rotation + u64::from(peer.0) + u64::from(self.shard.0), preferred.len().min(run.segments.len()))
+        } else {
+            (self.compute_rotating_shift(*peer, header.height.0), 1)
+        };
+        let create_part = |number: usize| {
+            let [start, end] = [number, number + 1].map(|number| number * run.segments.len() / part_count);
+            // A stride of 3 keeps the parts of neighboring shards apart.
+            let stride = if preferred.len().is_multiple_of(3) { 1 } else { 3 };
+            let mut turns = Self::list_turns(preferred, first_shift.wrapping_add(stride * number as u64));
+            Some(Part {
+                sequences: run.first_sequence + start as u64..run.first_sequence + end as u64,
+                size_bytes: run.segments[start..end].iter().map(Vec::len).sum(),
+                primary: turns.next()?,
+                backup: turns.next()?,
+            })
+        };
+        (0..part_count).filter_map(create_part).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use mojave_types::ProtocolVersion;
+
+    use super::*;
+
+    fn plan_parts(source: u16, eligible: ValidatorSet, segment_count: usize) -> Vec<Part> {
+        let run = SegmentRun {
+            first_sequence: 5,
+            segments: vec![vec![0; 10]; segment_count],
+            ..Default::default()
+        };
+        let header = BlockHeader { eligible, ..BlockHeader::default() };
+        let routes = Routes::new(ShardId(source), CommitteeSize(10), 17);
+        routes.plan_parts(&header, &(ShardId(0), run), ProtocolVersion::LATEST.get_config())
+    }
+
+    #[test]
+    fn parts_cover_the_run_and_have_distinct_eligible_relayers() {
+        for (eligible_count, segment_count) in (5..=10).flat_map(|count| (1..30).map(move |n| (count, n))) {
+            let eligible = ValidatorSet(ValidatorSet::full(eligible_count).0 << (10 - eligible_count));
+            let parts = plan_parts(3, eligible, segment_count);
+            let sequences = parts.iter().flat_map(|part| part.sequences.clone());
+            assert!(sequences.eq(5..5 + segment_count as u64));
+            let primaries: BTreeSet<_> = parts.iter().map(|part| part.primary).collect();
+            assert_eq!(primaries.len(), segment_count.min(eligible_count));
+            for Part { primary, backup, .. } in parts {
+                assert!(primary != backup && eligible.contains(primary) && eligible.contains(backup));
+            }
+        }
+    }
+
+    #[test]
+    fn sixteen_sources_give_each_of_eight_authors_two_bundles() {
+        let mut counts = BTreeMap::new();
+        for source in 1..=16 {
+            *counts.entry(plan_parts(source, ValidatorSet::full(8), 1)[0].primary).or_insert(0) += 1;
+        }
+        assert_eq!(counts.into_values().collect::<Vec<_>>(), [2; 8]);
+    }
+}
