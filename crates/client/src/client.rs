@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use mojave_crypto::SecretKey;
 use mojave_network::{LinkEmulation, read_wall_clock};
@@ -14,9 +15,11 @@ use mojave_types::{
 use crate::pending::Promise;
 use crate::worker::{CallGuard, Connection};
 use crate::{
-    CallId, ClientConfig, ClientCore, ClientError, ClientEvent, Driver, Outcome, Pending, ReadResult,
-    RequestRecord,
+    CallId, ClientConfig, ClientCore, ClientError, ClientEvent, Driver, IdClock, Outcome, Pending,
+    ReadResult, RequestRecord,
 };
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Extracts the result from the event variant that ends a kind of call.
 macro_rules! extract_result {
@@ -41,6 +44,7 @@ fn resolve<T>(promise: &mut Option<Promise<T>>, result: Result<T, ClientError>) 
 pub struct Client {
     network: Arc<Network>,
     connection: Arc<Connection>,
+    id_clock: IdClock,
 }
 
 impl Client {
@@ -52,7 +56,8 @@ impl Client {
     ) -> io::Result<Self> {
         let max_in_flight = config.max_in_flight;
         let driver = Driver::new(network.clone(), config, emulation)?;
-        Ok(Self { network, connection: Arc::new(Connection::spawn(driver, max_in_flight)?) })
+        let id_clock = driver.core.id_clock().clone();
+        Ok(Self { network, id_clock, connection: Arc::new(Connection::spawn(driver, max_in_flight)?) })
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -72,13 +77,47 @@ impl Client {
         self.connection.get_invalid_reply_counts()
     }
 
+    pub fn id_clock(&self) -> &IdClock {
+        &self.id_clock
+    }
+
+    /// Prefer [`Self::create_sender_request_id`], which is also right if only some shards' ledger times are ahead.
     pub fn create_request_id(&self) -> RequestId {
-        RequestId::new(read_wall_clock() / 1000, rand::random())
+        RequestId::new(self.id_clock.get_id_time_ms(None, read_wall_clock() / 1000), rand::random())
+    }
+
+    pub fn create_sender_request_id(&self, sender: AccountId) -> RequestId {
+        RequestId::new(self.id_clock.get_id_time_ms(Some(sender), read_wall_clock() / 1000), rand::random())
+    }
+
+    /// Reads the ledger time of the shard of `sender`, or of all shards, so that even a first request has a usable id.
+    /// It blocks for at most `max_wait`. Ids for a shard that does not answer keep following the wall clock.
+    pub fn synchronize_id_clock(&self, sender: Option<AccountId>, max_wait: Duration) {
+        let started_at = Instant::now();
+        let list_shards = || -> Vec<ShardId> {
+            sender.map_or_else(
+                || self.network.shards().collect(),
+                |sender| vec![self.id_clock.get_owner(sender)],
+            )
+        };
+        let mut read_shards = Vec::new();
+        // The first answers may show that the account has moved.
+        while read_shards != list_shards() {
+            read_shards = list_shards();
+            let start_reads = |shard: &ShardId| {
+                [Query::Header, Query::Ownership].map(|query| self.read_shard(*shard, query))
+            };
+            let mut reads: Vec<_> = read_shards.iter().flat_map(start_reads).collect();
+            while !reads.is_empty() && started_at.elapsed() < max_wait {
+                std::thread::sleep(POLL_INTERVAL);
+                reads.retain_mut(|read| read.try_take().is_none());
+            }
+        }
     }
 
     /// Signs `operation` under a new id, without an expiry. To retry, submit the result again; never sign again.
     pub fn sign(&self, account: AccountId, secret_key: &SecretKey, operation: Operation) -> SignedRequest {
-        let key = RequestKey { account, id: self.create_request_id() };
+        let key = RequestKey { account, id: self.create_sender_request_id(account) };
         Request { key, expires_at_ms: None, operation }.sign(&self.network, secret_key)
     }
 

@@ -11,6 +11,7 @@ mod credential_file;
 mod driver;
 mod error;
 mod event;
+mod id_clock;
 mod key_file;
 mod outcome;
 mod pending;
@@ -25,6 +26,7 @@ pub use credential_file::{CREDENTIAL_VARIABLE, load_credential, save_credential}
 pub use driver::Driver;
 pub use error::ClientError;
 pub use event::{CallId, ClientCounters, ClientEvent, ReadResult, RequestRecord};
+pub use id_clock::{IdClock, LedgerLead};
 pub use key_file::KeyFile;
 pub use mojave_network::LinkEmulation;
 pub use outcome::Outcome;

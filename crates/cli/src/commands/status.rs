@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use mojave_control::project_shard_loads;
+use mojave_network::read_wall_clock;
 use mojave_types::CONTROL_SHARD;
 use serde_json::json;
 
@@ -11,6 +12,8 @@ use crate::session::{CommitteeReports, NetworkArguments};
 
 /// A validator this many blocks below its committee is reported as lagging.
 const MAX_LAG_BLOCKS: u64 = 50;
+/// A ledger time that is further ahead of the wall clock is reported.
+const MAX_LEAD_MS: u64 = 5000;
 
 /// Show the health, height and load of each shard; exit with 1 if one has no quorum
 #[derive(clap::Args)]
@@ -61,7 +64,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let mut text = format!("network {:?} ({})\n\n", network.genesis.name, network.id);
     writeln!(text, "shard   ready     height  epoch  buckets   load/s")?;
-    let mut rows = Vec::new();
+    let (mut rows, mut problems) = (Vec::new(), Vec::new());
     for (shard, committee) in network.shards().zip(&committees) {
         let ready_count = committee.count_ready();
         let height = committee.find_confirmed(|status| status.certified_height.0);
@@ -73,12 +76,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
             [bucket_count, load].map(|value| value.map_or("?".into(), |value| value.to_string()));
         let ready_text = format!("{ready_count}/{}", size.0);
         writeln!(text, "{:>5}{ready_text:>8}{height:>11}{epoch:>7}{buckets_text:>9}{load_text:>9}", shard.0)?;
+        let ledger_time_ms = committee.find_confirmed(|status| status.ledger_time_ms);
+        let lead_ms = ledger_time_ms.saturating_sub(read_wall_clock() / 1000);
+        if lead_ms > MAX_LEAD_MS {
+            problems.push(format!(
+                "the ledger time of shard {shard} is {} s ahead of this machine's clock; expiries and sale openings follow it",
+                lead_ms / 1000
+            ));
+        }
+        problems.extend(list_problems(committee));
         rows.push(json!({
             "shard": shard, "ready_count": ready_count, "height": height, "epoch": epoch,
-            "bucket_count": bucket_count, "cost_per_s": load,
+            "bucket_count": bucket_count, "cost_per_s": load, "ledger_time_lead_ms": lead_ms,
         }));
     }
-    let problems: Vec<String> = committees.iter().flat_map(list_problems).collect();
     let move_count = view.as_ref().map(|view| view.moves.len());
     if let Some(move_count) = move_count.filter(|count| *count > 0) {
         writeln!(text, "\n{move_count} moves are in progress; see `mojave plan show`")?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
-use mojave_types::Network;
+use mojave_types::{AccountId, Network};
 
 use super::names::Names;
 use super::reports;
@@ -18,6 +18,8 @@ use crate::escaping::escape_controls;
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The round trip is unknown until the first answer, which takes three of them.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The longest wait for the ledger time, after which request ids follow the wall clock.
+pub const ID_CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -118,4 +120,11 @@ pub struct Session {
     pub client: Client,
     pub names: Names,
     pub options: NetworkArguments,
+}
+
+impl Session {
+    /// Makes the new request ids of `sender` follow the ledger time of its shard, in case that is ahead.
+    pub fn synchronize_id_clock(&self, sender: AccountId) {
+        self.client.synchronize_id_clock(Some(sender), ID_CLOCK_TIMEOUT);
+    }
 }

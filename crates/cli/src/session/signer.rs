@@ -45,7 +45,10 @@ impl SignerArguments {
     pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
         let (account, secret_key) = session.names.load_signer(signer)?;
         self.proof.as_deref().map(require_writable).transpose()?;
-        let id = self.id.unwrap_or_else(|| session.client.create_request_id());
+        let id = self.id.unwrap_or_else(|| {
+            session.synchronize_id_clock(account);
+            session.client.create_sender_request_id(account)
+        });
         check_request_id(id, &session.client.network().genesis.parameters)?;
         let request =
             Request { key: RequestKey { account, id }, expires_at_ms: self.expires_at_ms, operation };

@@ -37,7 +37,7 @@ impl ClientCore {
     }
 
     pub fn create_request_id(&mut self, now: Micros) -> RequestId {
-        RequestId::new(now / 1000, self.context.rng.random())
+        RequestId::new(self.id_clock().get_id_time_ms(None, now / 1000), self.context.rng.random())
     }
 
     /// Sends `request`, always as the same bytes, until it is final. Several calls may share one request key.

@@ -296,6 +296,7 @@ impl Context {
         let state = &mut self.shards[header.shard.index()];
         if header.height > state.newest_height {
             (state.newest_height, state.eligible) = (header.height, header.eligible);
+            self.routes.id_clock.observe_header(header);
             self.routes.observe_epoch(header.shard, header.epoch);
         }
     }

@@ -26,7 +26,9 @@ pub use certificates::CertificateCache;
 use context::Context;
 use follower::Follower;
 use liveness::PING_ID;
-use mojave_types::{Answer, BucketId, Micros, Network, Query, ServerMessage, ShardId, ValidatorId};
+use mojave_types::{
+    Answer, BucketId, Micros, Network, Query, Refusal, RequestId, ServerMessage, ShardId, ValidatorId,
+};
 use procedures::{Continuation, Procedure};
 use reads::{Reads, Target};
 use reply::decode_reply;
@@ -34,7 +36,7 @@ use round_trips::is_echo_id;
 use submissions::{Reply, Submissions};
 use timers::Timer;
 
-use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, ReadResult};
+use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, IdClock, ReadResult};
 
 /// The submissions of this many timers fit in the first-level cache.
 const TIMER_BATCH_SIZE: usize = 32;
@@ -56,6 +58,8 @@ pub struct ClientCore {
     followers: BTreeMap<CallId, Follower>,
     /// The validator and the start time of each call. Start times ascend with the id.
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
+    /// The internal read of a header for the id clock.
+    ledger_time_read: Option<CallId>,
 }
 
 impl ClientCore {
@@ -69,6 +73,7 @@ impl ClientCore {
             procedures: BTreeMap::new(),
             followers: BTreeMap::new(),
             status_calls: BTreeMap::new(),
+            ledger_time_read: None,
         }
     }
 
@@ -81,8 +86,13 @@ impl ClientCore {
         self.context.routes.get_owner(bucket)
     }
 
+    pub fn id_clock(&self) -> &IdClock {
+        &self.context.routes.id_clock
+    }
+
     pub fn count_in_flight(&self) -> usize {
-        let internal_count = self.context.routes.get_refreshes().len();
+        let internal_count =
+            self.context.routes.get_refreshes().len() + usize::from(self.ledger_time_read.is_some());
         self.submissions.len() + self.reads.calls.len() + self.followers.len() + self.status_calls.len()
             - internal_count
     }
@@ -130,6 +140,9 @@ impl ClientCore {
             }
             ServerMessage::Refused { key, account, signature, refusal } => {
                 self.submissions.handle_refusal(from, key, account, signature, refusal, context);
+                if refusal == Refusal::OutcomeUnknown {
+                    self.check_ledger_time(from.shard, key.id);
+                }
             }
             ServerMessage::Height { id: PING_ID, .. } => {
                 if context.shards[from.shard.index()].liveness.record_ping_reply(from.index, context.now) {
@@ -167,6 +180,15 @@ impl ClientCore {
             }
             ServerMessage::ReadDropped { id } => self.reads.handle_dropped(from, id),
             ServerMessage::Malformed | ServerMessage::Archive(_) => {}
+        }
+    }
+
+    /// Reads the ledger time of `shard`, which has refused `id` as too old, unless it is that old by the local clock too.
+    fn check_ledger_time(&mut self, shard: ShardId, id: RequestId) {
+        let retention_ms = self.context.network.genesis.parameters.record_retention_ms;
+        let is_current = id.timestamp_ms().saturating_add(retention_ms) > self.context.now / 1000;
+        if is_current && self.ledger_time_read.is_none() {
+            self.ledger_time_read = self.read_shard(shard, Query::Header, self.context.now).ok();
         }
     }
 
@@ -235,15 +257,18 @@ impl ClientCore {
     }
 
     fn handle_read(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
+        match result.as_ref().map(|read| &read.answer) {
+            Ok(Answer::Ownership(ownership)) if self.context.routes.adopt_ownership(ownership) => {
+                self.submissions.handle_new_routes()
+            }
+            Ok(Answer::Header(header)) => self.context.routes.id_clock.observe_header(header),
+            _ => {}
+        }
         if call.0 >= self.call_count {
             self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.calls.remove(*refresh));
-            let ownership = match result {
-                Ok(ReadResult { answer: Answer::Ownership(ownership), .. }) => Some(ownership),
-                _ => None,
-            };
-            if self.context.routes.finish_refresh(ownership) {
-                self.submissions.handle_new_routes();
-            }
+            self.context.routes.finish_refreshes();
+        } else if self.ledger_time_read == Some(call) {
+            self.ledger_time_read = None;
         } else if let Some((mut procedure, started_at)) = self.procedures.remove(&call) {
             let continuation = procedure.handle_read(call, started_at, result, &mut self.context);
             self.continue_procedure(call, procedure, started_at, continuation);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use mojave_types::{BUCKET_COUNT, BucketId, Epoch, Micros, Ownership, ShardId};
 
-use crate::CallId;
+use crate::{CallId, IdClock};
 
 const MIN_REFRESH_INTERVAL: Micros = 50_000;
 /// A refresh that takes longer is joined by one on another shard.
@@ -13,6 +13,7 @@ const PARALLEL_REFRESH_INTERVAL: Micros = 1_000_000;
 pub struct Routes {
     shard_count: usize,
     ownership: Ownership,
+    pub id_clock: IdClock,
     /// The shard to read the map from, and the epoch that it is known to have reached, if any.
     requested: Option<(ShardId, Option<Epoch>)>,
     /// The reads in flight, so that a silent shard does not delay one on another. Their ids count down from the top,
@@ -27,6 +28,7 @@ impl Routes {
         Self {
             shard_count,
             ownership: Ownership::for_genesis(shard_count),
+            id_clock: IdClock::new(shard_count),
             requested: None,
             refreshes: BTreeMap::new(),
             refresh_count: 0,
@@ -74,18 +76,21 @@ impl Routes {
         &self.refreshes
     }
 
-    /// Ends all refreshes. Returns whether the table changed.
-    pub fn finish_refresh(&mut self, ownership: Option<Ownership>) -> bool {
+    pub fn finish_refreshes(&mut self) {
         self.refreshes.clear();
-        let Some(ownership) = ownership.filter(|ownership| {
-            ownership.epoch > self.ownership.epoch
-                && ownership.owners.len() == BUCKET_COUNT
-                && ownership.owners.iter().all(|owner| owner.index() < self.shard_count)
-        }) else {
+    }
+
+    /// Takes the result of a quorum read. Returns whether the table changed.
+    pub fn adopt_ownership(&mut self, ownership: &Ownership) -> bool {
+        if ownership.epoch <= self.ownership.epoch
+            || ownership.owners.len() != BUCKET_COUNT
+            || ownership.owners.iter().any(|owner| owner.index() >= self.shard_count)
+        {
             return false;
-        };
+        }
         self.requested.take_if(|(_, epoch)| epoch.is_some_and(|epoch| epoch <= ownership.epoch));
-        self.ownership = ownership;
+        self.ownership = ownership.clone();
+        self.id_clock.set_ownership(ownership.clone());
         true
     }
 }

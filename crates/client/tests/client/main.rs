@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod blocks;
+mod id_clock;
 mod key_file;
 mod ledger;
 mod links;

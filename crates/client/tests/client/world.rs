@@ -51,6 +51,8 @@ pub struct World {
     pub ledgers: Vec<Ledger>,
     pub behaviors: BTreeMap<ValidatorId, Behavior>,
     pub eligible: ValidatorSet,
+    /// Indexed by shard.
+    pub ledger_times_ms: [u64; 2],
     /// No shard closes a block before this time.
     pub stalled_until: Micros,
     pub events: Vec<(Micros, ClientEvent)>,
@@ -86,6 +88,7 @@ impl World {
             ledgers: vec![Ledger::default(), Ledger::default()],
             behaviors: BTreeMap::new(),
             eligible: ValidatorSet::full(10),
+            ledger_times_ms: [0; 2],
             stalled_until: 0,
             events: Vec::new(),
             sent: Vec::new(),
@@ -278,7 +281,12 @@ impl World {
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {
             _ if owner != shard => Answer::Refused(Refusal::WrongShard { owner }),
-            Query::Header => Answer::Header(Box::new(BlockHeader { shard, height, ..Default::default() })),
+            Query::Header => Answer::Header(Box::new(BlockHeader {
+                shard,
+                height,
+                ledger_time_ms: self.ledger_times_ms[shard.index()],
+                ..Default::default()
+            })),
             Query::Ownership => Answer::Ownership(self.ownership.clone()),
             Query::Record { key, account } => {
                 Answer::Record(self.ledgers[shard.index()].records.get(&(*key, *account)).cloned())
@@ -338,8 +346,13 @@ impl World {
     }
 
     fn close_block(&mut self, shard: ShardId) {
-        let header =
-            BlockHeader { shard, epoch: self.ownership.epoch, eligible: self.eligible, ..Default::default() };
+        let header = BlockHeader {
+            shard,
+            epoch: self.ownership.epoch,
+            eligible: self.eligible,
+            ledger_time_ms: self.ledger_times_ms[shard.index()],
+            ..Default::default()
+        };
         let ledger = &mut self.ledgers[shard.index()];
         let Some((tree, receipts)) = ledger.close_block(&self.network, header, &self.ownership, self.now)
         else {

@@ -62,6 +62,7 @@ impl NamedBatch<'_> {
     pub fn pay_rows(&self) -> Result<()> {
         let Session { client, names, options } = self.session;
         let (payer, ref secret_key) = names.load_signer(self.signer)?;
+        self.session.synchronize_id_clock(payer);
         let (batch, schedule) =
             self.build_schedule(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
         if schedule.list_rows(RowAction::Pay).count() == self.rows.len() {

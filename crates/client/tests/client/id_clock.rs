@@ -1,0 +1,44 @@
+//! The times of new request ids while a shard's ledger time is ahead of the wall clock.
+
+use mojave_client::ClientError;
+use mojave_types::Refusal;
+
+use crate::world::{Behavior, World, build_account};
+
+const LEAD_MS: u64 = 48 * 3600 * 1000;
+
+/// Returns how far the id time of each of the buckets 0 and 1 is ahead of the wall clock.
+fn list_id_leads_ms(world: &World) -> [u64; 2] {
+    let (id_clock, wall_time_ms) = (world.core.id_clock(), world.now / 1000);
+    [0, 1].map(|bucket| id_clock.get_id_time_ms(Some(build_account(1, bucket)), wall_time_ms) - wall_time_ms)
+}
+
+#[test]
+fn id_time_follows_the_certified_ledger_time_of_the_senders_current_shard() {
+    let mut world = World::new();
+    let ledger_time_ms = world.now / 1000 + LEAD_MS;
+    world.ledger_times_ms = [ledger_time_ms, 1];
+    world.run_transfers(1);
+    assert_eq!(list_id_leads_ms(&world), [ledger_time_ms - world.now / 1000, 0]);
+    assert_eq!(world.core.create_request_id(world.now).timestamp_ms(), world.now / 1000);
+    let leads = world.core.id_clock().list_leads(world.now / 1000);
+    assert_eq!(leads.len(), 1);
+    assert!(leads[0].buckets.iter().all(|bucket| bucket.0 % 2 == 0) && !leads[0].buckets.is_empty());
+
+    world.move_bucket(1, 0);
+    world.run_transfers(1);
+    world.run_for(500_000);
+    assert_eq!(list_id_leads_ms(&world), [ledger_time_ms - world.now / 1000; 2]);
+}
+
+#[test]
+fn refusal_of_a_current_id_as_too_old_makes_the_client_read_the_ledger_time() {
+    let mut world = World::new();
+    let ledger_time_ms = world.now / 1000 + LEAD_MS;
+    world.ledger_times_ms = [ledger_time_ms; 2];
+    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+    let call = world.submit_transfer();
+    assert!(matches!(world.wait_for_outcome(call), Err(ClientError::Refused(Refusal::OutcomeUnknown))));
+    assert_eq!(world.core.create_request_id(world.now).timestamp_ms(), ledger_time_ms);
+    assert_eq!(world.events.len(), 1);
+}
