@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use super::block::Protection;
 
-/// It carries 8 MB/s at a round trip of 50 ms, so that neither a cold start nor a step in load waits for growth.
-pub(super) const INITIAL_WINDOW_BYTES: usize = 512 << 10;
+/// It holds a frame of 600 kB with its parity, so that neither a cold start nor a step in load waits for growth.
+pub(super) const INITIAL_WINDOW_BYTES: usize = 768 << 10;
 const MIN_WINDOW_BYTES: usize = 16 << 10;
 /// Delay may come from other traffic or a busy peer, so it leaves a larger window than loss does.
 const MIN_DELAYED_WINDOW_BYTES: usize = 128 << 10;
@@ -64,8 +64,8 @@ impl RoundTrip {
 struct Flight {
     first_number: u64,
     byte_count: usize,
-    /// Whether more was waiting, so that its delivery justifies a larger window.
-    has_backlog: bool,
+    /// Whether its delivery justifies a larger window.
+    is_limited: bool,
 }
 
 pub(super) struct Congestion {
@@ -136,7 +136,10 @@ impl Congestion {
         if self.congested_at.take_if(|time| *time + lifetime <= now).is_some() {
             self.window_bytes = self.window_bytes.max(INITIAL_WINDOW_BYTES);
         }
-        self.flights.push_back(Flight { first_number, byte_count, has_backlog });
+        // A window that grew whenever pacing holds a burst back would soon pace nothing.
+        let is_limited = has_backlog
+            && (self.window_bytes < INITIAL_WINDOW_BYTES || self.in_flight_bytes > self.window_bytes / 2);
+        self.flights.push_back(Flight { first_number, byte_count, is_limited });
         self.in_flight_bytes += byte_count;
         self.paced_until = self.paced_until.max(now) + self.compute_pacing_time(byte_count);
     }
@@ -167,7 +170,7 @@ impl Congestion {
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.first_number < end_number) {
             self.in_flight_bytes -= flight.byte_count;
             let increment_bytes = match self.congested_at {
-                _ if !flight.has_backlog || self.queued_since.is_some() => 0,
+                _ if !flight.is_limited || self.queued_since.is_some() => 0,
                 Some(_) => flight.byte_count * WINDOW_INCREMENT_BYTES / self.window_bytes,
                 None => flight.byte_count,
             };

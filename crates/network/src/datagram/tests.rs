@@ -73,8 +73,16 @@ fn four_megabytes_per_second_pass_from_a_cold_start_and_after_a_step_in_load() {
 fn frames_of_600_kb_take_little_parity_and_no_round_trip() {
     let mut simulation = open_validator_paths(0.005);
     let delays = simulation.measure_delays(600_000, convert_ms(150), 100);
-    assert!(get_percentile(&delays, 95) < convert_ms(45) && delays[99] < convert_ms(100), "{delays:?}");
+    assert!(delays[99] < convert_ms(45), "{delays:?}");
     assert!(simulation.ends[0].sent_packet_count < 100 * 600_000 / 1370 * 112 / 100);
+}
+
+#[test]
+fn bursts_that_fit_the_window_stay_paced() {
+    let mut simulation = open_validator_paths(0.0);
+    simulation.measure_delays(300_000, convert_ms(100), 100);
+    simulation.send_frame(0, &vec![1; 600_000], false);
+    assert!(simulation.take_packets(0).len() < 180);
 }
 
 #[test]
