@@ -132,6 +132,9 @@ impl Path {
     }
 
     fn record_failure(&mut self, now: Instant) {
+        let (round_trip, buffered_bytes) =
+            (self.congestion.round_trip.smoothed, self.sender.count_buffered_bytes());
+        tracing::debug!(?round_trip, buffered_bytes, "a datagram path has failed");
         self.prober.record_failure(now);
         self.abandon_blocks(now);
     }
