@@ -35,7 +35,8 @@ impl Adversary {
             | Behavior::FloodRequests
             | Behavior::PadBundles
             | Behavior::PadCertificates
-            | Behavior::Collude => Box::new(Member::new(behavior, &context)),
+            | Behavior::Collude
+            | Behavior::VaryDelivery => Box::new(Member::new(behavior, &context)),
         };
         Self { strategy, context }
     }

@@ -26,6 +26,8 @@ pub enum Behavior {
     PadCertificates,
     /// The six behaviors above at once.
     Collude,
+    /// Varies the recipients, delay, repetitions and values of each kind of message, around one victim.
+    VaryDelivery,
 }
 
 impl Behavior {
@@ -41,7 +43,7 @@ impl Behavior {
     ];
 
     /// These compose their own messages, as members of a coalition.
-    pub const COMPOSING: [Self; 7] = [
+    pub const COMPOSING: [Self; 8] = [
         Self::ComposeVertices,
         Self::ComposeBatches,
         Self::SplitCertificates,
@@ -49,5 +51,6 @@ impl Behavior {
         Self::PadBundles,
         Self::PadCertificates,
         Self::Collude,
+        Self::VaryDelivery,
     ];
 }

@@ -1,7 +1,7 @@
 //! What the members of a coalition have agreed on before they start.
 
 use mojave_crypto::hash_bulk;
-use mojave_types::{Micros, Network, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, Network, ShardId, ValidatorIndex, ValidatorSet};
 
 /// Members draw their tactics from `seed` and the round, so they act together without exchanging messages.
 #[derive(Clone, Debug)]
@@ -9,6 +9,8 @@ pub struct Coalition {
     pub seed: u64,
     /// The faulty validators of each shard.
     pub members: Vec<ValidatorSet>,
+    /// The members follow the protocol until this time.
+    pub starts_at: Micros,
     /// New tactics are drawn after this many rounds.
     pub phase_round_count: u64,
     /// The interval between two bursts of a flood, and the unit of delays.
@@ -26,9 +28,16 @@ impl Coalition {
         Self {
             seed: u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
             members: vec![ValidatorSet::full(network.committee_size.max_faulty()); network.shard_count()],
+            starts_at: 0,
             phase_round_count: 64,
             step_interval: 5000,
             uses_max_sizes: true,
         }
+    }
+
+    /// Returns the correct validator of `shard` that some tactics treat differently from the others.
+    pub fn get_victim(&self, shard: ShardId, size: CommitteeSize) -> ValidatorIndex {
+        let correct = ValidatorSet(size.members().0 & !self.members[shard.index()].0);
+        correct.iter().cycle().nth((self.seed % 64) as usize).unwrap_or(ValidatorIndex(0))
     }
 }

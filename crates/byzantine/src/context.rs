@@ -1,5 +1,6 @@
 //! What every behavior needs: a key to re-sign with, randomness, and a queue of what it sends.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_consensus::{Batch, MAX_BATCHES_PER_VERTEX, Message, Proposal, Signer, Vertex};
@@ -14,6 +15,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::coalition::Coalition;
+use crate::composing::{Audience, DeliveryRules};
+
+/// Delivery rules delay no further message while this many wait.
+const MAX_DELAYED_MESSAGES: usize = 4096;
 
 pub(crate) struct Context {
     pub network: Arc<Network>,
@@ -27,8 +32,12 @@ pub(crate) struct Context {
     pub poll_at: Option<Micros>,
     /// The messages that were dropped, delayed, altered or composed.
     pub fault_count: u64,
+    /// They apply to everything that correct peers are sent.
+    pub delivery_rules: Option<DeliveryRules>,
     seed: u64,
-    effects: Vec<(Micros, Effect)>,
+    /// By the time at which they are due, and a number that increases.
+    effects: BTreeMap<(Micros, u64), Effect>,
+    effect_count: u64,
 }
 
 impl Context {
@@ -42,7 +51,9 @@ impl Context {
             now: 0,
             poll_at: None,
             fault_count: 0,
-            effects: Vec::new(),
+            delivery_rules: None,
+            effects: BTreeMap::new(),
+            effect_count: 0,
             network,
             id,
             secret_key,
@@ -80,18 +91,54 @@ impl Context {
         peers.into_iter().take(count).collect()
     }
 
+    /// Returns the correct validators of `shard` that are in `audience`.
+    pub fn list_audience(&self, shard: ShardId, audience: Audience) -> ValidatorSet {
+        audience
+            .select(self.list_correct(shard), self.coalition.get_victim(shard, self.network.committee_size))
+    }
+
+    fn schedule_effect(&mut self, effect: Effect, delay: Micros) {
+        self.effect_count += 1;
+        self.effects.insert((self.now.saturating_add(delay), self.effect_count), effect);
+    }
+
     pub fn push_effect(&mut self, effect: Effect) {
-        self.effects.push((self.now, effect));
+        self.schedule_effect(effect, 0);
+    }
+
+    fn schedule_message(
+        &mut self,
+        shard: ShardId,
+        mut to: ValidatorSet,
+        message: PeerMessage,
+        delay: Micros,
+    ) {
+        if let Some(rules) = &mut self.delivery_rules {
+            let (audience, delays) = rules.plan_delivery(&message, self.coalition.step_interval);
+            self.fault_count += u64::from(audience != Audience::All || delays != [0]);
+            let recipients = ValidatorSet(to.0 & self.list_audience(shard, audience).0);
+            for extra_delay in delays.into_iter().filter(|_| !recipients.is_empty()) {
+                if extra_delay == 0 || self.effects.len() < MAX_DELAYED_MESSAGES {
+                    let effect = Effect::SendPeer { shard, to: recipients, message: message.clone() };
+                    self.schedule_effect(effect, delay.saturating_add(extra_delay));
+                }
+            }
+            to.0 &= !self.list_correct(shard).0;
+            if to.is_empty() {
+                return;
+            }
+        }
+        self.schedule_effect(Effect::SendPeer { shard, to, message }, delay);
     }
 
     pub fn send(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage) {
-        self.push_effect(Effect::SendPeer { shard, to, message });
+        self.schedule_message(shard, to, message, 0);
     }
 
     /// Sends `message` and counts it as a fault.
     pub fn send_faulty(&mut self, shard: ShardId, to: ValidatorSet, message: PeerMessage, delay: Micros) {
         self.fault_count += 1;
-        self.effects.push((self.now.saturating_add(delay), Effect::SendPeer { shard, to, message }));
+        self.schedule_message(shard, to, message, delay);
     }
 
     pub fn reply(&mut self, to: ClientId, message: ServerMessage) {
@@ -130,11 +177,11 @@ impl Context {
     }
 
     pub fn take_due_effects(&mut self) -> Vec<Effect> {
-        let now = self.now;
-        self.effects.extract_if(.., |(due_at, _)| *due_at <= now).map(|(_, effect)| effect).collect()
+        let later = self.effects.split_off(&(self.now, u64::MAX));
+        std::mem::replace(&mut self.effects, later).into_values().collect()
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.effects.iter().map(|(due_at, _)| *due_at).chain(self.poll_at).min()
+        self.effects.keys().next().map(|(due_at, _)| *due_at).into_iter().chain(self.poll_at).min()
     }
 }

@@ -11,7 +11,7 @@ use mojave_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::sampling::{choose_one, draw_counter, draw_size};
+use crate::sampling::{CounterRange, choose_one, draw_size};
 
 const MAX_FAULTY_CONNECTIONS: usize = 256;
 const MAX_BURST_MESSAGE_COUNT: usize = 256;
@@ -129,7 +129,7 @@ impl FaultyClient {
     fn compose_message(&mut self, kind: Kind, height: Height, now: Micros) -> ClientMessage {
         let (account, id, limit) = (self.account, self.rng.random(), MAX_PAGE_SIZE);
         let event = EventId { issuer: account, number: FIRST_EVENT_NUMBER };
-        let any_height = Height(draw_counter(height.0, u64::MAX, &mut self.rng));
+        let any_height = Height(CounterRange::Any.draw_counter(height.0, u64::MAX, &mut self.rng));
         match kind {
             Kind::InvalidSignature => {
                 let mut signed = self.choose_kept_request();

@@ -25,5 +25,6 @@ mod withhold;
 pub use adversary::Adversary;
 pub use behavior::Behavior;
 pub use coalition::Coalition;
+pub use composing::MessageKind;
 pub use faulty_client::FaultyClient;
 pub use mutate_messages::mutate_bytes;

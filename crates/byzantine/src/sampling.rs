@@ -12,8 +12,25 @@ pub(crate) fn draw_size(max_size: usize, rng: &mut impl Rng) -> usize {
     if rng.random_ratio(1, 3) { max_size } else { rng.random_range(min_size..2 * min_size).min(max_size) }
 }
 
-/// Returns a round, height or sequence number: near `current`, below it, 0 or `max_value`.
-pub(crate) fn draw_counter(current: u64, max_value: u64, rng: &mut impl Rng) -> u64 {
-    let near = current.saturating_add_signed(rng.random_range(-4..8));
-    choose_one(&[near, near, rng.random_range(0..=current), 0, max_value], rng).min(max_value)
+/// How a round, height or sequence number is chosen.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum CounterRange {
+    /// Each value comes from one of the other ranges, or is 0 or the maximum.
+    #[default]
+    Any,
+    NearCurrent,
+    BelowCurrent,
+}
+
+impl CounterRange {
+    pub fn draw_counter(self, current: u64, max_value: u64, rng: &mut impl Rng) -> u64 {
+        let (near, below) =
+            (current.saturating_add_signed(rng.random_range(-4..8)), rng.random_range(0..=current));
+        let value = match self {
+            Self::Any => choose_one(&[near, near, below, 0, max_value], rng),
+            Self::NearCurrent => near,
+            Self::BelowCurrent => below,
+        };
+        value.min(max_value)
+    }
 }

@@ -1,23 +1,27 @@
-//! The fault phase of `Focus::Coalition`. The network has no crashes or partitions, so whatever exceeds a bound is the
-//! work of the coalition or of the faulty client.
+//! The fault phase of `Focus::Coalition`. The bounds on time apply only while no correct validator has an outage, so
+//! whatever exceeds a bound is the work of the coalition or of the faulty client.
 
 use std::collections::BTreeMap;
 
 use mojave_byzantine::FaultyClient;
 use mojave_consensus::GC_DEPTH;
+use mojave_crypto::SecretKey;
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    ClientMessage, Micros, Operation, Request, RequestId, RequestKey, ShardId, Step, ValidatorId,
-    ValidatorIndex,
+    ClientMessage, Micros, Operation, Request, RequestId, RequestKey, ShardId, SignedRequest, Step,
+    ValidatorId, ValidatorIndex,
 };
 use rand::RngExt;
 
 use crate::agenda::START_TIME;
 use crate::cluster::FIRST_DISCARDING_CONNECTION;
+use crate::disturbances::Disturbances;
 use crate::fault::Fault;
 use crate::invariants::fairness::FairnessMonitor;
 use crate::invariants::latency::LatencyMonitor;
+use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::invariants::log_age::LogAgeMonitor;
+use crate::invariants::progress::ProgressMonitor;
 use crate::invariants::resources::{Exposure, check_validator_usage};
 use crate::setup::{get_account_id, get_key_name};
 use crate::summary::Counter;
@@ -34,6 +38,8 @@ const STEPS_PER_ROUND: u64 = 4;
 struct Attack<'a> {
     world: &'a mut World,
     faulty_client: Option<FaultyClient>,
+    /// Per shard, the key of the account that sends probes.
+    secret_keys: Vec<SecretKey>,
     /// The only validator that has received each probe, a transfer that the invariants are measured on.
     probe_authors: BTreeMap<RequestKey, ValidatorIndex>,
     latency: LatencyMonitor,
@@ -42,6 +48,10 @@ struct Attack<'a> {
     observed_block_counts: Vec<usize>,
     /// Per node.
     log_ages: Vec<LogAgeMonitor>,
+    progress: Vec<ProgressMonitor>,
+    disturbances: Disturbances,
+    /// What the run had consumed when the coalition started.
+    initial_consumption: (Micros, u64),
 }
 
 pub fn run_attack(world: &mut World) -> Result<(), String> {
@@ -52,11 +62,15 @@ pub fn run_attack(world: &mut World) -> Result<(), String> {
     };
     let attack = Attack {
         faulty_client: world.cluster.scenario.has_faulty_client.then(create_client),
+        secret_keys: network.shards().map(|shard| derive_key(&get_key_name(shard.index(), 0))).collect(),
         probe_authors: BTreeMap::new(),
         latency: LatencyMonitor::default(),
         fairness: vec![FairnessMonitor::default(); network.shard_count()],
         observed_block_counts: vec![0; network.shard_count()],
         log_ages: vec![LogAgeMonitor::default(); world.cluster.nodes.len()],
+        progress: vec![ProgressMonitor::default(); world.cluster.nodes.len()],
+        initial_consumption: (0, 0),
+        disturbances: Disturbances::new(world),
         world,
     };
     attack.run()
@@ -69,13 +83,18 @@ impl Attack<'_> {
         let round_count =
             if self.world.cluster.scenario.committee_size == 4 { 8 * GC_DEPTH } else { 4 * GC_DEPTH };
         let idle_probability = if self.world.cluster.rng.random_bool(0.3) { 0.02 } else { 0.0 };
-        for _ in 0..round_count {
-            self.send_probes();
-            for _ in 0..STEPS_PER_ROUND {
-                self.send_faulty_burst();
-                self.world.run_for(interval / STEPS_PER_ROUND)?;
-            }
-            if self.world.cluster.rng.random_bool(idle_probability) {
+        while self.world.get_time() < START_TIME + self.world.cluster.scenario.coalition_delay {
+            self.run_round(interval)?;
+            self.check_invariants()?;
+        }
+        self.initial_consumption = self.measure_consumption();
+        // Time in an outage does not count, and the phase does not end before the recovery from one.
+        let mut remaining_count = round_count;
+        while remaining_count > 0 && self.has_budget() || self.disturbances.has_outage() {
+            remaining_count = remaining_count.saturating_sub(u64::from(!self.disturbances.has_outage()));
+            self.run_round(interval)?;
+            self.disturbances.poll(remaining_count > 0 && self.has_budget(), self.world)?;
+            if self.world.cluster.rng.random_bool(idle_probability) && !self.disturbances.has_outage() {
                 self.world.workload.traffic_paused_until =
                     self.world.cluster.agenda.now + self.world.cluster.rng.random_range(0..6_000_000);
             }
@@ -85,9 +104,6 @@ impl Attack<'_> {
             {
                 self.world.run_for(interval)?;
                 self.check_invariants()?;
-            }
-            if !self.has_budget() {
-                break;
             }
         }
         // The heap of a process is measured at its end.
@@ -104,30 +120,55 @@ impl Attack<'_> {
         self.fairness.iter().try_for_each(FairnessMonitor::check_fairness)
     }
 
+    fn run_round(&mut self, duration: Micros) -> Result<(), String> {
+        self.send_probes();
+        for _ in 0..STEPS_PER_ROUND {
+            self.send_faulty_burst();
+            self.send_hot_spot_requests(duration / STEPS_PER_ROUND);
+            self.world.run_for(duration / STEPS_PER_ROUND)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the CPU time of all validators, and the number of events.
+    fn measure_consumption(&self) -> (Micros, u64) {
+        let cluster = &self.world.cluster;
+        (cluster.nodes.iter().map(|node| node.usage.cpu_time).sum(), cluster.agenda.scheduled_count)
+    }
+
     fn has_budget(&self) -> bool {
-        self.world.cluster.nodes.iter().map(|node| node.usage.cpu_time).sum::<Micros>() < MAX_CPU_TIME
-            && self.world.cluster.agenda.scheduled_count < MAX_EVENT_COUNT
+        let (current, initial) = (self.measure_consumption(), self.initial_consumption);
+        current.0 - initial.0 < MAX_CPU_TIME && current.1 - initial.1 < MAX_EVENT_COUNT
+    }
+
+    /// Returns a new transfer from an account of `shard` to that of `recipient_shard`.
+    fn sign_transfer(&mut self, shard: ShardId, recipient_shard: usize) -> SignedRequest {
+        let cluster = &mut self.world.cluster;
+        let id = RequestId::new(cluster.agenda.now / 1000, cluster.rng.random());
+        let key = RequestKey { account: get_account_id(shard.index()), id };
+        let operation = Operation::Transfer { to: get_account_id(recipient_shard), amount: 0 };
+        Request { key, expires_at_ms: None, operation }
+            .sign(&cluster.network, &self.secret_keys[shard.index()])
     }
 
     /// Sends each validator a transfer of its own, to the next shard.
     fn send_probes(&mut self) {
-        let (network, now) = (self.world.cluster.network.clone(), self.world.cluster.agenda.now);
-        for shard in network.shards() {
-            let secret_key = derive_key(&get_key_name(shard.index(), 0));
-            let to = get_account_id(1 - shard.index() % 2);
-            for node in self.world.cluster.list_nodes(shard) {
-                let (id, account) = (self.world.cluster.nodes[node].id(), get_account_id(shard.index()));
-                let key =
-                    RequestKey { account, id: RequestId::new(now / 1000, self.world.cluster.rng.random()) };
-                let request =
-                    Request { key, expires_at_ms: None, operation: Operation::Transfer { to, amount: 0 } };
-                let signed = request.sign(&network, &secret_key);
-                self.probe_authors.insert(key, id.index);
-                if self.world.cluster.nodes[node].is_honest() {
-                    self.latency.track_request(signed.clone(), id, now);
-                }
-                self.world.send_raw(FIRST_DISCARDING_CONNECTION, id, &ClientMessage::Submit(signed));
+        for node in 0..self.world.cluster.nodes.len() {
+            let id = self.world.cluster.nodes[node].id();
+            let signed = self.sign_transfer(id.shard, 1 - id.shard.index() % 2);
+            self.probe_authors.insert(signed.request.key, id.index);
+            if self.world.cluster.nodes[node].is_honest() {
+                self.latency.track_request(signed.clone(), id, self.world.get_time());
             }
+            self.world.send_raw(FIRST_DISCARDING_CONNECTION, id, &ClientMessage::Submit(signed));
+        }
+    }
+
+    fn send_hot_spot_requests(&mut self, duration: Micros) {
+        let victim = self.world.cluster.nodes[self.disturbances.victim].id();
+        for _ in 0..self.disturbances.get_hot_spot_rate(self.world) * duration / 1_000_000 {
+            let message = ClientMessage::Submit(self.sign_transfer(victim.shard, 2));
+            self.world.send_raw(FIRST_DISCARDING_CONNECTION + 1, victim, &message);
         }
     }
 
@@ -153,6 +194,9 @@ impl Attack<'_> {
             &blocks[std::mem::replace(&mut self.observed_block_counts[shard.index()], blocks.len())..]
         {
             self.latency.observe_block(block);
+            if self.disturbances.has_outage() {
+                continue;
+            }
             self.world.ledger_time.observe_block(block)?;
             let requests = block.entries.iter().filter(|entry| matches!(entry.step, Step::Request { .. }));
             let authors: Vec<_> =
@@ -165,7 +209,11 @@ impl Attack<'_> {
     fn check_invariants(&mut self) -> Result<(), String> {
         let world = &*self.world;
         let now = world.cluster.agenda.now;
-        let should_release_logs = now >= world.workload.traffic_paused_until;
+        let has_outage = self.disturbances.has_outage();
+        let is_steady = now >= world.workload.traffic_paused_until && !has_outage;
+        if has_outage {
+            self.latency = LatencyMonitor::default();
+        }
         for node in world.cluster.nodes.iter().filter(|node| node.is_honest()) {
             let id @ ValidatorId { shard, .. } = node.id();
             let correct =
@@ -178,9 +226,21 @@ impl Attack<'_> {
                 foreign_block_count: world.chains.count_blocks() - world.get_height(shard).0,
             };
             check_validator_usage(id, &node.usage, &exposure)?;
-            if let Some(status) = node.get_status(&world.cluster.agenda).filter(|_| should_release_logs) {
+            if let Some(status) = node.get_status(&world.cluster.agenda).filter(|_| is_steady) {
                 self.log_ages[node.index].observe_log(id, &node.disk.open().log, status.round)?;
+                self.progress[node.index].observe_position(
+                    id,
+                    (status.round, status.certified_height),
+                    world.cluster.scenario.base_delay,
+                    now,
+                )?;
+            } else {
+                self.progress[node.index] = ProgressMonitor::default();
             }
+        }
+        if self.disturbances.has_recent_outage(now) {
+            // A request that joins a stalled round gets the time of that round.
+            self.world.ledger_time = LedgerTimeMonitor::default();
         }
         self.world.cluster.network.clone().shards().try_for_each(|shard| self.observe_new_blocks(shard))?;
         for (recipient, request) in self.latency.take_due_resends(now) {

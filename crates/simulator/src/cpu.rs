@@ -20,11 +20,12 @@ const FILE_BYTE_COST_PS: u64 = 300;
 const SEEK_COST_PS: u64 = 5_000_000;
 const ROW_COST_PS: u64 = 200_000;
 
+fn compute_file_cost_ps(counts: ReadCounts) -> u64 {
+    counts.file_call_count * FILE_CALL_COST_PS + counts.file_bytes * FILE_BYTE_COST_PS
+}
+
 fn compute_read_cost_ps(counts: ReadCounts) -> u64 {
-    counts.file_call_count * FILE_CALL_COST_PS
-        + counts.file_bytes * FILE_BYTE_COST_PS
-        + counts.seek_count * SEEK_COST_PS
-        + counts.scanned_row_count * ROW_COST_PS
+    compute_file_cost_ps(counts) + counts.seek_count * SEEK_COST_PS + counts.scanned_row_count * ROW_COST_PS
 }
 
 /// Returns the cost of one operation in picoseconds, on a 3 GHz core.
@@ -60,6 +61,11 @@ impl CpuMeter {
         self.io_cost_ps += frame_count * FRAME_COST_PS + byte_count * BYTE_COST_PS;
     }
 
+    /// Returns the part of the elapsed time that was spent on reading files.
+    pub fn get_file_time(&self) -> Micros {
+        compute_file_cost_ps(ReadCounts::get_total() - self.initial_reads) / 1_000_000
+    }
+
     pub fn get_elapsed(&self) -> Micros {
         let counts = Work::ALL.into_iter().zip(self.initial_counts);
         let cost_ps: u64 =
@@ -76,6 +82,9 @@ pub struct Usage {
     pub cpu_time: Micros,
     /// The CPU time of the longest turn of the protocol thread.
     pub max_turn_time: Micros,
+    /// The time for which the protocol thread has read files: in the current second, and in the worst.
+    pub recent_file_time: (u64, Micros),
+    pub max_file_time_per_s: Micros,
     /// The longest time for which a job has waited for the CPU time of earlier jobs.
     pub max_job_backlog: Micros,
     /// The largest heap of a process at its end.
@@ -87,6 +96,15 @@ pub struct Usage {
     pub proposed_bytes: u64,
     /// What it has appended to its log, and the blocks of its shard.
     pub written_bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn add_file_time(&mut self, duration: Micros, now: Micros) {
+        let (second, (previous_second, previous_time)) = (now / 1_000_000, self.recent_file_time);
+        self.recent_file_time =
+            (second, duration + if second == previous_second { previous_time } else { 0 });
+        self.max_file_time_per_s = self.max_file_time_per_s.max(self.recent_file_time.1);
+    }
 }
 
 /// A thread that runs jobs in order. Each occupies it for its CPU time.

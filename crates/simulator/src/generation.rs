@@ -6,7 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::scenario::{Focus, Role, Scenario, Timers};
+use crate::scenario::{Disturbance, Focus, Role, Scenario, Timers};
 
 /// One seed of this many has the focus `Coalition`.
 const ATTACK_SEED_INTERVAL: u64 = 5;
@@ -78,11 +78,16 @@ impl Scenario {
             (Some(PadCertificates), 1),
             (Some(Collude), 2),
             (None, 2),
+            (Some(VaryDelivery), 10),
         ];
         let behavior = choose_weighted(&behaviors, rng);
-        // A split needs several faulty voters.
-        let small_weight = if behavior == Some(SplitCertificates) { 1 } else { 8 };
-        let committee_size = choose_weighted(&[(4, small_weight), (7, 1), (10, 1)], rng);
+        // A split needs several faulty voters, and so do members that hold each other's batches.
+        let sizes = match behavior {
+            Some(SplitCertificates) => [(4, 1), (7, 1), (10, 1)],
+            Some(VaryDelivery) => [(4, 6), (7, 3), (10, 1)],
+            _ => [(4, 8), (7, 1), (10, 1)],
+        };
+        let committee_size = choose_weighted(&sizes, rng);
         let shard_count = match behavior {
             Some(FloodRequests | PadBundles) => 2,
             _ => choose_weighted(&[(1, committee_size.into()), (2, 1)], rng),
@@ -106,6 +111,21 @@ impl Scenario {
                 );
             }
         }
+        if behavior == Some(VaryDelivery) {
+            let disturbances = [
+                (Disturbance::None, 1),
+                (Disturbance::Outages, 3),
+                (Disturbance::EarlyOutage, 3),
+                (Disturbance::HotSpot { requests_per_s: rng.random_range(8000..20_000) }, 2),
+            ];
+            scenario.disturbance = choose_weighted(&disturbances, rng);
+        }
+        let delay_round_count = match behavior {
+            _ if scenario.disturbance == Disturbance::EarlyOutage => rng.random_range(60..200),
+            Some(FloodRequests) if committee_size == 4 && rng.random() => rng.random_range(200..500),
+            _ => 0,
+        };
+        scenario.coalition_delay = delay_round_count * scenario.estimate_round_time();
         scenario.draw_parameters(rng);
         scenario.parameters.snapshot_interval_ms = 8 * scenario.estimate_round_time() / 1000;
         scenario

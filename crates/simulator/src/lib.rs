@@ -12,6 +12,7 @@ mod chains;
 mod client_host;
 mod cluster;
 mod cpu;
+mod disturbances;
 mod ending;
 mod fault;
 mod fault_injection;
@@ -44,7 +45,7 @@ pub use heap::{CountingAllocator, measure_retained_bytes};
 pub use links::Direction;
 #[cfg(feature = "planted-bugs")]
 pub use planted_bugs::{PlantedBug, simulate_with_bug};
-pub use scenario::{Focus, Role, Scenario, Timers};
+pub use scenario::{Disturbance, Focus, Role, Scenario, Timers};
 pub use setup::{INITIAL_BALANCE, get_account_id, get_key_name};
 pub use summary::{Counter, RunSummary};
 pub use world::World;

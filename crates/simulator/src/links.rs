@@ -1,9 +1,12 @@
 //! The simulated network: delay, reordering, duplication, loss, limited bandwidth and one-way partitions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use mojave_byzantine::MessageKind;
 use mojave_types::Micros;
-use rand::RngExt;
+use mojave_validator::PeerMessage;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::fault::NodeIndex;
@@ -22,6 +25,23 @@ pub struct Bottleneck {
     idle_at: Micros,
 }
 
+/// Some kinds of messages that a node sends during `period` leave it only at the end of that.
+#[derive(Debug)]
+pub struct Hold {
+    pub period: Range<Micros>,
+    /// It selects a quarter of the kinds. Without it, the replies to fetches are held.
+    pub seed: Option<u64>,
+}
+
+impl Hold {
+    pub fn get_delay(&self, message: &PeerMessage, now: Micros) -> Micros {
+        let kind = MessageKind::classify(message, self.seed.is_none());
+        let is_selected = |seed| ChaCha20Rng::seed_from_u64(seed ^ u64::from(kind.0)).random_ratio(1, 4);
+        let is_held = self.period.contains(&now) && self.seed.map_or(kind == MessageKind::REPLY, is_selected);
+        if is_held { self.period.end - now } else { 0 }
+    }
+}
+
 pub struct Links {
     rng: ChaCha20Rng,
     base_delay: Micros,
@@ -33,6 +53,7 @@ pub struct Links {
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Nodes that exchange no messages with other nodes.
     pub isolated: BTreeSet<NodeIndex>,
+    pub holds: BTreeMap<NodeIndex, Hold>,
     /// Other nodes have unlimited bandwidth.
     pub bottlenecks: BTreeMap<(NodeIndex, Direction), Bottleneck>,
 }
@@ -49,6 +70,7 @@ impl Links {
             client_delay: None,
             blocked,
             isolated,
+            holds: BTreeMap::new(),
             bottlenecks,
         }
     }

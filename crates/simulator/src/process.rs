@@ -154,6 +154,7 @@ impl Process {
         let turn_time = meter.get_elapsed();
         self.busy_until = now + turn_time;
         usage.cpu_time += turn_time;
+        usage.add_file_time(meter.get_file_time(), now);
         usage.max_turn_time = usage.max_turn_time.max(turn_time);
 
         // An adversary's own work takes no time.

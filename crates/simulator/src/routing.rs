@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use mojave_byzantine::mutate_bytes;
-use mojave_types::{Refusal, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode};
+use mojave_types::{Micros, Refusal, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode};
 use rand::RngExt;
 
 use crate::agenda::{Event, Frame, Input};
@@ -58,6 +58,17 @@ impl Cluster {
 
     /// Puts `message` on the links from `sender` to the validators `to` of `shard`.
     pub fn transmit(&mut self, sender: NodeIndex, shard: ShardId, to: ValidatorSet, frame: &Frame) {
+        self.transmit_after(0, sender, shard, to, frame);
+    }
+
+    pub fn transmit_after(
+        &mut self,
+        hold_time: Micros,
+        sender: NodeIndex,
+        shard: ShardId,
+        to: ValidatorSet,
+        frame: &Frame,
+    ) {
         let from = self.nodes[sender].id();
         for index in to.iter() {
             for recipient in self.list_recipients(ValidatorId { shard, index }, sender) {
@@ -65,7 +76,10 @@ impl Cluster {
                 for delay in self.links.draw_deliveries().filter(|_| is_open) {
                     let queue_delay = self.links.queue_frame(sender, recipient, frame.len(), self.agenda.now);
                     let input = Input::Peer(from, frame.clone());
-                    self.agenda.schedule_after(queue_delay + delay, Event::DeliverToNode(recipient, input));
+                    self.agenda.schedule_after(
+                        hold_time + queue_delay + delay,
+                        Event::DeliverToNode(recipient, input),
+                    );
                 }
             }
         }

@@ -46,6 +46,20 @@ impl Focus {
     }
 }
 
+/// What happens to correct validators in the focus `Coalition`. See `disturbances.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disturbance {
+    None,
+    /// One or two at a time are stopped, paused or isolated for a few seconds.
+    Outages,
+    /// The victim is absent until the coalition starts.
+    EarlyOutage,
+    /// The victim receives this many further requests for a few seconds.
+    HotSpot {
+        requests_per_s: u64,
+    },
+}
+
 /// How one of a committee's at most f faulty validators fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -80,8 +94,11 @@ pub struct Scenario {
     pub has_short_retention: bool,
     pub has_mutating_client: bool,
     pub has_faulty_client: bool,
+    pub disturbance: Disturbance,
     /// Whether the network starts at protocol 1. See `upgrade.rs`.
     pub has_upgrade: bool,
+    /// A coalition follows the protocol for this long, and so finds a ledger with some history.
+    pub coalition_delay: Micros,
     /// A coalition draws new tactics after this many rounds.
     pub phase_round_count: u64,
     pub parameters: Parameters,
@@ -109,7 +126,9 @@ impl Scenario {
             has_short_retention: false,
             has_mutating_client: false,
             has_faulty_client: false,
+            disturbance: Disturbance::None,
             has_upgrade: false,
+            coalition_delay: 0,
             phase_round_count: 32,
             parameters: Parameters::default(),
             adjust_tuning: |_| {},

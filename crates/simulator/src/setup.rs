@@ -13,7 +13,7 @@ use mojave_validator::Tuning;
 use rand_chacha::ChaCha20Rng;
 
 use crate::agenda::START_TIME;
-use crate::scenario::{Focus, Scenario};
+use crate::scenario::{Disturbance, Focus, Scenario};
 
 pub const ACCOUNT_COUNT: usize = 10;
 /// The accounts share this many buckets, so that every move matters.
@@ -65,6 +65,7 @@ impl Scenario {
         Coalition {
             seed: self.seed,
             members: (0..self.shard_count).map(|shard| self.list_faulty(ShardId(shard))).collect(),
+            starts_at: START_TIME + self.coalition_delay,
             phase_round_count: self.phase_round_count,
             step_interval: self.estimate_round_time() / if uses_max_sizes { 16 } else { 2 },
             uses_max_sizes,
@@ -124,6 +125,10 @@ impl Scenario {
             tuning.sync.max_leased_log_bytes = 32 << 10;
         }
         tuning.archive_retention_ms = u64::MAX;
+        if self.disturbance != Disturbance::None {
+            // A download then has many requests, as that of a large state does.
+            (tuning.sync.chunk_bytes, tuning.sync.max_buffered_bytes) = (100, 384 * 100);
+        }
         if self.has_small_limits {
             tuning.min_offloaded_item_count = 2;
             (tuning.sync.chunk_bytes, tuning.sync.max_buffered_bytes) = (600, 16 * 600);

@@ -202,7 +202,9 @@ impl World {
         if !scheduler
             .is_some_and(|scheduler| scheduler.intercept_message(&mut self.cluster, from, to, &message))
         {
-            self.cluster.transmit(node, shard, to, &frame);
+            let hold = self.cluster.links.holds.get(&node);
+            let delay = hold.map_or(0, |hold| hold.get_delay(&message, self.cluster.agenda.now));
+            self.cluster.transmit_after(delay, node, shard, to, &frame);
         }
         Ok(())
     }

@@ -14,16 +14,21 @@ use super::observations::Observations;
 use super::tactics::{Flood, Tactics};
 use super::vertices::compute_sequence;
 use crate::context::Context;
-use crate::sampling::{choose_one, draw_counter};
+use crate::sampling::{CounterRange, choose_one};
 
 /// The limits above which a consensus message is malformed.
-const MAX_ROUND: u64 = 1 << 43;
+pub const MAX_ROUND: u64 = 1 << 43;
 const MAX_VERTEX_COUNT: usize = 64;
 const MAX_FETCHED_BATCH_COUNT: usize = 16;
 
-fn compose_message(kind: Flood, observations: &Observations, context: &mut Context) -> PeerMessage {
+fn compose_message(
+    kind: Flood,
+    range: CounterRange,
+    observations: &Observations,
+    context: &mut Context,
+) -> PeerMessage {
     let (round, height, rng) = (observations.newest_round, observations.signed_height, &mut context.rng);
-    let mut draw_round = || Round(draw_counter(round.0, MAX_ROUND, rng));
+    let mut draw_round = || Round(range.draw_counter(round.0, MAX_ROUND, rng));
     let list_digests = |count| observations.batch_digests.iter().rev().take(count).copied().collect();
     PeerMessage::Consensus(match kind {
         Flood::FetchVertices => {
@@ -70,25 +75,26 @@ fn compose_message(kind: Flood, observations: &Observations, context: &mut Conte
         }
         Flood::Verdicts => return PeerMessage::BatchesVerified(list_digests(usize::MAX)),
         Flood::BlockSignatures => {
-            let (height, header_hash) = (Height(draw_counter(height.0, u64::MAX, rng)), Digest(rng.random()));
+            let (height, header_hash) =
+                (Height(range.draw_counter(height.0, u64::MAX, rng)), Digest(rng.random()));
             let signature = context.secret_key.sign(&context.network.block_domain, &header_hash);
             return PeerMessage::BlockSignature(BlockSignature { height, header_hash, signature });
         }
         Flood::GetCertificate => {
-            let executed = Height(draw_counter(height.0, u64::MAX, rng));
+            let executed = Height(range.draw_counter(height.0, u64::MAX, rng));
             return PeerMessage::GetCertificate { certified: Height(0), executed };
         }
         Flood::ChannelPull => {
             let sequence = observations.inbound_bundles.back().map_or(0, |bundle| bundle.run.first_sequence);
             return PeerMessage::ChannelPull(ChannelPull {
-                first_sequence: draw_counter(sequence, u64::MAX, rng),
+                first_sequence: range.draw_counter(sequence, u64::MAX, rng),
                 sent_count: choose_one(&[sequence, u64::MAX, u64::MAX], rng),
-                acknowledged_count: draw_counter(sequence, u64::MAX, rng),
+                acknowledged_count: range.draw_counter(sequence, u64::MAX, rng),
                 is_reply: rng.random_bool(0.1),
             });
         }
         Flood::GetOffers => {
-            let above = Height(draw_counter(height.0, u64::MAX, rng));
+            let above = Height(range.draw_counter(height.0, u64::MAX, rng));
             let (search_id, base, min_height) = (rng.random_range(0..4), Height(0), above.saturating_add(1));
             return PeerMessage::Sync(mojave_sync::Message::GetOffer { search_id, base, above, min_height });
         }
@@ -118,7 +124,7 @@ pub fn send_burst(tactics: &Tactics, observations: &Observations, context: &mut 
     let (network, own_shard) = (context.network.clone(), context.id.shard);
     for &kind in tactics.floods.iter().flat_map(|kind| std::iter::repeat_n(kind, tactics.burst_message_count))
     {
-        let message = compose_message(kind, observations, context);
+        let message = compose_message(kind, tactics.counter_range, observations, context);
         if kind == Flood::ChannelPull {
             for shard in network.shards().filter(|shard| *shard != own_shard) {
                 context.send_faulty(shard, context.list_correct(shard), message.clone(), 0);

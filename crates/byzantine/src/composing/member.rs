@@ -8,7 +8,9 @@ use mojave_types::{
 };
 use mojave_validator::PeerMessage;
 
+use super::delivery::DeliveryRules;
 use super::floods::send_burst;
+use super::kinds::is_reply;
 use super::observations::Observations;
 use super::padding::Padding;
 use super::tactics::Tactics;
@@ -32,17 +34,6 @@ fn send_votes(references: Vec<VertexRef>, to: ValidatorSet, delay: Micros, conte
         let votes = Arc::new(context.signer.sign_votes(references, compute_sequence(round)));
         context.send_faulty(context.id.shard, to, PeerMessage::Consensus(Message::Votes(votes)), delay);
     }
-}
-
-fn is_reply(message: &PeerMessage) -> bool {
-    matches!(
-        message,
-        PeerMessage::Consensus(Message::Vertices(_) | Message::Rounds { .. } | Message::FetchedBatch { .. })
-            | PeerMessage::Certificate(_)
-            | PeerMessage::Bundle { .. }
-            | PeerMessage::BundleSignature(_)
-            | PeerMessage::Sync(mojave_sync::Message::Chunk { .. })
-    )
 }
 
 impl Member {
@@ -142,6 +133,14 @@ impl Strategy for Member {
         }
         if tactics.ignores_requests && is_reply(&message) {
             context.fault_count += 1;
+        } else if let Some(rules) = &mut context.delivery_rules {
+            for (to, extreme) in rules.assign_extremes(&message, to) {
+                if !to.is_empty() {
+                    let mut message = message.clone();
+                    extreme.inspect(|extreme| extreme.alter_message(&mut message, observations));
+                    context.send(shard, to, message);
+                }
+            }
         } else {
             context.send(shard, to, message);
         }
@@ -156,15 +155,17 @@ impl Strategy for Member {
 
     fn list_queries(&mut self, context: &Context) -> Vec<(ValidatorId, PeerMessage)> {
         let is_padding = self.tactics.padding_segment_count + self.tactics.descendant_count > 0;
-        let is_due = is_padding && context.now >= self.next_step_at;
+        let is_due =
+            (is_padding || self.behavior == Behavior::VaryDelivery) && context.now >= self.next_step_at;
         if is_due { self.padding.list_queries(&self.observations, context) } else { Vec::new() }
     }
 
     fn poll(&mut self, context: &mut Context) -> Option<Micros> {
         let phase = self.observations.newest_round.0 / context.coalition.phase_round_count;
-        if self.phase.replace(phase) != Some(phase) {
+        if context.now >= context.coalition.starts_at && self.phase.replace(phase) != Some(phase) {
             let size = context.network.committee_size;
             self.tactics = Tactics::draw(self.behavior, &context.coalition, context.id, size, phase);
+            context.delivery_rules = self.tactics.delivery.map(DeliveryRules::new);
             self.vertices.repeated_digests.clear();
             tracing::info!(phase, tactics = ?self.tactics, "drew Byzantine tactics");
         }

@@ -2,13 +2,14 @@
 //! that nobody has designed.
 
 use mojave_consensus::{GC_DEPTH, MAX_BATCHES_PER_VERTEX};
-use mojave_types::{CommitteeSize, ProtocolVersion, ValidatorId};
+use mojave_types::{CommitteeSize, Micros, ProtocolVersion, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::delivery::{Audience, DeliveryTactics};
 use crate::behavior::Behavior;
 use crate::coalition::Coalition;
-use crate::sampling::{choose_one, draw_size};
+use crate::sampling::{CounterRange, choose_one, draw_size};
 
 /// The most items that a batch may have.
 const MAX_ITEM_COUNT: usize = 4096;
@@ -71,6 +72,8 @@ pub enum Delivery {
     Unreferenced,
     /// Digests whose batches nobody receives.
     Withheld,
+    /// Each digest is that of a new batch, of an earlier one, or of none, in these proportions.
+    Mixed { weights: [u8; 3] },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +99,8 @@ pub struct Authoring {
     /// The number of correct validators that receive the vertex. The others receive a conflicting one or none.
     pub recipient_count: usize,
     pub equivocates: bool,
+    /// Other correct validators receive neither the vertex nor its batches.
+    pub audience: Audience,
     pub payload: Payload,
 }
 
@@ -143,6 +148,11 @@ const FLOODS: [Flood; 14] = {
 pub struct Tactics {
     /// `None` sends the proposals of the wrapped validator.
     pub authoring: Option<Authoring>,
+    /// If there are any, they replace `authoring` in turn, one per round.
+    pub alternatives: Vec<Authoring>,
+    /// The least time between two new batches. Above the payload budget, few of them would be stored.
+    pub batch_interval: Micros,
+    pub delivery: Option<DeliveryTactics>,
     /// Rotates the list of correct validators, whose first elements are the targets of partial deliveries.
     pub target_offset: usize,
     /// If set, votes for the coalition's vertices go to the first target alone, after this many steps.
@@ -151,6 +161,7 @@ pub struct Tactics {
     pub ignores_requests: bool,
     pub floods: Vec<Flood>,
     pub burst_message_count: usize,
+    pub counter_range: CounterRange,
     /// The most executed segments that are prepended to a bundle.
     pub padding_segment_count: usize,
     /// The most headers that a certificate is extended by.
@@ -218,6 +229,7 @@ impl Authoring {
             delay_step_count: 0,
             recipient_count: size.0,
             equivocates: false,
+            audience: Audience::All,
             payload: Payload::draw(is_composed, coalition.uses_max_sizes, rng),
         };
         let mut includes = |other| behavior == other || behavior == Behavior::Collude && rng.random_bool(0.5);
@@ -244,6 +256,22 @@ impl Authoring {
         }
         authoring
     }
+
+    /// Returns vertices of every round that are as cheap to compose as they are large, for a part of the committee.
+    fn draw_targeted(coalition: &Coalition, size: CommitteeSize, rng: &mut ChaCha8Rng) -> Self {
+        let mut authoring = Self::draw(Behavior::ComposeBatches, coalition, size, rng);
+        authoring.schedule = Schedule::Periodic { active_count: 1, period: 1 };
+        authoring.audience = choose_one(&[Audience::All, Audience::Victim, Audience::AllButVictim], rng);
+        authoring.links = choose_one(&[Links::AllCertified, Links::Invented { lead: 0 }], rng);
+        let mixed = Delivery::Mixed { weights: [(); 3].map(|()| choose_one(&[1, 4, 16], rng)) };
+        authoring.payload.delivery = choose_one(&[Delivery::Fresh, Delivery::Repeated, mixed, mixed], rng);
+        authoring.payload.content = choose_one(&[Content::Undecodable, Content::Ticks], rng);
+        if coalition.uses_max_sizes && rng.random_bool(0.7) {
+            (authoring.payload.batch_count, authoring.payload.item_count) =
+                (choose_one(&[1, MAX_BATCHES_PER_VERTEX], rng), MAX_ITEM_COUNT);
+        }
+        authoring
+    }
 }
 
 impl Tactics {
@@ -266,6 +294,15 @@ impl Tactics {
             burst_message_count: 1,
             ..Self::default()
         };
+        if behavior == VaryDelivery {
+            tactics.ignores_requests = false;
+            tactics.delivery = Some(DeliveryTactics::draw(rng));
+            let count = choose_one(&[0, 1, 1, 2, 16, 16], rng);
+            tactics.alternatives =
+                (0..count).map(|_| Authoring::draw_targeted(coalition, size, rng)).collect();
+            tactics.authoring = tactics.alternatives.first().copied();
+            tactics.batch_interval = choose_one(&[0, 100_000, 400_000], rng);
+        }
         if includes(SplitCertificates) {
             tactics.private_vote_step_count = rng.random_bool(0.7).then(|| rng.random_range(0..12));
             tactics.floods.extend(rng.random_bool(0.5).then_some(Flood::Progress));
@@ -290,6 +327,8 @@ impl Tactics {
             }
             tactics.authoring = Some(Authoring::draw(behavior, coalition, size, rng));
         }
+        tactics.counter_range =
+            choose_one(&[CounterRange::Any, CounterRange::NearCurrent, CounterRange::BelowCurrent], rng);
         tactics
     }
 }

@@ -1,29 +1,34 @@
 //! Composes and signs vertices of any round, instead of those of the wrapped validator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use mojave_consensus::{Batch, GC_DEPTH, Message, Vertex, VertexId, VertexRef, create_coin_base};
 use mojave_crypto::Digest;
-use mojave_types::{Round, ValidatorSet};
+use mojave_types::{Micros, Round, ValidatorSet};
 use mojave_validator::PeerMessage;
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::batches::BatchComposer;
-use super::observations::Observations;
+use super::observations::{Observations, push_bounded};
 use super::tactics::{Authoring, Delivery, Links, Payload, Schedule, Tactics};
 use crate::context::Context;
 
 /// The limit on the number of weak links, and on their age in rounds.
 const MAX_WEAK_LINKS: usize = 32;
+const MAX_SENT_DIGESTS: usize = 256;
 
 #[derive(Default)]
 pub struct VertexComposer {
     pub batches: BatchComposer,
     /// The digests for `Delivery::Repeated` in this phase.
     pub repeated_digests: Vec<Digest>,
+    /// The newest batches, for `Delivery::Mixed`.
+    sent_digests: VecDeque<Digest>,
     /// Whether the vertex of each recent round was composed. A second one would expose the member as faulty.
     proposed_rounds: BTreeMap<Round, bool>,
+    next_batch_at: Micros,
     scheduled_round: Round,
     newest_reference: Option<VertexRef>,
 }
@@ -31,6 +36,12 @@ pub struct VertexComposer {
 /// Returns a signature sequence number that a correct validator could use in `round`.
 pub fn compute_sequence(round: Round) -> u64 {
     round.0 << 20
+}
+
+fn restrict_recipients(to: ValidatorSet, authoring: &Authoring, context: &Context) -> ValidatorSet {
+    ValidatorSet(
+        to.0 & (context.list_audience(context.id.shard, authoring.audience).0 | context.get_members().0),
+    )
 }
 
 impl VertexComposer {
@@ -56,6 +67,8 @@ impl VertexComposer {
         if round <= self.scheduled_round {
             return;
         }
+        let index = (round.0 as usize).checked_rem(tactics.alternatives.len());
+        let authoring = index.map_or(authoring, |index| &tactics.alternatives[index]);
         let round_count = match authoring.schedule {
             Schedule::Periodic { active_count, period } => u64::from(round.0 % period < active_count),
             Schedule::Retroactive { period } => u64::from(round.0.is_multiple_of(period)) * period,
@@ -113,14 +126,30 @@ impl VertexComposer {
     /// Sends the batches of one vertex, and returns the digests that it names.
     fn send_batches(
         &mut self,
-        payload: Payload,
+        authoring: &Authoring,
         tactics: &Tactics,
         observations: &Observations,
         context: &mut Context,
     ) -> Vec<Digest> {
+        let payload = authoring.payload;
+        if let Delivery::Mixed { weights } = payload.delivery {
+            let payload = Payload { delivery: Delivery::Fresh, batch_count: 1, ..payload };
+            let draw_digest = |_| match [0, 1, 2].choose_weighted(&mut context.rng, |index| weights[*index]) {
+                Ok(0) => self
+                    .send_batches(&Authoring { payload, ..*authoring }, tactics, observations, context)
+                    .pop(),
+                Ok(1) => self.sent_digests.make_contiguous().choose(&mut context.rng).copied(),
+                _ => Some(Digest(context.rng.random())),
+            };
+            return (0..authoring.payload.batch_count).filter_map(draw_digest).collect();
+        }
         if payload.delivery == Delivery::Repeated && !self.repeated_digests.is_empty() {
             return self.repeated_digests.clone();
         }
+        if context.now < self.next_batch_at {
+            return Vec::new();
+        }
+        self.next_batch_at = context.now + tactics.batch_interval * payload.batch_count as u64;
         let size = context.network.committee_size;
         let recipients = match payload.delivery {
             Delivery::BareQuorum => context.choose_targets(size.weak_quorum(), tactics.target_offset),
@@ -134,7 +163,9 @@ impl VertexComposer {
                 })
                 .collect();
         let digests: Vec<_> = batches.iter().map(Batch::digest).cycle().take(payload.batch_count).collect();
+        let recipients = restrict_recipients(recipients, authoring, context);
         for batch in batches {
+            push_bounded(&mut self.sent_digests, batch.digest(), MAX_SENT_DIGESTS);
             context.send_faulty(
                 context.id.shard,
                 recipients,
@@ -173,7 +204,7 @@ impl VertexComposer {
             vertex.weak_links.truncate(MAX_WEAK_LINKS);
         }
         vertex.abstentions = if authoring.abstains { size.members() } else { ValidatorSet::default() };
-        vertex.batches = self.send_batches(authoring.payload, tactics, observations, context);
+        vertex.batches = self.send_batches(authoring, tactics, observations, context);
         vertex.timestamp_ms = (context.now / 1000).saturating_add_signed(authoring.timestamp_offset_ms);
         vertex.protocol_version = authoring.signaled_version.unwrap_or(vertex.protocol_version);
         vertex.has_pending_payload = authoring.has_pending_payload;
@@ -188,6 +219,7 @@ impl VertexComposer {
             [(recipients, vertex)].into_iter().chain(authoring.equivocates.then_some((others, conflicting)))
         {
             let proposal = Arc::new(context.signer.sign_vertex(vertex, compute_sequence(round)));
+            let to = restrict_recipients(to, authoring, context);
             let delay = authoring.delay_step_count * context.coalition.step_interval;
             context.send_faulty(id.shard, to, PeerMessage::Consensus(Message::Proposal(proposal)), delay);
         }

@@ -4,6 +4,7 @@ pub mod fairness;
 pub mod latency;
 pub mod ledger_time;
 pub mod log_age;
+pub mod progress;
 pub mod resources;
 pub mod signatures;
 #[cfg(test)]

@@ -27,6 +27,11 @@ pub fn check_validator_usage(id: ValidatorId, usage: &Usage, exposure: &Exposure
     let Exposure { elapsed, faulty_party_count, foreign_block_count, correct_payload_bytes } = *exposure;
     let limits = [
         ("turn time in microseconds", usage.max_turn_time, SECOND / 10),
+        (
+            "microseconds of file reads per second",
+            usage.max_file_time_per_s,
+            faulty_party_count * SECOND / 10,
+        ),
         ("job backlog in microseconds", usage.max_job_backlog, SECOND),
         ("CPU time in microseconds", usage.cpu_time, SECOND + elapsed),
         ("heap bytes", usage.max_heap_bytes, (64 + 48 * faulty_party_count) * MIB),
