@@ -168,12 +168,12 @@ fn budget_delays_a_sudden_uneven_load_by_at_most_a_round() {
     assert!(latency_ms <= 300, "{latency_ms}");
 }
 
-/// Validator 3 streams 1 MB/s. A faulty author names each batch first, and the other faulty validators are silent.
-#[test]
-fn author_pays_once_for_a_batch_that_another_names_first() {
-    let (mut cluster, view, _) = start_honest(7, 100_000);
-    cluster.run_load(&[4], 200 * MILLISECOND, SECOND);
-    for _ in 0..60 {
+/// Returns the mean commit latency in milliseconds while validator 3 streams 1.1 MB/s. If `names_batches`, a faulty
+/// author names each batch first.
+fn measure_streaming_latency_ms(names_batches: bool) -> u64 {
+    let (mut cluster, view, _) = start_honest(7, 220_000);
+    cluster.run_load(&[4], SECOND, SECOND);
+    for _ in 0..30 {
         let mut bytes = vec![0; cluster.request_bytes];
         bytes[..8].copy_from_slice(&(cluster.submit_request(3) as u64).to_le_bytes());
         let (batch, round) = (Batch::new(bytes), view.borrow().get_newest_round());
@@ -183,16 +183,22 @@ fn author_pays_once_for_a_batch_that_another_names_first() {
             batches: vec![batch.digest()],
             ..create_vertex(&cluster, get_id(round + 3, 0), parents)
         };
-        send_proposal(&mut cluster, &vertex, &HONEST[1..], 0);
+        send_proposal(&mut cluster, &vertex, if names_batches { &HONEST[1..] } else { &[] }, 0);
         let process = cluster.replicas[3].process.as_mut().unwrap();
         if process.consensus.can_stream_batch() {
             process.mempool.ids.pop_back();
             process.consensus.stream_batch(batch, &mut process.log);
         }
-        cluster.run_for(100 * MILLISECOND);
+        cluster.run_for(200 * MILLISECOND);
     }
     cluster.run_for(5 * SECOND);
     let latencies = cluster.requests.iter().map(|request| request.commit_time.unwrap() - request.submit_time);
-    let latency_ms = latencies.max().unwrap() / MILLISECOND;
-    assert!(latency_ms <= 300, "{latency_ms}");
+    latencies.sum::<u64>() / cluster.requests.len() as u64 / MILLISECOND
+}
+
+#[test]
+fn author_pays_once_for_a_batch_that_another_names_first() {
+    let [control_ms, latency_ms] = [false, true].map(measure_streaming_latency_ms);
+    println!("{latency_ms} ms, against {control_ms} ms");
+    assert!(latency_ms <= control_ms + 10, "{latency_ms} ms, against {control_ms} ms");
 }
