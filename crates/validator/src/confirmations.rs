@@ -184,16 +184,21 @@ impl Confirmations {
         (archived_height < height).then(|| self.listing_at.filter(|_| !is_announced).unwrap_or(0))
     }
 
-    pub fn next_deadline(&self, chain: &Chain) -> Option<Micros> {
+    /// Returns when the next job is due, unless one is running.
+    fn get_job_time(&self, chain: &Chain) -> Option<Micros> {
         let second_read_time = self.confirmed.front().map(|range| range.due_at);
         let times = [self.get_first_read_time(chain), second_read_time, self.needs_restart.then_some(0)];
         Some(times.into_iter().flatten().min()?.max(self.ready_at?))
     }
 
     pub fn poll(&mut self, chain: &mut Chain, executor: &Executor, outbox: &mut Outbox, now: Micros) {
-        if self.next_deadline(chain).is_none_or(|deadline| deadline > now) {
-            return;
+        if self.get_job_time(chain).is_some_and(|time| time <= now) {
+            self.start_due_job(chain, executor, outbox, now);
         }
+        outbox.schedule_poll(self.get_job_time(chain));
+    }
+
+    fn start_due_job(&mut self, chain: &mut Chain, executor: &Executor, outbox: &mut Outbox, now: Micros) {
         if std::mem::take(&mut self.needs_restart) {
             self.fall_back(Height(0), chain, now);
         }

@@ -115,10 +115,6 @@ impl Inventory {
     }
 
     /// Inspections have no deadline, so that a simulated validator can become idle.
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.check_due_at.filter(|_| !self.is_busy)
-    }
-
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
         if self.is_busy || self.files.is_empty() {
             self.check_due_at.take_if(|_| self.files.is_empty());
@@ -134,6 +130,7 @@ impl Inventory {
         } else if self.check_due_at.take_if(|due_at| *due_at <= now).is_some() {
             self.start_check(outbox, now);
         }
+        outbox.schedule_poll(self.check_due_at.filter(|_| !self.is_busy));
     }
 
     /// Checks the next index node of an unchecked file, or else of the file whose last check is the oldest.

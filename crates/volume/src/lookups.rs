@@ -83,7 +83,7 @@ impl Lookups {
             }
             self.unanswered_counts.entry(from).and_modify(|count| *count = count.saturating_sub(1));
             let witness = Some(RecordWitness { bucket, key, end_ms: range.end_ms, proof });
-            outbox.0.push(Output::LookedUp { bucket, key, witness });
+            outbox.outputs.push(Output::LookedUp { bucket, key, witness });
         } else if awaited.is_some_and(|(source, _)| source == from) {
             self.ask_next_source(volume_key, outbox, now);
         }
@@ -115,7 +115,7 @@ impl Lookups {
             let request = PageRequest { root: lookup.range.root, key: volume_key, extent: Extent::Page };
             return outbox.send(peer, Message::GetPages(request));
         }
-        outbox.0.push(Output::LookedUp { bucket: lookup.bucket, key: lookup.key, witness: None });
+        outbox.outputs.push(Output::LookedUp { bucket: lookup.bucket, key: lookup.key, witness: None });
         self.failed_keys.push_back(volume_key);
         if self.failed_keys.len() > MAX_FAILED_LOOKUPS
             && let Some(oldest) = self.failed_keys.pop_front()
@@ -131,9 +131,6 @@ impl Lookups {
         {
             self.ask_next_source(volume_key, outbox, now);
         }
-    }
-
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        outbox.schedule_poll(self.deadlines.first().map(|(deadline, _)| *deadline));
     }
 }

@@ -3,7 +3,7 @@
 use mojave_crypto::Digest;
 use mojave_types::storage::Job;
 use mojave_types::volume::{FileVersion, ProvenPages, RecordWitness};
-use mojave_types::{BucketId, Height, RequestKey, ValidatorId};
+use mojave_types::{BucketId, Height, Micros, RequestKey, ValidatorId};
 
 use crate::check::CheckResult;
 use crate::file::VolumeWriter;
@@ -61,14 +61,22 @@ pub(crate) enum JobResult {
 }
 
 #[derive(Default)]
-pub(crate) struct Outbox(pub Vec<Output>);
+pub(crate) struct Outbox {
+    pub outputs: Vec<Output>,
+    /// The earliest time that a component has asked to be polled at. Each poll clears it, and they ask again.
+    pub deadline: Option<Micros>,
+}
 
 impl Outbox {
+    pub fn schedule_poll(&mut self, deadline: Option<Micros>) {
+        self.deadline = self.deadline.into_iter().chain(deadline).min();
+    }
+
     pub fn send(&mut self, to: ValidatorId, message: Message) {
-        self.0.push(Output::Send { to, message });
+        self.outputs.push(Output::Send { to, message });
     }
 
     pub fn run(&mut self, job: impl FnOnce() -> JobResult + Send + 'static) {
-        self.0.push(Output::Run(Box::new(|| Completion(job()))));
+        self.outputs.push(Output::Run(Box::new(|| Completion(job()))));
     }
 }

@@ -67,15 +67,11 @@ impl Repair {
         self.missing_roots = roots;
     }
 
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.download.as_ref()?.next_request_at
-    }
-
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
         let source_count = self.committee_size.0;
         if let Some(download) = &self.download {
             if download.next_request_at.is_none_or(|due_at| due_at > now) {
-                return;
+                return outbox.schedule_poll(download.next_request_at);
             }
             // A volume that nobody has must not block the others. Of a sealed one, at most 2f sources refuse.
             let is_lost = download.request_count % source_count == 0
@@ -95,6 +91,7 @@ impl Repair {
         download.request_count += 1;
         download.next_request_at =
             Some(now.saturating_add(compute_backoff(MIN_TIMEOUT, pass_count as u32, MAX_TIMEOUT)));
+        outbox.schedule_poll(download.next_request_at);
         let request = PageRequest { root, key: download.cursor, extent: Extent::Node };
         if index != self.id.index {
             download.awaited_sources.insert(index);
@@ -102,7 +99,7 @@ impl Repair {
         } else if !std::mem::replace(&mut self.is_reading_archive, true) {
             download.awaited_sources.insert(index);
             let (store, archive) = (self.store.clone(), self.archive.clone());
-            outbox.0.push(Output::ReadArchive(Box::new(move || {
+            outbox.outputs.push(Output::ReadArchive(Box::new(move || {
                 let nodes = read_pages(&*store, &root, request.key, Extent::Node)
                     .map(|node| vec![node])
                     .or_else(|| archive?.read_nodes(&root, request.key).ok());

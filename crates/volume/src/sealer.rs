@@ -82,10 +82,6 @@ impl Sealer {
         self.waiting.iter().chain(self.build.as_ref().map(|build| &build.task)).map(|task| task.height)
     }
 
-    pub fn next_deadline(&self) -> Option<Micros> {
-        Some(self.build.as_ref()?.next_step.as_ref()?.0)
-    }
-
     pub fn poll(&mut self, flushed_height: Height, outbox: &mut Outbox, now: Micros) {
         if self.build.is_none()
             && let Some(task) = self.waiting.take_if(|task| task.height <= flushed_height)
@@ -102,6 +98,7 @@ impl Sealer {
                 JobResult::Sealed(run_step(&task, &*state, &store, writer, cursor))
             });
         }
+        outbox.schedule_poll(self.build.as_ref().and_then(|build| Some(build.next_step.as_ref()?.0)));
     }
 
     /// Returns the height of the seal and the file of its volume after the last step.

@@ -195,7 +195,7 @@ impl VolumeService {
                 self.inventory.has_changed = true;
                 if self.get_pending_height() == Some(height) && self.pending_root.is_none() {
                     self.pending_root = Some(root);
-                    self.outbox.0.push(Output::Sealed { height, root });
+                    self.outbox.outputs.push(Output::Sealed { height, root });
                 }
             }
             JobResult::Repaired(progress) => {
@@ -243,8 +243,9 @@ impl VolumeService {
         if std::mem::replace(&mut self.flushed_height, flushed_height) != flushed_height
             && let Some((height, root)) = self.get_pending_height().zip(self.pending_root)
         {
-            self.outbox.0.push(Output::Sealed { height, root });
+            self.outbox.outputs.push(Output::Sealed { height, root });
         }
+        self.outbox.deadline = None;
         self.lookups.poll(&mut self.outbox, now);
         self.server.poll(&mut self.outbox);
         self.sealer.poll(flushed_height, &mut self.outbox, now);
@@ -272,19 +273,10 @@ impl VolumeService {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        let repair_deadline = self.repair.next_deadline().filter(|_| self.may_repair);
-        [
-            self.sealer.next_deadline(),
-            self.lookups.next_deadline(),
-            self.inventory.next_deadline(),
-            repair_deadline,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        self.outbox.deadline
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
-        std::mem::take(&mut self.outbox.0)
+        std::mem::take(&mut self.outbox.outputs)
     }
 }

@@ -75,7 +75,6 @@ impl Validator {
             self.consensus.next_deadline(),
             self.sync.next_deadline(),
             self.sealed.volumes.next_deadline(),
-            self.get_confirmation_deadline().map(|deadline| deadline.max(now)),
             self.pipeline.next_deadline(),
             self.relay.next_deadline(self.readiness.is_ready, now),
             self.outbox.deadline.map(|deadline| deadline.max(now)),
@@ -138,10 +137,6 @@ impl Validator {
         if let Some(confirmations) = &mut self.confirmations {
             confirmations.poll(chain, &self.pipeline.state.executor, &mut self.outbox, now);
         }
-    }
-
-    fn get_confirmation_deadline(&self) -> Option<Micros> {
-        self.confirmations.as_ref()?.next_deadline(&self.pipeline.chain)
     }
 
     fn serve_clients(&mut self, now: Micros) {
