@@ -7,9 +7,9 @@ use mojave_types::{Capacity, FairClass, Micros, PacedQueue, ValidatorId};
 use crate::cost::{self, Cost};
 use crate::message::PeerMessage;
 
-/// A fifth of the thread, and 20 ms at once for each class. Work that every round or block needs only once is free.
+/// A third of the thread, and 20 ms at once for each class. Work that every round or block needs only once is free.
 const CAPACITY: Capacity =
-    Capacity { cost_per_s: 200_000_000, burst_cost: 20_000_000, quantum: 200_000, max_bytes: 8 << 20 };
+    Capacity { cost_per_s: 333_000_000, burst_cost: 20_000_000, quantum: 200_000, max_bytes: 8 << 20 };
 /// Each message counts as at least this size, which keeps a backlog of small and expensive ones short.
 const MIN_MESSAGE_BYTES: usize = 8 << 10;
 
@@ -39,8 +39,9 @@ pub(crate) struct PeerClass {
 impl FairClass for PeerClass {
     fn get_weight(&self) -> u32 {
         match self.kind {
-            MessageKind::Vote => 16,
-            MessageKind::ConsensusReply | MessageKind::Bundle | MessageKind::Transfer => 4,
+            MessageKind::Vote => 96,
+            MessageKind::ConsensusReply | MessageKind::Bundle => 16,
+            MessageKind::Transfer => 2,
             MessageKind::ConsensusRequest
             | MessageKind::GetCertificate
             | MessageKind::Certificate
@@ -59,8 +60,7 @@ impl PeerClass {
             )
             | PeerMessage::BatchesVerified(_)
             | PeerMessage::BlockSignature(_)
-            | PeerMessage::TentativeSignature(_)
-            | PeerMessage::BundleSignature(_) => MessageKind::Vote,
+            | PeerMessage::TentativeSignature(_) => MessageKind::Vote,
             PeerMessage::Consensus(
                 ConsensusMessage::Vertices(_)
                 | ConsensusMessage::Rounds { .. }
@@ -69,7 +69,7 @@ impl PeerClass {
             PeerMessage::Consensus(_) => MessageKind::ConsensusRequest,
             PeerMessage::GetCertificate { .. } => MessageKind::GetCertificate,
             PeerMessage::Certificate(_) => MessageKind::Certificate,
-            PeerMessage::Bundle { .. } => MessageKind::Bundle,
+            PeerMessage::Bundle { .. } | PeerMessage::BundleSignature(_) => MessageKind::Bundle,
             PeerMessage::ChannelPull(_) => MessageKind::ChannelPull,
             PeerMessage::Sync(SyncMessage::GetOffer { .. } | SyncMessage::Offer { .. }) => MessageKind::Offer,
             PeerMessage::Sync(_) => MessageKind::Transfer,
@@ -114,5 +114,43 @@ impl PeerQueue {
 
     pub fn get_turn_time(&self) -> Option<Micros> {
         self.0.get_turn_time()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{ShardId, ValidatorIndex};
+
+    use super::MessageKind::*;
+    use super::*;
+
+    /// Three validators of each of 16 shards flood every kind that they may send. The own shard is 0.
+    #[test]
+    fn votes_and_bundles_do_not_wait_while_every_faulty_validator_floods() {
+        let create_class = |shard, index, kind| PeerClass {
+            peer: ValidatorId { shard: ShardId(shard), index: ValidatorIndex(index) },
+            kind,
+        };
+        let mut flooding = Vec::new();
+        for (shard, index) in (0..16).flat_map(|shard| (0..3).map(move |index| (shard, index))) {
+            let kinds: &[_] = match shard {
+                0 => &[Vote, ConsensusRequest, ConsensusReply, GetCertificate, Certificate],
+                _ => &[Bundle, ChannelPull],
+            };
+            flooding.extend(
+                kinds.iter().chain(&[Offer, Transfer, Volume]).map(|kind| create_class(shard, index, *kind)),
+            );
+        }
+        let mut queue = PeerQueue::new();
+        flooding.iter().for_each(|class| queue.charge_message(*class, 1_000_000_000_000, 0));
+        // In every round of 50 ms: 100 messages of each member, and one bundle or certificate of each other validator.
+        for now in (0..60_000_000).step_by(50_000) {
+            for (shard, index) in (0..16).flat_map(|shard| (3..10).map(move |index| (shard, index))) {
+                let (kind, work) = if shard == 0 { (Vote, 400_000) } else { (Bundle, 80_000) };
+                let class = create_class(shard, index, kind);
+                assert!(queue.0.can_run(&class, now), "a message of {} waits at {now}", class.peer);
+                queue.charge_message(class, work, now);
+            }
+        }
     }
 }
