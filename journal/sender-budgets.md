@@ -1,5 +1,7 @@
 # Budgets per sender
 
+[Fair queues](fair-queues.md) have since replaced the fixed rates below. The costs remain.
+
 ## Problem
 
 Release 0.1.0 limited how many messages of a few kinds a sender could send, but not the work that a message caused. Directed tests
