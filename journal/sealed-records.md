@@ -83,6 +83,7 @@ Eight validator processes, an emulated round trip of 50 ms, and a machine that o
 | Four hosts upgrade in turn at 500 transfers/s, with four released volumes of 2 to 6 MB | Each is intact after 1.9 to 3.6 s. All 22,500 transfers settle, the slowest in 1.1 s. |
 | 1,000 old resends at once, with the archive deleted | 0.54 to 0.75 s; 1.2 to 1.4 s after the bucket has moved |
 | The volumes of three hosts are truncated, deleted and altered while they run | All are reported after 1.2 s, and repaired after 3.7 s. |
+| A file system of 600 MB fills under 4,000 transfers/s, is filled further by hand, and is then enlarged | All warn, refuse, pause and resume. None exits, and all 180,000 transfers settle. |
 
 One shard with all 4,096 buckets at 8,000 records/s shows what a seal costs the protocol thread. Each value is the lowest of four validators, since other work preempted them.
 
@@ -97,6 +98,8 @@ The scan runs on the bulk thread, in steps of 3.7 ms at the median, and compacti
 
 ## Mistakes
 
+- After a full disk was freed, the client sent nothing for 30 s. Its refused submissions had used up a credit that only answers repay, and its probes paid off
+  that debt before sending anything. Probes in an outage now need no credit, and the backlog settled within 6 s.
 - Protocol 2 executes equal `Prove` items once per commit. A faulty author could have ordered one without its witness ahead of each honest one.
   A refusal for a missing witness now does not count as that execution.
 - A test asserted that the store holds no sealed row. The in-memory store deletes only half of the expired rows, as compaction may, so the

@@ -36,6 +36,8 @@ pub struct SendQueue {
     calls: BTreeMap<CallId, Micros>,
     credit: i64,
     next_probe_at: Micros,
+    /// The releases that the last probe may still make although `credit` is negative.
+    unpaid_probe_count: i64,
     /// The time of the first probe since the last answer.
     unanswered_since: Option<Micros>,
     /// The lowest mean latency, and when it was measured.
@@ -152,7 +154,10 @@ impl SendQueue {
         if !self.can_release() {
             self.credit += PROBE_COUNT * RELEASE_COST;
             self.next_probe_at = self.compute_probe_time(now);
-            self.unanswered_since.get_or_insert(now);
+            // In an outage no answer repays what new submissions have borrowed, and that must not stop the probes.
+            if now.saturating_sub(*self.unanswered_since.get_or_insert(now)) > MAX_NEW_AGE {
+                self.unpaid_probe_count = PROBE_COUNT;
+            }
         }
         if !self.can_release() {
             return None;
@@ -160,12 +165,13 @@ impl SendQueue {
         let (_, newest_start) = self.calls.last_key_value()?;
         let is_new = now.saturating_sub(*newest_start) <= MAX_NEW_AGE && !self.has_priority();
         self.charge_release(is_new);
+        self.unpaid_probe_count = (self.unpaid_probe_count - 1).max(0);
         self.drained_count += usize::from(now < self.draining_until);
         if is_new { self.calls.pop_last() } else { self.calls.pop_first() }.map(|(call, _)| call)
     }
 
     fn can_release(&self) -> bool {
-        self.credit >= RELEASE_COST || self.has_priority()
+        self.credit >= RELEASE_COST || self.unpaid_probe_count > 0 || self.has_priority()
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
@@ -243,6 +249,21 @@ mod tests {
         let mut queue = create_backlog();
         assert_eq!(queue.next_deadline(), Some(NOW + PROBE_INTERVAL));
         assert_eq!(std::iter::from_fn(|| queue.release(NOW + PROBE_INTERVAL)).count(), PROBE_COUNT as usize);
+    }
+
+    #[test]
+    fn probes_continue_while_new_calls_keep_the_credit_exhausted() {
+        let mut queue = create_backlog();
+        let mut now = NOW;
+        while now < NOW + 30_000_000 {
+            while queue.try_bypass(now, now) {}
+            now = queue.next_deadline().expect("probes must not exhaust the backlog");
+            let probe_count = std::iter::from_fn(|| queue.release(now)).count();
+            assert!(
+                now < NOW + 2 * MAX_NEW_AGE || probe_count == PROBE_COUNT as usize,
+                "{probe_count} at {now}"
+            );
+        }
     }
 
     #[test]
