@@ -19,11 +19,9 @@ use crate::guard::Guard;
 use crate::overview::Monitor;
 use crate::readiness::{Role, build_monitor_routes};
 use crate::routes::build_router;
-use crate::services::Services;
+use crate::services::{BUSY_CLIENT_COUNT, LIGHT_CLIENT_COUNT, Services};
 
-/// Batches take turns on this many clients. A block's results arrive all at once, and each client verifies its share
-/// on its own thread (`journal/gateway-latency.md`).
-pub const CLIENT_COUNT: usize = 4;
+pub const CLIENT_COUNT: usize = LIGHT_CLIENT_COUNT + BUSY_CLIENT_COUNT;
 pub const DEFAULT_MAX_INDEX_LAG: Duration = Duration::from_secs(10);
 /// The most threads that parse and serialize.
 const MAX_WORKER_THREADS: usize = 8;

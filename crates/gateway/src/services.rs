@@ -15,6 +15,12 @@ use crate::admission::Admission;
 use crate::error::{ApiError, Code};
 use crate::overview::Monitor;
 
+/// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
+/// apply to a whole connection (`journal/gateway-fairness.md`).
+pub const LIGHT_CLIENT_COUNT: usize = 2;
+/// A block's results arrive all at once, and each client verifies its share on its own thread
+/// (`journal/gateway-latency.md`).
+pub const BUSY_CLIENT_COUNT: usize = 4;
 /// The most index queries at a time, and so the most database connections.
 const MAX_INDEX_QUERIES: usize = 16;
 /// How often a waiting call checks the database, which another process may write.
@@ -25,21 +31,21 @@ pub type State = axum::extract::State<Arc<Services>>;
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
 
 pub struct Services {
-    /// Serves everything but batches.
+    /// Serves the reads.
     pub client: Client,
     pub monitor: Arc<Monitor>,
     pub admission: Arc<Admission>,
     /// The counters of `/metrics`.
     pub status: ServiceStatus,
-    batch_clients: Vec<Client>,
-    batch_count: AtomicUsize,
+    clients: Vec<Client>,
+    call_count: AtomicUsize,
     index: Option<Arc<IndexReader>>,
     index_slots: Arc<Semaphore>,
     max_index_lag: Duration,
 }
 
 impl Services {
-    /// `clients` must not be empty.
+    /// `clients` has the light ones first.
     pub fn new(
         clients: Vec<Client>,
         monitor: Arc<Monitor>,
@@ -51,8 +57,8 @@ impl Services {
             monitor,
             admission: Arc::default(),
             status: ServiceStatus::default(),
-            batch_clients: clients,
-            batch_count: AtomicUsize::new(0),
+            clients,
+            call_count: AtomicUsize::new(0),
             index: index.map(Arc::new),
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
             max_index_lag,
@@ -63,8 +69,11 @@ impl Services {
         self.index.is_some()
     }
 
-    pub fn select_batch_client(&self) -> &Client {
-        &self.batch_clients[self.batch_count.fetch_add(1, Ordering::Relaxed) % self.batch_clients.len()]
+    /// Returns the light and the busy client whose turn it is.
+    pub fn select_clients(&self) -> [Client; 2] {
+        let turn = self.call_count.fetch_add(1, Ordering::Relaxed);
+        let (light, busy) = self.clients.split_at(LIGHT_CLIENT_COUNT);
+        [light, busy].map(|clients| clients[turn % clients.len()].clone())
     }
 
     /// A call that ends while it waits for a slot leaves no work queued.

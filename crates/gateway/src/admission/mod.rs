@@ -122,6 +122,10 @@ impl Admission {
 }
 
 impl Permit {
+    pub fn has_window(&self) -> bool {
+        self.route.is_some()
+    }
+
     pub fn is_queued(&self) -> bool {
         self.grant.is_some()
     }

@@ -194,7 +194,7 @@ pub async fn submit_request(
 ) -> Response {
     let Submission { request, wait_for, timeout_ms } = submission;
     let timeout = Duration::from_millis(timeout_ms.0);
-    let resolutions = submit_requests(&services, &services.client, caller, vec![request], wait_for, timeout);
+    let resolutions = submit_requests(&services, caller, vec![request], wait_for, timeout);
     let BatchResult { mut results, certificates, .. } = collect_results(resolutions).await;
     let body = SubmissionResult { result: results.swap_remove(0), certificates };
     match &body.result.error {
@@ -220,14 +220,7 @@ pub async fn submit_batch(
     require_range(batch.requests.len() as u64, 1, MAX_BATCH_SIZE)
         .map_err(|error| ApiError::new(Code::InvalidParameter, format!("the length of requests {error}")))?;
     let timeout = Duration::from_millis(batch.timeout_ms.0);
-    let resolutions = submit_requests(
-        &services,
-        services.select_batch_client(),
-        caller,
-        batch.requests,
-        batch.wait_for,
-        timeout,
-    );
+    let resolutions = submit_requests(&services, caller, batch.requests, batch.wait_for, timeout);
     let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
     if accepted_types.is_some_and(|types| types.contains(STREAM_TYPE)) {
         return Ok(stream_results(resolutions));

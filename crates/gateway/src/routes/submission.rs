@@ -111,7 +111,8 @@ impl Drop for Call {
 struct Batch {
     admission: Arc<Admission>,
     caller: CallerId,
-    client: Client,
+    light_client: Client,
+    busy_client: Client,
     topology: Topology,
     wait_for: WaitFor,
     deadline: Instant,
@@ -129,14 +130,15 @@ impl Batch {
             let turn = timeout_at(self.deadline, permit.wait_for_turn()).await;
             turn.map_err(|_| ApiError::new(Code::Timeout, message))??;
         }
+        let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
         if self.admission.suspects.contains(&self.caller) {
             // Other connections get the thread between two signatures.
             tokio::task::yield_now().await;
-            if !request.verify(self.client.network()) {
+            if !request.verify(client.network()) {
                 return Err(Refusal::BadSignature.into());
             }
         }
-        let (first, last) = self.client.submit_with_saved(request);
+        let (first, last) = client.submit_with_saved(request);
         let late_at = Instant::now() + self.topology.get_normal_latency_limit();
         let call = Call { first, last: Some(last), permit: Some(permit), late_at };
         Ok(call.finish(self.wait_for, self.deadline).await)
@@ -151,20 +153,21 @@ fn decode_request(text: &str) -> Result<SignedRequest, ApiError> {
     Ok(request)
 }
 
-/// Sends the hexadecimal `requests` through `client`, and yields each one's index and result as it ends.
+/// Sends the hexadecimal `requests`, and yields each one's index and result as it ends.
 pub fn submit_requests(
     services: &Services,
-    client: &Client,
     caller: CallerId,
     requests: Vec<String>,
     wait_for: WaitFor,
     timeout: Duration,
 ) -> impl Stream<Item = (usize, Resolution)> + Unpin + use<> {
     let (topology, deadline) = (services.monitor.get_topology(), Instant::now() + timeout);
+    let [light_client, busy_client] = services.select_clients();
     let batch = Arc::new(Batch {
         admission: services.admission.clone(),
         caller,
-        client: client.clone(),
+        light_client,
+        busy_client,
         topology,
         wait_for,
         deadline,
