@@ -71,9 +71,11 @@ class Localnet:
         assert not check or result.returncode == 0, result.stderr
         return result
 
+    def find_processes(self, text: str) -> list[int]:
+        return [child for child, command in list_child_processes(self.process_id).items() if text in command]
+
     def pause_validators(self, *names: str) -> contextlib.AbstractContextManager[None]:
-        children = list_child_processes(self.process_id)
-        return pause_processes([child for name in names for child in children if f"/{name}/" in children[child]])
+        return pause_processes([child for name in names for child in self.find_processes(f"/{name}/")])
 
     def settle_operations(self, signer, operations):
         outcomes = self.ledger.submit_batch([self.ledger.sign(signer, operation) for operation in operations])

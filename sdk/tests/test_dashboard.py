@@ -2,37 +2,24 @@
 
 import json
 import re
-import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 from support import TEST_TIMEOUT_S, Localnet, start_localnet, start_server, wait_until
 
 import mojave_ledger as mojave
-
-expect.set_options(timeout=TEST_TIMEOUT_S * 1000)
-
-
-@pytest.fixture
-def page():
-    executable = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable, args=["--disable-quic"]).new_page(has_touch=True)
-        errors = []
-        page.on("pageerror", errors.append)
-        yield page
-        assert errors == []
 
 
 def test_dashboard_shows_load_verdicts_liars_and_conservation(localnet, page):
     urls, console_messages = [], []
     page.on("request", lambda request: urls.append(request.url))
     page.on("console", lambda message: console_messages.append(message.text))
-    [wallet] = localnet.open_wallets(1, 1_000_000)
+    # A liar misbehaves toward its peers only on a shard with traffic.
+    [wallet, *_] = localnet.open_wallets(30, 1_000_000)
     bucket = localnet.ledger.get_account(wallet.account).bucket
     localnet.run_command("plan", "pin", bucket)
     for shard in (0, 1):
@@ -129,8 +116,8 @@ def test_page_opened_after_a_move_shows_its_cause_and_no_old_load(page: Page, tm
         # Longer than the lifetime of a plan.
         wait_until(lambda: fetch_overview(localnet)["shards"][0]["block_age_ms"] > 11_000)
         localnet.run_command("plan", "submit", source, "--to", source)
-        expect(page.locator("#verdicts tr").first).to_contain_text(f"from shard {destination} to {source}Accepted")
-        assert page.locator("#verdicts td:last-child").all_inner_texts() == ["Accepted"] * 2
+        expect(page.locator("#verdicts tr").first).to_contain_text(f"from shard {destination} to {source}Finished")
+        assert page.locator("#verdicts td:last-child").all_inner_texts() == ["Finished"] * 2
 
 
 @pytest.mark.parametrize(("width", "committee_size"), [(320, 4), (390, 10), (700, 31), (1280, 10), (1280, 31)])
@@ -159,7 +146,7 @@ def test_buckets_are_reachable_by_keyboard_and_tap(localnet: Localnet, page: Pag
     page.set_viewport_size({"width": 390, "height": 800})
     page.goto(localnet.url)
     expect(page.locator("#heat-map")).to_be_visible()
-    page.get_by_role("link").press("Tab")
+    page.locator("#heat-map").focus()
     detail = page.locator("#bucket-detail")
     for keys, bucket in [
         ("End", 4095),
@@ -172,12 +159,32 @@ def test_buckets_are_reachable_by_keyboard_and_tap(localnet: Localnet, page: Pag
         expect(detail).to_contain_text(f"Selected: bucket {bucket} on")
     page.locator("#heat-map").tap(position={"x": 28 + 5 * 7 + 3, "y": 8})
     expect(detail).to_contain_text("Selected: bucket 10 on shard 0")
+    page.evaluate("scrollTo(0, scrollY + document.querySelector('#heat-map').getBoundingClientRect().top - 600)")
+    expect(detail).to_be_in_viewport(ratio=0.9)
+    for text in ("4096", "-1", "1.5", "1e"):
+        page.get_by_label("Bucket", exact=True).clear()
+        expect(detail).not_to_contain_text("whole number")
+        page.get_by_label("Bucket", exact=True).press_sequentially(text)
+        expect(detail).to_have_text("A bucket is a whole number from 0 to 4095.")
+
+
+def test_one_spike_does_not_flatten_the_trends(localnet: Localnet, page: Page) -> None:
+    overview = fetch_overview(localnet)
+    overview["history_duration_ms"] = 600_000
+    for shard, rates in zip(overview["shards"], [[800] * 50 + [90_000], [400] * 51], strict=True):
+        shard["rate_history"] = rates
+    page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
+    page.goto(localnet.url)
+    expect(page.locator("#trend-summary")).to_contain_text("peak, 90,000 entries/s. Trends are drawn up to 1,000")
+    expect(page.locator("polygon").last).to_have_attribute("points", re.compile("^0,1 0,0.6 "))
+    expect(page.locator(".axis")).to_have_text("\N{MINUS SIGN}10 minnow")
 
 
 def test_hidden_tab_violation_and_gateway_error_are_stated(localnet: Localnet, page: Page) -> None:
     status, alert = page.locator("#connection"), page.get_by_role("alert")
     page.goto(localnet.url)
-    expect(status).to_have_text("● Live")
+    expect(status).to_have_text("◆ At risk")
+    expect(alert).to_contain_text("Validators are faulty, so shards 0, 1 can take no further fault.")
     page.evaluate("Object.defineProperty(document, 'hidden', { value: true, configurable: true }) && null")
     expect(status).to_have_text("Paused")
     expect(alert).to_contain_text("The figures below are from")
@@ -185,17 +192,14 @@ def test_hidden_tab_violation_and_gateway_error_are_stated(localnet: Localnet, p
 
     overview = fetch_overview(localnet)
     overview["conservation"]["money"] = {"expected": "1000", "held": "990", "in_flight": "5", "is_conserved": False}
-    overview["shards"][0]["block_age_ms"] = 180_000
-    overview["shards"][0]["validators"][1]["health"] = "unreliable"
     page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
-    expect(alert).to_have_text("Money is not conserved. Run mojave audit.")
+    expect(alert.locator("div").first).to_have_text("Money is not conserved. Run mojave audit.")
     expect(page.locator("#summary")).to_contain_text("Money: NOT conserved995Expected 1,000")
-    expect(page.locator("#validator-problems")).to_contain_text("0-1 was unreliable at the last block, 3 min ago")
     for response, text in [({"json": {"error": {"message": "scripted"}}}, "scripted"), ({"body": ""}, "status 503")]:
         page.route("**/v1/overview", lambda call, _, response=response: call.fulfill(status=503, **response))
         expect(alert).to_contain_text(f"{text}). Retrying.The figures below are from")
     page.unroute_all()
-    expect(status).to_have_text("● Live")
+    expect(status).to_have_text("◆ At risk")
 
 
 def test_dashboard_asks_for_the_token(localnet: Localnet, page: Page, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -207,4 +211,6 @@ def test_dashboard_asks_for_the_token(localnet: Localnet, page: Page, monkeypatc
             page.keyboard.press("Enter")
             expect(page.locator("body")).to_contain_text(text)
         page.reload()
-        expect(page.locator("#connection")).to_have_text("● Live")
+        expect(page.locator("#summary")).to_contain_text("Money: conserved")
+        page.get_by_role("link", name="OpenAPI").click()
+        expect(page.locator("body")).to_contain_text("/v1/batches")

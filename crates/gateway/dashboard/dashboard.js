@@ -1,8 +1,9 @@
 // Polls /v1/overview, and states at the top whether the figures are current and the network is working.
 
-import { createElement, formatDuration, formatTime, getElement, updateChildren } from "./elements.js";
+import { createElement, formatTime, getElement, updateChildren } from "./elements.js";
 import { renderHeatMap } from "./heat-map.js";
 import { renderPlans, renderShards, renderSummary } from "./panels.js";
+import { listProblems, listRisks } from "./status.js";
 
 const POLL_INTERVAL_MS = 1000;
 const MIN_FETCH_TIMEOUT_MS = 5000;
@@ -15,36 +16,16 @@ let fetchTimeoutMs = MIN_FETCH_TIMEOUT_MS;
 /** Ends the pause before the next poll. */
 let pollNow = () => {};
 
-/** @param {string} label @param {string[]} problems @param {boolean} isCurrent */
-function renderStatus(label, problems, isCurrent) {
+/** @param {string} label @param {string[]} messages @param {boolean} isCurrent @param {string} className */
+function renderStatus(label, messages, isCurrent, className = "bad") {
   const age = isCurrent || !updatedAtMs ? [] : [`The figures below are from ${formatTime(updatedAtMs)}.`];
-  getElement("connection").className = isCurrent && problems.length === 0 ? "good" : "bad";
+  for (const id of ["connection", "problems"]) getElement(id).className = className;
   updateChildren("connection", [label]);
   updateChildren(
     "problems",
-    [...problems, ...age].map((text) => createElement("div", "", text)),
+    [...messages, ...age].map((text) => createElement("div", "", text)),
   );
   document.querySelector("main").classList.toggle("stale", !isCurrent);
-}
-
-/** @param {object} overview */
-function listProblems({ shards, conservation, connection_error }) {
-  const problems = shards.flatMap(({ height, stalled_for_ms, validators }, index) => {
-    if (height === null) {
-      const answerCount = validators.filter((validator) => validator.lag_blocks !== null).length;
-      const quorum = (2 * validators.length + 1) / 3;
-      const effect =
-        index === 0 ? "Requests on its accounts wait, and no bucket can move." : "Requests on its accounts wait.";
-      return `Shard ${index} has no quorum: ${answerCount} of ${validators.length} validators answer, and it needs ${quorum} that are ready. ${effect}`;
-    }
-    return stalled_for_ms
-      ? `Shard ${index} has had waiting requests and no new block for ${formatDuration(stalled_for_ms)}.`
-      : [];
-  });
-  if (connection_error) problems.push(`The gateway's last connection error: ${connection_error}`);
-  if (conservation?.tickets.is_conserved === false) problems.unshift("Tickets are not conserved. Run mojave audit.");
-  if (conservation?.money.is_conserved === false) problems.unshift("Money is not conserved. Run mojave audit.");
-  return problems;
 }
 
 async function fetchOverview() {
@@ -79,8 +60,10 @@ async function refreshPage() {
   updatedAtMs = Date.now();
   updateChildren("network-name", [body.network_name]);
   for (const render of [renderSummary, renderShards, renderHeatMap, renderPlans]) render(body);
-  const problems = listProblems(body);
-  renderStatus(problems.length > 0 ? "▲ Degraded" : "● Live", problems, true);
+  const [problems, risks] = [listProblems(body), listRisks(body)];
+  if (problems.length > 0) renderStatus("▲ Degraded", [...problems, ...risks], true);
+  else if (risks.length > 0) renderStatus("◆ At risk", risks, true, "warning");
+  else renderStatus("● Live", [], true, "good");
 }
 
 getElement("login").addEventListener("submit", (event) => {

@@ -107,7 +107,10 @@ export function renderHeatMap(newOverview = overview) {
   const selected = getSelectedCell();
   const idleText = loads.includes(null) ? "No known load" : "No load";
   const summary = peakLoad > 0 ? `Hottest: ${describeBucket(loads.indexOf(peakLoad))}` : idleText;
-  updateChildren("bucket-detail", [selected ? `Selected: ${describeBucket(selected.bucket)}` : summary]);
+  const isInvalid = !selected && (bucketInput.value !== "" || bucketInput.validity.badInput);
+  const unselectedText = isInvalid ? `A bucket is a whole number from 0 to ${loads.length - 1}.` : summary;
+  getElement("bucket-detail").className = isInvalid ? "bad" : "";
+  updateChildren("bucket-detail", [selected ? `Selected: ${describeBucket(selected.bucket)}` : unselectedText]);
 }
 
 /** @param {{ bucket: number } | undefined} cell */

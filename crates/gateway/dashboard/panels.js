@@ -10,9 +10,9 @@ import {
   renderTable,
   updateChildren,
 } from "./elements.js";
+import { isArchiveLate } from "./status.js";
+import { computeScale, createRateChart, createTimeAxis } from "./trend.js";
 
-/** What an older block says about a validator is shown with its age. */
-const MAX_CURRENT_BLOCK_AGE_MS = 5000;
 /** The symbol and CSS class of each state. The symbols differ, so that color is not needed. */
 const HEALTH_STYLES = {
   healthy: ["●", "good"],
@@ -46,6 +46,32 @@ function createBalanceTile(title, balance) {
   return createTile(`${title}: conserved`, formatNumber(total), `About ${formatNumber(inFlight)} in flight`, "good");
 }
 
+/** @param {object[]} shards */
+function createArchiveTile(shards) {
+  const known = shards.filter((shard) => shard.archived_height !== null && shard.height !== null);
+  if (known.length === 0) return createTile("Archive", "Unknown", "No shard answers", "warning");
+  const blockCount = known.reduce((sum, shard) => sum + Math.max(shard.height - shard.archived_height, 0), 0);
+  const detail = `${formatCount(blockCount, "block")} to store`;
+  const isExact = known.every((shard) => shard.is_archive_lag_exact);
+  if (!known.some(isArchiveLate))
+    return createTile("Archive", isExact ? "Current" : "Checking", detail, isExact ? "good" : "");
+  const isEmpty = known.every((shard) => shard.archived_height === 0);
+  const lagMs = Math.max(...known.map((shard) => shard.archive_lag_ms));
+  return createTile(
+    "Archive",
+    isEmpty ? "Empty" : `${isExact ? "" : "≥ "}${formatDuration(lagMs)} behind`,
+    detail,
+    "warning",
+  );
+}
+
+/** @param {object | null} control */
+function createProtocolTile(control) {
+  if (!control) return createTile("Protocol", "Unknown", "Shard 0 has no quorum", "warning");
+  const detail = `All validators support ${control.supported_protocol_version}`;
+  return createTile("Protocol", String(control.protocol_version), detail);
+}
+
 /** @param {object} overview */
 export function renderSummary({ shards, control, conservation }) {
   const validators = shards.flatMap((shard) => shard.validators);
@@ -74,34 +100,18 @@ export function renderSummary({ shards, control, conservation }) {
           `${formatCount(control.moves.length, "bucket")} moving${plannerState}`,
         )
       : createTile("Epoch", "Unknown", "Shard 0 has no quorum", "warning"),
+    createProtocolTile(control),
+    createArchiveTile(shards),
     createBalanceTile("Money", conservation?.money),
     createBalanceTile("Tickets", conservation?.tickets),
   ]);
 }
 
-/** All shards share `peakRate`, so that a hot one stands out. @param {number[]} rates @param {number} peakRate */
-function createRateChart(rates, peakRate) {
-  const createSvgElement = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
-  const width = Math.max(rates.length - 1, 1);
-  const points = rates.map((rate, index) => `${index},${1 - rate / peakRate}`);
-  const area = createSvgElement("polygon");
-  area.setAttribute("points", `0,1 ${points.join(" ")} ${width},1`);
-  const chart = Object.assign(createSvgElement("svg"), {
-    role: "img",
-    ariaLabel: `Peak: ${formatNumber(Math.max(0, ...rates))} entries/s`,
-  });
-  chart.setAttribute("viewBox", `0 0 ${width} 1`);
-  chart.setAttribute("preserveAspectRatio", "none");
-  chart.append(area);
-  return chart;
-}
-
-/** @param {object} validator @param {number | null} blockAgeMs */
-function describeHealth({ health, lag_blocks, accuser_count, false_reply_count }, blockAgeMs) {
-  if (health === "unreliable" && blockAgeMs > MAX_CURRENT_BLOCK_AGE_MS) {
-    return `was unreliable at the last block, ${formatDuration(blockAgeMs)} ago`;
-  }
+/** @param {object} validator @param {number} committeeSize */
+function describeHealth({ health, lag_blocks, accuser_count, false_reply_count }, committeeSize) {
+  const hasLied = false_reply_count > 0 || accuser_count > (committeeSize - 1) / 3;
   const details = {
+    unreachable: hasLied ? ", and sent false messages before" : "",
     lagging: ` by ${lag_blocks} blocks`,
     misbehaving: `, say ${accuser_count} peers`,
     lying: `: ${formatCount(false_reply_count, "false reply", "false replies")} to this gateway`,
@@ -113,23 +123,26 @@ function describeHealth({ health, lag_blocks, accuser_count, false_reply_count }
 export function renderShards({ shards, history_duration_ms }) {
   const peakRates = shards.map((shard) => Math.max(0, ...shard.rate_history));
   const peakRate = Math.max(...peakRates);
-  const problems = [];
+  const [problems, scale] = [[], computeScale(shards)];
   const rows = shards.map((shard, shardIndex) => {
     const symbols = shard.validators.map((validator, index) => {
       const [symbol, className] = HEALTH_STYLES[validator.health];
-      const title = `Validator ${shardIndex}-${index} ${describeHealth(validator, shard.block_age_ms)}`;
+      const title = `Validator ${shardIndex}-${index} ${describeHealth(validator, shard.validators.length)}`;
       if (validator.health !== "healthy") problems.push(createElement("li", className, `${symbol} ${title}`));
       return Object.assign(createElement("span", `validator ${className}`, symbol), { title, role: "img" });
     });
+    const axis = shardIndex === shards.length - 1 ? [createTimeAxis(history_duration_ms)] : [];
+    const spareCount = shard.spare_fault_count;
     return [
       createElement("td", "", String(shardIndex)),
       createElement("td", "number", formatNumber(shard.entries_per_s)),
-      createElement("td", "", createRateChart(shard.rate_history, Math.max(peakRate, 1))),
+      createElement("td", "", createRateChart(shard.rate_history, scale), ...axis),
       createElement("td", "number", formatNumber(shard.commit_p50_ms, " ms")),
       createElement("td", "number", formatNumber(shard.commit_p99_ms, " ms")),
       shard.height === null
         ? createElement("td", "number bad", "No quorum")
         : createElement("td", "number", formatNumber(shard.height)),
+      createElement("td", spareCount > 0 ? "number" : "number warning", String(spareCount)),
       createElement("td", "wide", ...symbols),
     ];
   });
@@ -137,6 +150,7 @@ export function renderShards({ shards, history_duration_ms }) {
   const peak = `shard ${peakRates.indexOf(peakRate)} had the peak, ${formatNumber(peakRate)} entries/s`;
   updateChildren("trend-summary", [
     `In the last ${formatDuration(history_duration_ms)}, ${peakRate > 0 ? peak : "no shard had load"}.`,
+    peakRate > 0 ? ` Trends are drawn up to ${formatNumber(scale)} entries/s.` : "",
   ]);
   updateChildren("validator-problems", problems);
 }
@@ -151,6 +165,26 @@ function createPlanCell({ description, routes, load }) {
     lines.unshift(`Shard ${load.hottest_shard} was the hottest, at ${costs}`);
   }
   return createElement("td", "wide", description, ...lines.map((line) => createElement("div", "muted", line)));
+}
+
+/** The label and CSS class of each outcome of a move. */
+const OUTCOME_STYLES = {
+  aborted: ["Aborted", "warning"],
+  in_progress: ["Moving", ""],
+  unknown: ["Ended", "muted"],
+  finished: ["Finished", "good"],
+};
+
+/** @param {object} verdict */
+function createVerdictCell({ rejection, reason, outcomes, is_abort }) {
+  if (rejection) return createElement("td", "wide bad", `Rejected (${rejection}): ${reason}`);
+  if (is_abort) return createElement("td", "wide warning", "Move aborted");
+  const lines = Object.entries(OUTCOME_STYLES).flatMap(([name, [label, className]]) => {
+    const buckets = outcomes.filter(({ outcome }) => outcome === name).map(({ bucket }) => bucket);
+    const detail = buckets.length < outcomes.length ? `: ${buckets.join(", ")}` : "";
+    return buckets.length > 0 ? createElement("div", className, label + detail) : [];
+  });
+  return lines.length > 0 ? createElement("td", "wide", ...lines) : createElement("td", "wide good", "Accepted");
 }
 
 /** @param {object} overview */
@@ -172,9 +206,7 @@ export function renderPlans({ control }) {
     createElement("td", "wrapped", formatTime(verdict.ledger_time_ms)),
     createElement("td", "", verdict.is_from_operator ? "Operator" : "Planner"),
     createPlanCell(verdict),
-    verdict.rejection
-      ? createElement("td", "wide bad", `Rejected (${verdict.rejection}): ${verdict.reason}`)
-      : createElement("td", "wide good", "Accepted"),
+    createVerdictCell(verdict),
   ]);
   renderTable("verdicts", verdictRows, "No plan has been submitted.");
 }

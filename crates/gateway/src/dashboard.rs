@@ -7,17 +7,20 @@ use axum::routing::get;
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, content type and text of each file.
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("../dashboard/dashboard.css")),
     ("/dashboard.js", JAVASCRIPT, include_str!("../dashboard/dashboard.js")),
     ("/elements.js", JAVASCRIPT, include_str!("../dashboard/elements.js")),
     ("/heat-map.js", JAVASCRIPT, include_str!("../dashboard/heat-map.js")),
     ("/panels.js", JAVASCRIPT, include_str!("../dashboard/panels.js")),
+    ("/status.js", JAVASCRIPT, include_str!("../dashboard/status.js")),
+    ("/trend.js", JAVASCRIPT, include_str!("../dashboard/trend.js")),
 ];
 
 pub fn is_dashboard_file(path: &str) -> bool {
-    FILES.iter().any(|file| file.0 == path)
+    // The page links to the API's description, and a link cannot send a token.
+    path == "/openapi.json" || FILES.iter().any(|file| file.0 == path)
 }
 
 pub fn add_dashboard_routes(router: Router) -> Router {

@@ -10,6 +10,7 @@ use mojave_types::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::move_log::{MoveLog, MoveOutcome};
 use super::sample::Sample;
 use super::timeline::ShardTimeline;
 
@@ -88,6 +89,12 @@ struct Move {
 }
 
 #[derive(Clone, Serialize, ToSchema)]
+struct BucketOutcome {
+    bucket: u16,
+    outcome: MoveOutcome,
+}
+
+#[derive(Clone, Serialize, ToSchema)]
 struct Verdict {
     ledger_time_ms: u64,
     is_from_operator: bool,
@@ -100,10 +107,13 @@ struct Verdict {
     #[schema(value_type = Option<String>)]
     rejection: Option<PlanRejection>,
     reason: Option<String>,
+    /// What became of each move. Empty unless the plan is accepted and moves buckets.
+    outcomes: Vec<BucketOutcome>,
+    is_abort: bool,
 }
 
 impl Verdict {
-    fn new(verdict: &PlanVerdict, loads: &PlanLoads) -> Self {
+    fn new(verdict: &PlanVerdict, loads: &PlanLoads, log: &MoveLog) -> Self {
         let description = match &verdict.plan.action {
             PlanAction::Move(moves) => match moves.as_slice() {
                 [only] => {
@@ -111,7 +121,12 @@ impl Verdict {
                 }
                 _ => format!("Move {} buckets", moves.len()),
             },
-            PlanAction::Abort(id) => format!("Abort move {id}"),
+            PlanAction::Abort(id) => match log.find_route(*id) {
+                Some(BucketMove { bucket, source, destination }) => {
+                    format!("Abort move {id}, of bucket {bucket} from shard {source} to {destination}")
+                }
+                None => format!("Abort move {id}, whose plan this gateway has not seen"),
+            },
             PlanAction::Pin { bucket, is_pinned: true } => format!("Pin bucket {bucket}"),
             PlanAction::Pin { bucket, is_pinned: false } => format!("Unpin bucket {bucket}"),
             PlanAction::PausePlanner { is_paused: true } => "Pause the planner".to_owned(),
@@ -130,6 +145,10 @@ impl Verdict {
             load: loads.by_plan.get(&verdict.digest).copied().flatten(),
             rejection: verdict.rejection,
             reason: verdict.rejection.map(|rejection| rejection.to_string()),
+            outcomes: (log.list_moves(verdict).iter())
+                .map(|(route, outcome)| BucketOutcome { bucket: route.bucket.0, outcome: *outcome })
+                .collect(),
+            is_abort: matches!(verdict.plan.action, PlanAction::Abort(_)),
         }
     }
 }
@@ -137,6 +156,9 @@ impl Verdict {
 #[derive(Clone, Serialize, ToSchema)]
 pub struct ControlOverview {
     epoch: u64,
+    protocol_version: u64,
+    /// The highest version that every validator has reported to support.
+    supported_protocol_version: Option<u64>,
     ledger_time_ms: u64,
     is_planner_paused: bool,
     /// The shard of each bucket.
@@ -155,6 +177,7 @@ impl ControlOverview {
         sample: &Sample,
         timelines: &[ShardTimeline],
         plan_loads: &PlanLoads,
+        move_log: &MoveLog,
     ) -> Option<Self> {
         let view = &sample.control.as_ref()?.value;
         // Ledger time stopped at the control shard's last block.
@@ -182,13 +205,25 @@ impl ControlOverview {
         };
         Some(Self {
             epoch: view.ownership.epoch.0,
+            protocol_version: view.system_config.protocol_version.0.into(),
+            supported_protocol_version: view
+                .supported_versions
+                .iter()
+                .flatten()
+                .min()
+                .map(|version| version.0.into()),
             ledger_time_ms: view.ledger_time_ms,
             is_planner_paused: view.is_planner_paused,
             owners: view.ownership.owners.iter().map(|shard| shard.0).collect(),
             loads: loads.collect(),
             pinned: view.pinned.iter().map(|bucket| bucket.0).collect(),
             moves: view.moves.iter().map(convert_move).collect(),
-            verdicts: view.verdicts.iter().rev().map(|verdict| Verdict::new(verdict, plan_loads)).collect(),
+            verdicts: view
+                .verdicts
+                .iter()
+                .rev()
+                .map(|verdict| Verdict::new(verdict, plan_loads, move_log))
+                .collect(),
         })
     }
 }

@@ -59,10 +59,24 @@ impl HeightHistory {
     }
 
     /// Only the age of the first header depends on this machine's wall clock.
+    fn measure_age(&self, index: usize) -> Option<Duration> {
+        let observation = self.observations.get(index)?;
+        let wall_age = measure_wall_age(observation.ledger_time_ms).filter(|_| index == 0);
+        Some(observation.first_seen_at.elapsed().max(wall_age.unwrap_or_default()))
+    }
+
     pub fn get_block_age(&self) -> Option<Duration> {
-        let newest = self.observations.back()?;
-        let wall_age = measure_wall_age(newest.ledger_time_ms).filter(|_| self.observations.len() == 1);
-        Some(newest.first_seen_at.elapsed().max(wall_age.unwrap_or_default()))
+        self.measure_age(self.observations.len().checked_sub(1)?)
+    }
+
+    pub fn has_seen_at_most(&self, height: Height) -> bool {
+        self.observations.front().is_some_and(|oldest| oldest.height <= height)
+    }
+
+    /// Returns the age of the oldest known block above `height`.
+    pub fn measure_age_above(&self, height: Height) -> Duration {
+        self.measure_age(self.observations.partition_point(|observation| observation.height <= height))
+            .unwrap_or_default()
     }
 
     /// Returns an upper bound of the age of the block after `indexed`, or zero if a quorum says that there is none.

@@ -1,9 +1,11 @@
 //! Samples the network once a second, for the dashboard and to measure the lag of the index.
 
+mod connection_error;
 mod conservation;
 mod control;
 mod false_replies;
 mod heights;
+mod move_log;
 mod probe;
 mod sample;
 mod shard;
@@ -21,9 +23,11 @@ use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use utoipa::ToSchema;
 
+use self::connection_error::ConnectionError;
 use self::conservation::Conservation;
 use self::control::{ControlOverview, PlanLoads};
 use self::false_replies::FalseReplies;
+use self::move_log::MoveLog;
 use self::probe::SAMPLE_INTERVAL;
 use self::sample::{Sample, Sampler};
 use self::shard::ShardOverview;
@@ -40,7 +44,7 @@ pub struct Overview {
     control: Option<ControlOverview>,
     /// Null unless every shard answered.
     conservation: Option<Conservation>,
-    /// Null unless no validator of some shard answers, which may be the gateway's own fault.
+    /// The newest one, if no validator of its shard answers, which may be the gateway's own fault.
     connection_error: Option<String>,
 }
 
@@ -50,6 +54,8 @@ struct History {
     plan_loads: PlanLoads,
     false_replies: FalseReplies,
     topology: Topology,
+    moves: MoveLog,
+    connection_error: ConnectionError,
 }
 
 pub struct Monitor {
@@ -86,11 +92,14 @@ impl Monitor {
     }
 
     fn record_sample(&self, sample: &Sample, clients: &[Client]) {
-        let History { timelines, plan_loads, false_replies, topology } = &mut *self.lock_history();
+        let History { timelines, plan_loads, false_replies, topology, moves, connection_error } =
+            &mut *self.lock_history();
         timelines.iter_mut().zip(&sample.shards).for_each(|(timeline, shard)| timeline.record_sample(shard));
         if let Some(control) = &sample.control {
             plan_loads.record_view(&control.value, timelines);
+            moves.record_view(&control.value);
         }
+        connection_error.select_current(self.client.get_connection_error(), self.client.network(), sample);
         false_replies.update_counts(clients);
         topology.record_sample(sample);
     }
@@ -119,7 +128,9 @@ impl Monitor {
 
     pub async fn build_overview(&self) -> Overview {
         let (network, sample) = (self.client.network(), self.sampler.take_sample().await);
-        let History { timelines, plan_loads, false_replies, .. } = &mut *self.lock_history();
+        let History { timelines, plan_loads, false_replies, moves, connection_error, .. } =
+            &mut *self.lock_history();
+        sample.control.iter().for_each(|control| moves.record_view(&control.value));
         let shards =
             network.shards().zip(&sample.shards).zip(&mut *timelines).map(|((shard, sample), timeline)| {
                 timeline.record_header(sample);
@@ -128,14 +139,17 @@ impl Monitor {
             });
         let shards = shards.collect();
         let sample_count = timelines[CONTROL_SHARD.index()].get_sample_count();
-        let has_silent_shard = sample.shards.iter().any(|shard| shard.list_statuses().next().is_none());
         Overview {
             network_name: network.genesis.name.clone(),
             history_duration_ms: sample_count as u64 * SAMPLE_INTERVAL.as_millis() as u64,
             shards,
-            control: ControlOverview::new(network, &sample, timelines, plan_loads),
+            control: ControlOverview::new(network, &sample, timelines, plan_loads, moves),
             conservation: Conservation::new(network, &sample),
-            connection_error: self.client.get_connection_error().filter(|_| has_silent_shard),
+            connection_error: connection_error.select_current(
+                self.client.get_connection_error(),
+                network,
+                &sample,
+            ),
         }
     }
 }

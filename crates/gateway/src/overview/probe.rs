@@ -21,8 +21,26 @@ pub struct Reply<T> {
 struct ProbeState<T> {
     /// The start of the call in progress.
     sent_at: Option<Instant>,
+    answered_at: Option<Instant>,
     /// Newest first. A call that failed has none.
     replies: [Option<Arc<Reply<T>>>; 2],
+}
+
+async fn time_call<T>(call: impl Future<Output = Option<T>>) -> Option<Reply<T>> {
+    let sent_at = Instant::now();
+    Some(Reply { value: call.await?, received_at: Instant::now(), latency: sent_at.elapsed() })
+}
+
+/// Runs beside an overdue call, whose retries back off, so that a recovery is seen at once.
+async fn repeat_call<T, F: Future<Output = Option<T>>>(start_call: &impl Fn() -> F) -> Reply<T> {
+    let mut deadline = Instant::now() + MIN_OVERDUE_TIME;
+    loop {
+        sleep_until(deadline).await;
+        deadline = Instant::now() + MIN_OVERDUE_TIME;
+        if let Ok(Some(reply)) = tokio::time::timeout_at(deadline, time_call(start_call())).await {
+            return reply;
+        }
+    }
 }
 
 /// An overdue call continues, so the probe works at any network delay.
@@ -31,23 +49,28 @@ pub struct Probe<T>(watch::Receiver<ProbeState<T>>);
 impl<T: Send + Sync + 'static> Probe<T> {
     pub fn start<F: Future<Output = Option<T>> + Send>(
         runtime: &Handle,
-        start_call: impl Fn() -> F + Send + 'static,
+        start_call: impl Fn() -> F + Send + Sync + 'static,
     ) -> Self {
-        let (sender, receiver) =
-            watch::channel(ProbeState { sent_at: Some(Instant::now()), replies: [None, None] });
+        let (sender, receiver) = watch::channel(ProbeState {
+            sent_at: Some(Instant::now()),
+            answered_at: None,
+            replies: [None, None],
+        });
         runtime.spawn(async move {
             while !sender.is_closed() {
                 let sent_at = Instant::now();
                 sender.send_modify(|state| state.sent_at = Some(sent_at));
-                let result = start_call().await;
-                let reply = result.map(|value| Reply {
-                    value,
-                    received_at: Instant::now(),
-                    latency: sent_at.elapsed(),
-                });
+                let reply = tokio::select! {
+                    reply = time_call(start_call()) => reply,
+                    reply = repeat_call(&start_call) => Some(reply),
+                };
                 sender.send_modify(|state| {
-                    *state =
-                        ProbeState { sent_at: None, replies: [reply.map(Arc::new), state.replies[0].take()] };
+                    let answered_at = reply.as_ref().map(|reply| reply.received_at).or(state.answered_at);
+                    *state = ProbeState {
+                        sent_at: None,
+                        answered_at,
+                        replies: [reply.map(Arc::new), state.replies[0].take()],
+                    };
                 });
                 sleep_until(sent_at + SAMPLE_INTERVAL).await;
             }
@@ -60,6 +83,10 @@ impl<T: Send + Sync + 'static> Probe<T> {
         let mut receiver = self.0.clone();
         let has_ended = receiver.wait_for(|state| state.sent_at.is_none() || state.replies[0].is_some());
         drop(tokio::time::timeout_at(started_at + MIN_OVERDUE_TIME, has_ended).await);
+    }
+
+    pub fn get_answer_time(&self) -> Option<Instant> {
+        self.0.borrow().answered_at
     }
 
     /// Returns the newest reply and the one before it, or neither if the next one is overdue.

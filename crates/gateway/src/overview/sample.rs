@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mojave_client::Client;
-use mojave_types::{Answer, BlockHeader, ControlView, Query, ShardId, ValidatorId, ValidatorStatus};
+use mojave_types::{Answer, BlockHeader, ControlView, Height, Query, ShardId, ValidatorId, ValidatorStatus};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -25,6 +25,8 @@ pub struct ShardSample {
     pub header_received_at: Option<Instant>,
     pub header_latency: Option<Duration>,
     pub validators: Vec<Option<ValidatorSample>>,
+    /// When each validator last answered.
+    pub answer_times: Vec<Option<Instant>>,
 }
 
 pub struct Sample {
@@ -43,10 +45,19 @@ impl ShardSample {
         self.validators.iter().flatten().map(|validator| &validator.status)
     }
 
+    /// Returns a height up to which a correct validator has read the blocks back from the archive.
+    pub fn find_archived_height(&self) -> Option<Height> {
+        find_median(self.list_statuses().map(|status| status.archived_height.0)).map(Height)
+    }
+
+    /// A validator that replays its log or catches up executes old entries, which are no load.
     pub fn compute_entries_per_s(&self) -> Option<u64> {
         find_median(self.validators.iter().flatten().filter_map(|ValidatorSample { status, previous }| {
-            let (previous, interval) = previous.as_ref()?;
-            let entry_count = status.executed_entry_count.saturating_sub(previous.executed_entry_count);
+            let (previous, interval) =
+                previous.as_ref().filter(|(previous, _)| previous.is_ready && status.is_ready)?;
+            let has_new_block = status.executed_height > previous.executed_height;
+            let entry_count = status.executed_entry_count.checked_sub(previous.executed_entry_count)?
+                * u64::from(has_new_block);
             Some((entry_count as f64 / interval.as_secs_f64()).round() as u64)
         }))
     }
@@ -87,6 +98,7 @@ impl ShardProbes {
             header_latency: header.as_ref().map(|reply| reply.latency),
             header: header.map(|reply| reply.value.clone()),
             validators: validators.collect(),
+            answer_times: self.statuses.iter().map(Probe::get_answer_time).collect(),
         }
     }
 }

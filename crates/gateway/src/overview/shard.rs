@@ -14,16 +14,18 @@ use super::timeline::ShardTimeline;
 const MAX_LAG_BLOCKS: u64 = 50;
 /// A shard with pending requests is stalled after this time without a block.
 const MIN_STALL_TIME: Duration = Duration::from_secs(5);
+/// A block's list of eligible leaders says nothing about the present after this time.
+const MAX_ELIGIBILITY_AGE: Duration = Duration::from_secs(5);
 
 /// The first that applies. `misbehaving`: f+1 peers got invalid or conflicting messages from it. `lying`: this gateway
 /// got a false reply from it in the last 10 minutes. `recovering`: it reports that it is not ready. `unreliable`: as of
-/// the shard's last block, consensus does not choose it as a leader, since its vertices are late.
+/// a block of the last 5 s, consensus does not choose it as a leader, since its vertices are late.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Health {
+    Unreachable,
     Misbehaving,
     Lying,
-    Unreachable,
     Recovering,
     Lagging,
     Unreliable,
@@ -33,6 +35,7 @@ enum Health {
 #[derive(Clone, Serialize, ToSchema)]
 struct ValidatorOverview {
     health: Health,
+    is_ready: bool,
     lag_blocks: Option<u64>,
     /// The number of peers that report it as misbehaving.
     accuser_count: usize,
@@ -48,6 +51,14 @@ pub struct ShardOverview {
     block_age_ms: Option<u64>,
     /// Null unless it has had pending requests and no block for 5 s.
     stalled_for_ms: Option<u64>,
+    /// The newest block that validators have read back from the archive. Null if none answers.
+    archived_height: Option<u64>,
+    /// The age of the oldest block that this gateway knows of and the archive lacks.
+    archive_lag_ms: Option<u64>,
+    /// False if that block precedes what this gateway has seen, so that it may be older.
+    is_archive_lag_exact: bool,
+    /// How many more validators may fail: f, less those that are neither healthy nor merely unreliable.
+    spare_fault_count: usize,
     entries_per_s: Option<u64>,
     /// The peak entries per second in equal intervals, oldest first.
     rate_history: Vec<u64>,
@@ -86,7 +97,14 @@ impl ShardOverview {
             }))
         };
         let convert_duration = |duration: Duration| duration.as_millis() as u64;
-        let assess = |index| assess_validator(size, sample, index, count_false_replies(index));
+        let is_block_recent = timeline.get_block_age().is_some_and(|age| age <= MAX_ELIGIBILITY_AGE);
+        let assess =
+            |index| assess_validator(size, sample, is_block_recent, index, count_false_replies(index));
+        let validators: Vec<_> = size.members().iter().map(assess).collect();
+        let is_faulty = |validator: &&ValidatorOverview| {
+            !matches!(validator.health, Health::Healthy | Health::Unreliable)
+        };
+        let archived_height = sample.find_archived_height();
         Self {
             height: sample.header.as_ref().map(|header| header.height.0),
             block_age_ms: timeline.get_block_age().map(convert_duration),
@@ -94,11 +112,18 @@ impl ShardOverview {
                 .get_waiting_time()
                 .filter(|time| *time >= MIN_STALL_TIME)
                 .map(convert_duration),
+            archived_height: archived_height.map(|height| height.0),
+            archive_lag_ms: archived_height
+                .map(|height| convert_duration(timeline.measure_archive_lag(height))),
+            is_archive_lag_exact: archived_height
+                .is_some_and(|height| timeline.heights.has_seen_at_most(height)),
+            spare_fault_count: (size.weak_quorum() - 1)
+                .saturating_sub(validators.iter().filter(is_faulty).count()),
             entries_per_s: sample.compute_entries_per_s(),
             rate_history: timeline.build_trend(),
             commit_p50_ms: find_latency(50),
             commit_p99_ms: find_latency(99),
-            validators: size.members().iter().map(assess).collect(),
+            validators,
         }
     }
 }
@@ -106,6 +131,7 @@ impl ShardOverview {
 fn assess_validator(
     size: CommitteeSize,
     sample: &ShardSample,
+    is_block_recent: bool,
     index: ValidatorIndex,
     false_reply_count: u64,
 ) -> ValidatorOverview {
@@ -119,15 +145,21 @@ fn assess_validator(
         .as_ref()
         .is_some_and(|header| header.height > Height(0) && !header.eligible.contains(index));
     let health = match status {
+        None => Health::Unreachable,
         _ if accuser_count >= size.weak_quorum() => Health::Misbehaving,
         _ if false_reply_count > 0 => Health::Lying,
-        None => Health::Unreachable,
         Some(status) if !status.is_ready => Health::Recovering,
         Some(_) if lag_blocks > Some(MAX_LAG_BLOCKS) => Health::Lagging,
-        Some(_) if is_excluded => Health::Unreliable,
+        Some(_) if is_excluded && is_block_recent => Health::Unreliable,
         Some(_) => Health::Healthy,
     };
-    ValidatorOverview { health, lag_blocks, accuser_count, false_reply_count }
+    ValidatorOverview {
+        health,
+        is_ready: status.is_some_and(|status| status.is_ready),
+        lag_blocks,
+        accuser_count,
+        false_reply_count,
+    }
 }
 
 #[cfg(test)]
@@ -141,6 +173,7 @@ mod tests {
         ValidatorStatus {
             is_ready: true,
             certified_height: Height(100),
+            executed_height: Height(entry_count),
             executed_entry_count: entry_count,
             commit_latency_counts: latency_counts.to_vec(),
             ..ValidatorStatus::default()
@@ -172,6 +205,15 @@ mod tests {
         assert_eq!(overview.entries_per_s, Some(1000));
         assert_eq!((overview.commit_p50_ms, overview.commit_p99_ms), (Some(20), Some(70)));
         assert_eq!(list_health(&overview), [Health::Healthy; 4]);
+    }
+
+    #[test]
+    fn replayed_entries_are_no_load() {
+        let recovering = ValidatorStatus { is_ready: false, ..build_status(9000, &[]) };
+        let replayed = ValidatorStatus { executed_height: Height(1000), ..build_status(9000, &[]) };
+        for (status, expected) in [(recovering, None), (replayed, Some(0)), (build_status(5, &[]), None)] {
+            assert_eq!(build_overview(vec![Some(status); 4]).entries_per_s, expected);
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use mojave_types::Height;
 use tokio::time::Instant;
 
 use super::heights::HeightHistory;
@@ -20,6 +21,8 @@ pub struct ShardTimeline {
     pub heights: HeightHistory,
     /// Since when the shard has had pending requests at its newest height.
     waiting_since: Option<Instant>,
+    /// The archived height, and since when it has stood still below the certified one.
+    archive_stall: Option<(Height, Instant)>,
 }
 
 impl ShardTimeline {
@@ -32,6 +35,18 @@ impl ShardTimeline {
         let has_pending =
             find_median(sample.list_statuses().map(|status| status.pending_request_count)) > Some(0);
         self.waiting_since = has_pending.then(|| self.waiting_since.unwrap_or_else(Instant::now));
+        let certified = find_median(sample.list_statuses().map(|status| status.certified_height.0));
+        let archived = sample.find_archived_height().filter(|height| Some(height.0) < certified);
+        let stall = self.archive_stall.filter(|(height, _)| Some(*height) == archived);
+        self.archive_stall = stall.or(archived.map(|height| (height, Instant::now())));
+    }
+
+    /// Returns a lower bound of the age of the block after `archived`.
+    pub fn measure_archive_lag(&self, archived: Height) -> Duration {
+        let stall = self.archive_stall.filter(|(height, _)| *height == archived);
+        self.heights
+            .measure_age_above(archived)
+            .max(stall.map(|(_, since)| since.elapsed()).unwrap_or_default())
     }
 
     pub fn record_header(&mut self, sample: &ShardSample) {

@@ -56,6 +56,7 @@ fn idle_shard_has_no_load_and_its_moves_age() {
 
     wait_until(|| {
         state.lock().unwrap().header.height += 1;
+        state.lock().unwrap().status.executed_height += 1;
         state.lock().unwrap().status.executed_entry_count += 100;
         fixture.get_path("/v1/overview").body["control"]["loads"][7] == 900
     });

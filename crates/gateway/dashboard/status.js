@@ -1,0 +1,61 @@
+// Says in words what is wrong with the network, and what puts it at risk.
+
+import { formatCount, formatDuration } from "./elements.js";
+
+/** The archiver stores blocks every few seconds. */
+const MAX_ARCHIVE_LAG_MS = 30_000;
+
+/** @param {object} shard */
+export const isArchiveLate = (shard) => shard.archive_lag_ms > MAX_ARCHIVE_LAG_MS;
+
+/** @param {object[]} shards @param {(shard: object) => boolean} predicate */
+function nameShards(shards, predicate) {
+  const indexes = [...shards.keys()].filter((index) => predicate(shards[index]));
+  return indexes.length > 0 && `${indexes.length > 1 ? "shards" : "shard"} ${indexes.join(", ")}`;
+}
+
+/** @param {object} shard @param {number} index */
+function describeMissingQuorum({ validators }, index) {
+  const answering = validators.filter((validator) => validator.lag_blocks !== null);
+  const readyCount = answering.filter((validator) => validator.is_ready).length;
+  const quorum = (2 * validators.length + 1) / 3;
+  if (readyCount >= quorum)
+    return `Shard ${index} has ${readyCount} ready validators, but has not answered a read yet.`;
+  const count = `${readyCount} of ${validators.length} validators are ready`;
+  const recovering = answering.length > readyCount ? `, ${answering.length - readyCount} recovering` : "";
+  const effect = `Requests on its accounts wait${index === 0 ? ", and no bucket can move" : ""}.`;
+  return `Shard ${index} has no quorum: ${count}${recovering}, and it needs ${quorum}. ${effect}`;
+}
+
+/** Returns what keeps requests from settling, or makes the ledger wrong. @param {object} overview */
+export function listProblems({ shards, conservation, connection_error }) {
+  const problems = shards.flatMap((shard, index) => {
+    if (shard.height === null) return describeMissingQuorum(shard, index);
+    return shard.stalled_for_ms
+      ? `Shard ${index} has had waiting requests and no new block for ${formatDuration(shard.stalled_for_ms)}.`
+      : [];
+  });
+  if (connection_error) problems.push(`The gateway's last connection error: ${connection_error}`);
+  if (conservation?.tickets.is_conserved === false) problems.unshift("Tickets are not conserved. Run mojave audit.");
+  if (conservation?.money.is_conserved === false) problems.unshift("Money is not conserved. Run mojave audit.");
+  return problems;
+}
+
+/** Returns what needs an operator although requests settle. @param {object} overview */
+export function listRisks({ shards }) {
+  const hasFaults = (shard) => shard.height !== null && shard.spare_fault_count < (shard.validators.length - 1) / 3;
+  const spareCounts = new Set(shards.filter(hasFaults).map((shard) => shard.spare_fault_count));
+  const risks = [...spareCounts]
+    .sort((left, right) => left - right)
+    .map((count) => {
+      const names = nameShards(shards, (shard) => hasFaults(shard) && shard.spare_fault_count === count);
+      const effect = count > 0 ? `only ${formatCount(count, "further fault")}` : "no further fault";
+      return `Validators are faulty, so ${names} can take ${effect}.`;
+    });
+  const lateNames = nameShards(shards, isArchiveLate);
+  if (lateNames) {
+    const lag = formatDuration(Math.max(...shards.map((shard) => shard.archive_lag_ms)));
+    risks.push(`The archive lacks blocks of ${lateNames} from ${lag} ago. Check the archiver and its store.`);
+  }
+  return risks;
+}

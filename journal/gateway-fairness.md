@@ -1,0 +1,50 @@
+# Sharing a gateway with bots
+
+## Problem
+
+The gateway sent every request at once. One bot that ordered from a sold-out event of 256 ranges filled the queues of the
+clients, the validators and a channel, and other callers' transfers timed out behind it.
+
+## Design
+
+A fair queue orders only what waits in it, so the question is how much to let into the ledger. These were compared by reasoning:
+
+| Limit | Verdict |
+|---|---|
+| A fixed number in flight | 60,000 requests/s need 36,000, which is many seconds of expensive orders |
+| One adaptive window | Requests to a shard that is down would fill it, and stop all others |
+| A window per account | 2,000 bots get 2,000 windows |
+| An adaptive window per pair of shards | Chosen. An outage or a hot seller shrinks only the windows through it. |
+
+A timely result adds a slot while requests wait, and a late one removes one, so the window settles where half are late. A late
+request gives up its slot, or a dead shard would hold it for minutes. A request keeps its slot when its caller stops waiting,
+since a bot could otherwise pass with `wait_for: saved` or `timeout_ms: 1`. An account's first four requests skip the window.
+
+## Measurements
+
+`sdk/python/measure_bot.py`: 200 transfers in 10 s, with a timeout of 10 s, beside a bot on 64 connections with batches of 1,000.
+2 shards of 4 validators of the previous release, a 50 ms round trip, and 32 cores at a load of 60 to 100. Old and new alternated.
+
+| Flood | Timeouts, old | p50 and p99, old | Timeouts, new | p50 and p99, new |
+|---|---|---|---|---|
+| Sold-out orders | 15 | 0.83 s, over 10 s | 0 | 0.44 s, 2.8 s |
+| | 3 | 0.72 s, over 10 s | 0 | 0.46 s, 2.1 s |
+| | 0 | 1.11 s, 5.1 s | 0 | 0.39 s, 1.2 s |
+| Duplicates | 1 | 0.29 s, 5.1 s | 0 | 0.32 s, 1.3 s |
+| Invalid signatures | 36 | 0.36 s, over 10 s | 0 | 0.37 s, 0.6 s |
+
+With current validators, single runs had no timeout, and a p99 of 5.2 s, 1.0 and 4.6 s, and 1.7 s.
+
+## What the window alone did not do
+
+- With the window only, 3 transfers timed out in one of three runs of sold-out orders, and 10 beside duplicates. Duplicates are
+  answered quickly, so their window grows. A client's backlog and a validator's limits apply to a whole connection, which
+  is the likely cause. Requests that skip the window now have two clients of their own, and no run had a timeout since.
+- Validators throttle a connection for invalid signatures. The gateway verifies them itself, but only for a caller that has
+  just sent one.
+
+## Open
+
+The worst transfers are those of a flood's first seconds, while the initial window of 2,048 drains. A smaller one would slow
+the first batches of every honest bulk sender. A bot that spreads over many accounts still gets four requests for each, and one
+that holds all 8,192 connections in calls keeps new connections waiting.
