@@ -222,7 +222,7 @@ class FaultInjector:
                 (cluster.get_data_directory(name) / "volumes" / root).unlink()
         cluster.start_processes([ARCHIVER, *VALIDATORS, *SERVERS])
         cluster.wait_until(
-            lambda: all(roots <= cluster.list_volumes(name) for name, roots in deleted_roots.items()), "repaired volumes"
+            lambda: all(roots <= cluster.list_volumes(name) for name, roots in deleted_roots.items()), "the repairs"
         )
         self._wait_for_progress()
 
