@@ -48,3 +48,21 @@ payment that is about to return. Accounts are never deleted, so the command read
 Their payments are imported as payouts of 0 that carry the row's hash, before anything else is paid, so other machines see them too. A request without
 a recorded outcome may still be in flight, so an expired request is sent under its id first. Reading a million sealed records would take hours, but a restore
 loses a suffix: the check goes backwards, and stops at the first window of 4,096 payments without a loss.
+
+## Speed
+
+Measured on 2 shards of 4 validators at an emulated round trip of 150 ms, with distinct recipients. The machine's 32 cores were shared with other work, at a load
+average of 30 to 100, so only large differences count.
+
+| Payments in flight | 200,000 rows, each run | 1.6 million rows |
+|---|---|---|
+| 8,192 | 34, 35 and 40 s | |
+| 32,768 | 11 to 22 s, in 7 runs | 75 s |
+| Adaptive, shrinking to the minimum within a slow round trip | 22, 31, 35 and 36 s | 141 s |
+| Adaptive, shrinking by a quarter per round trip (chosen) | 19, 24 and 53 s | 88 s, in 495 MB |
+
+Ten rows take 2.3 to 2.7 s there, and a rerun of 1.6 million paid rows 3.9 s. The fixed 32,768 is the fastest, but on a starved machine the shard shed load and the run
+ended in timeouts, twice in two runs. The adaptive window alone did not cure that: the client drains a refused backlog slowly while latency is above its minimum.
+So commands turn that yielding off, and a call that times out is repeated for as long as others finish.
+
+The CSV reader keeps the text and 32 bytes per row, and parses it twice. A preview of 5 million rows takes 6.5 s and 452 MB, and one of 10 million 17 s and 738 MB.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
-use mojave_types::{AccountId, Network};
+use mojave_types::{AccountId, Micros, Network};
 
 use super::names::Names;
 use super::reports;
@@ -104,6 +104,8 @@ impl NetworkArguments {
             timeout: self.timeout.unwrap_or(DEFAULT_TIMEOUT.as_secs()).saturating_mul(1_000_000),
             scales_timeout: self.timeout.is_none(),
             credential,
+            // A command waits for all its requests, so none should yield to newer ones.
+            backlog_drain_time: Micros::MAX,
             ..ClientConfig::default()
         };
         let client = Client::connect(network, config, None)?;

@@ -5,6 +5,8 @@ mod old_journals;
 use std::process::Command;
 use std::time::Duration;
 
+use mojave_client::{Client, ClientConfig};
+use mojave_types::{Height, Operation, ShardId, Step};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -113,6 +115,49 @@ fn concurrent_runs_from_several_machines_pay_each_row_once() {
     let results = run_concurrently("reordered", ["pay.csv", "reversed.csv"]);
     assert!(results.iter().any(|(is_success, _)| *is_success), "{results:?}");
     assert_eq!(get_balances(&shell), [1000, 2000, 3000]);
+}
+
+/// Returns the time in the id of each payout, and the ledger time of its block.
+fn read_payout_times_ms(shell: &Shell, payout_count: usize) -> Vec<(u64, u64)> {
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network, ClientConfig::default(), None).unwrap();
+    let (mut times_ms, mut height) = (Vec::new(), Height(1));
+    while times_ms.len() < payout_count {
+        for block in client.get_blocks(ShardId(0), height).wait().unwrap() {
+            let payouts = (block.entries.iter()).filter(|entry| {
+                matches!(entry.step, Step::Request { operation: Operation::Payout { .. }, .. })
+            });
+            let header = &block.certificate.header;
+            times_ms.extend(payouts.map(|entry| (entry.key.id.timestamp_ms(), header.ledger_time_ms)));
+            height = header.height + 1;
+        }
+    }
+    times_ms
+}
+
+#[test]
+fn long_payout_outlasts_a_timeout_and_its_ids_follow_the_clock() {
+    const ROW_COUNT: usize = 20_000;
+    const TIMEOUT_S: u64 = 5;
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = start_network(&shell);
+    let children = localnet.list_children();
+    shell.write("pay.csv", &format!("to,amount\n{}", "a,1\n".repeat(ROW_COUNT)));
+    let command = format!("{PAY_FILE} pay.csv --batch march --timeout {TIMEOUT_S}");
+    let mut run = Background::start(shell.0, &split_words(&command));
+    wait_until("a payment has arrived", || shell.get_balance("a") > 0);
+    children.iter().for_each(|pid| send_signal(*pid, Signal::STOP));
+    std::thread::sleep(Duration::from_secs(TIMEOUT_S + 1));
+    children.iter().for_each(|pid| send_signal(*pid, Signal::CONT));
+    let (is_success, output) = run.wait();
+    assert!(is_success && output.contains(&format!("paid      {ROW_COUNT} of")), "{output}");
+    assert_eq!(shell.get_balance("a"), ROW_COUNT as u64);
+
+    // Ids with the time of the batch would become frozen during a long run.
+    let times_ms = read_payout_times_ms(&shell, ROW_COUNT);
+    let (_, first_block_time_ms) = times_ms[0];
+    assert!(times_ms.iter().any(|(id_time_ms, _)| *id_time_ms > first_block_time_ms));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod payout_file;
 mod report;
 mod schedule;
 mod sender;
+mod window;
 
 use std::path::{Path, PathBuf};
 

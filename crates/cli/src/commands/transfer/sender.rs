@@ -1,23 +1,23 @@
-//! Sends the payments of a schedule. The ledger pays each index once, so every request has a new id.
+//! Sends the payments of a schedule. The ledger pays each index once, so a request takes the time at which it is sent.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use indicatif::ProgressBar;
 use mojave_client::{Client, ClientError, Outcome, Pending};
 use mojave_crypto::SecretKey;
-use mojave_types::{Account, AccountId, Operation, PayoutBatchId, PayoutSlot, RejectCode, Status};
+use mojave_types::{
+    Account, AccountId, Operation, PayoutBatchId, PayoutSlot, RejectCode, Request, RequestId, RequestKey,
+    Status,
+};
 use rayon::prelude::*;
 
 use super::manifest::hash_payment;
 use super::payout_file::{Payment, PayoutRow};
 use super::report::Summary;
 use super::schedule::{RowAction, Schedule};
+use super::window::{MIN_WINDOW_SIZE, Window};
 use crate::session::explain_error;
-
-/// This many payments are signed together.
-const GROUP_SIZE: usize = 512;
-/// It limits the reads of recipients, and separately the payments.
-const MAX_CALLS_IN_FLIGHT: usize = 16 * GROUP_SIZE;
 
 pub struct Sender<'a> {
     pub client: &'a Client,
@@ -35,6 +35,24 @@ struct Failure {
     reason: String,
     /// Whether the rows that are not sent yet would fail too.
     stops_run: bool,
+}
+
+struct Attempt {
+    row_index: usize,
+    id: RequestId,
+    last_timeout: LastTimeout,
+}
+
+/// The number of outcomes that the run had when a call last timed out.
+#[derive(Default)]
+struct LastTimeout(Option<usize>);
+
+impl LastTimeout {
+    /// A call is repeated after its first timeout, and after any other if the run has progressed since the last.
+    fn should_retry<T>(&mut self, result: &Result<T, ClientError>, outcome_count: usize) -> bool {
+        matches!(result, Err(ClientError::Timeout { .. } | ClientError::Unreachable { .. }))
+            && self.0.replace(outcome_count) != Some(outcome_count)
+    }
 }
 
 impl From<RejectCode> for Failure {
@@ -82,7 +100,7 @@ impl Sender<'_> {
         if is_import { Payment { to: self.payer, amount: 0 } } else { self.rows[row_index].payment }
     }
 
-    fn submit_payment(&self, row_index: usize) -> Pending<Outcome> {
+    fn submit_payment(&self, &Attempt { row_index, id, .. }: &Attempt) -> Pending<Outcome> {
         let Payment { to, amount } = self.get_transfer(row_index);
         let slot = PayoutSlot {
             batch: self.batch_id,
@@ -91,51 +109,78 @@ impl Sender<'_> {
             base_checksum: self.base_checksum,
             payment_hash: hash_payment(self.rows[row_index].payment),
         };
-        self.client.submit(self.client.sign(
-            self.payer,
-            self.secret_key,
-            Operation::Payout { to, amount, slot },
-        ))
+        let key = RequestKey { account: self.payer, id };
+        let request = Request { key, expires_at_ms: None, operation: Operation::Payout { to, amount, slot } };
+        self.client.submit(request.sign(self.client.network(), self.secret_key))
     }
 
     /// Each recipient is read first, because an index stays paid even if its money returns.
     fn send_rows(&self, action: RowAction, summary: &mut Summary) {
         let mut unread_rows = self.schedule.list_rows(action);
         let progress = ProgressBar::new(unread_rows.clone().count() as u64);
-        let (mut reads, mut payments, mut is_stopped) = (VecDeque::new(), VecDeque::new(), false);
+        let (mut reads, mut payments, mut timed_out) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
+        let (mut window, mut outcome_count, mut is_stopped) = (Window::new(), 0, false);
+        let read_recipient = |row_index| self.client.get_account(self.get_transfer(row_index).to);
         let report_failure = |row_index: usize, failure: Failure, summary: &mut Summary| {
             summary.add_failure(self.rows[row_index].line, &failure.reason);
             failure.stops_run
         };
         loop {
-            while !is_stopped && payments.len() + GROUP_SIZE <= MAX_CALLS_IN_FLIGHT {
-                for row_index in unread_rows.by_ref().take(MAX_CALLS_IN_FLIGHT - reads.len()) {
-                    reads.push_back((row_index, self.client.get_account(self.get_transfer(row_index).to)));
+            while !is_stopped && payments.len() + MIN_WINDOW_SIZE <= window.get_size() {
+                for row_index in
+                    unread_rows.by_ref().take((2 * window.get_size()).saturating_sub(reads.len()))
+                {
+                    reads.push_back((row_index, read_recipient(row_index), LastTimeout::default()));
                 }
-                if reads.is_empty() {
+                if reads.is_empty() && timed_out.is_empty() {
                     break;
                 }
-                let mut group = Vec::new();
-                for (row_index, read) in reads.drain(..GROUP_SIZE.min(reads.len())) {
-                    match check_recipient(read.wait()) {
-                        Ok(()) => group.push(row_index),
-                        Err(failure) => is_stopped |= report_failure(row_index, failure, summary),
+                let mut group: Vec<Attempt> =
+                    timed_out.drain(..MIN_WINDOW_SIZE.min(timed_out.len())).collect();
+                let mut checked_rows = Vec::new();
+                for _ in 0..(MIN_WINDOW_SIZE - group.len()).min(reads.len()) {
+                    let Some((row_index, read, mut last_timeout)) = reads.pop_front() else { break };
+                    let result = read.wait();
+                    if last_timeout.should_retry(&result, outcome_count) {
+                        reads.push_back((row_index, read_recipient(row_index), last_timeout));
+                    } else if let Err(failure) = check_recipient(result) {
+                        is_stopped |= report_failure(row_index, failure, summary);
+                    } else {
+                        checked_rows.push(row_index);
                     }
                 }
+                group.extend(checked_rows.into_iter().map(|row_index| Attempt {
+                    row_index,
+                    id: self.client.create_request_id(),
+                    last_timeout: LastTimeout::default(),
+                }));
                 payments.par_extend(
-                    group.into_par_iter().map(|row_index| (row_index, self.submit_payment(row_index))),
+                    group
+                        .into_par_iter()
+                        .map(|attempt| (Instant::now(), self.submit_payment(&attempt), attempt)),
                 );
             }
-            let Some((row_index, payment)) = payments.pop_front() else { break };
-            match check_outcome(payment.wait()) {
-                Ok(true) if action == RowAction::Pay => summary.add_payment(self.rows[row_index].payment),
+            let Some((sent_at, payment, mut attempt)) = payments.pop_front() else { break };
+            let result = payment.wait();
+            window.record_latency(sent_at.elapsed());
+            if attempt.last_timeout.should_retry(&result, outcome_count) {
+                timed_out.push_back(attempt);
+                continue;
+            }
+            outcome_count += usize::from(result.is_ok());
+            match check_outcome(result) {
+                Ok(true) if action == RowAction::Pay => {
+                    summary.add_payment(self.rows[attempt.row_index].payment)
+                }
                 Ok(_) => summary.earlier_count += 1,
-                Err(failure) => is_stopped |= report_failure(row_index, failure, summary),
+                Err(failure) => is_stopped |= report_failure(attempt.row_index, failure, summary),
             }
             progress.inc(1);
         }
         progress.finish_and_clear();
-        let unsent_rows = reads.into_iter().map(|(row_index, _)| row_index).chain(unread_rows);
+        let timeout_reason = explain_error(&ClientError::Timeout { last_refusal: None });
+        self.add_failures(timed_out.into_iter().map(|attempt| attempt.row_index), &timeout_reason, summary);
+        let unsent_rows = reads.into_iter().map(|(row_index, ..)| row_index).chain(unread_rows);
         self.add_failures(unsent_rows, "not sent after an error", summary);
     }
 }
