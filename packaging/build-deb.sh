@@ -32,6 +32,7 @@ for defaults in "$root"/packaging/*.default; do
     echo "$path" >>"$package/DEBIAN/conffiles"
 done
 install -D -m 0644 -t "$package/usr/share/doc/mojave" "$root"/docs/*.md "$root/packaging/hosts.example.toml"
+install -D -m 0644 -t "$package/usr/share/mojave" "$root/packaging/alerts.yml"
 install -D -m 0755 -t "$package/DEBIAN" "$root/packaging/postinst" "$root/packaging/prerm"
 
 # dpkg-shlibdeps insists on a source package's control file.

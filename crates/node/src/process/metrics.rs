@@ -136,6 +136,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn alert_rules_use_only_metrics_that_exist() {
+        let rules = include_str!("../../../../packaging/alerts.yml");
+        let text =
+            encode_metrics(ValidatorId { shard: ShardId(0), index: ValidatorIndex(0) }, Sample::default());
+        // The names of other services' metrics are regular expressions, which leave only the prefix here.
+        let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
+        let names: Vec<_> = words.filter(|word| word.starts_with("mojave_") && *word != "mojave_").collect();
+        assert!(!names.is_empty());
+        for name in names {
+            assert!(text.contains(&format!("\n{name}{{")), "{name} is not in {text}");
+        }
+    }
+
+    #[test]
     fn metrics_have_labels_and_cumulative_buckets() {
         let mut sample = Sample::default();
         sample.status.round = mojave_types::Round(7);

@@ -1,0 +1,132 @@
+# Prometheus alert rules. They need the job name `mojave`, and scrape and evaluation intervals of at most 5 s.
+groups:
+  - name: mojave
+    interval: 5s
+    rules:
+      - alert: MojaveProcessDown
+        expr: up{job="mojave"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The process does not answer. If it is a validator, one of the f faults is in use.
+      - alert: MojaveValidatorNotReady
+        expr: mojave_ready == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The validator is recovering, catching up or out of disk space.
+      - alert: MojaveShardStalled
+        expr: mojave_pending_requests > 0 and changes(mojave_certified_height[20s]) == 0
+        for: 20s
+        labels: { severity: critical }
+        annotations:
+          summary: Requests wait, and no block is certified. The shard has no quorum, or this validator is cut off.
+      - alert: MojaveChannelBacklog
+        expr: |
+          min_over_time(mojave_unacknowledged_segments[20s]) > 0
+          and resets(mojave_unacknowledged_segments[20s]) == 0
+          and (min_over_time(mojave_unacknowledged_segments[20s]) > mojave_unacknowledged_segments offset 40s
+            or changes(mojave_certified_height[20s]) == 0)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Another shard acknowledges nothing. It is down or unreachable.
+      - alert: MojaveArchiveBehind
+        expr: mojave_archived_height < mojave_certified_height offset 30s and changes(mojave_archived_height[30s]) == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: The archiver or its store has failed, so the disk grows.
+      - alert: MojaveVolumesUnarchived
+        expr: mojave_unarchived_volumes > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Sealed records have no copy in the archive.
+      - alert: MojaveVolumesMissing
+        expr: mojave_missing_volumes > 0
+        for: 45s
+        labels: { severity: warning }
+        annotations:
+          summary: Sealed records are missing, damaged or unchecked. Replace no other disk of this committee.
+      - alert: MojaveDiskFilling
+        expr: mojave_disk_pressure == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The disk is filling.
+      - alert: MojaveDiskFull
+        expr: mojave_disk_pressure >= 2
+        labels: { severity: critical }
+        annotations:
+          summary: The validator refuses requests for lack of disk space.
+      - alert: MojaveMisbehavior
+        expr: mojave_misbehaving_validators > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A member sent invalid or conflicting messages. `mojave status` names it.
+      - alert: MojaveOverloaded
+        expr: rate(mojave_overloaded_refusals_total[20s]) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The shard is at its capacity, or a channel is full.
+      - alert: MojaveClockSkew
+        expr: |
+          mojave_ledger_time_lead_seconds > 5
+          or (mojave_ledger_time_lead_seconds < -60 and changes(mojave_certified_height[20s]) > 0 and mojave_ready == 1)
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The clock of this machine, or of most of its committee, is wrong.
+      - alert: MojaveClockJump
+        expr: mojave_unconfirmed_clock_jump_milliseconds > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The wall clock has jumped ahead, and no other clock has confirmed it.
+      - alert: MojaveCredentialExpiring
+        expr: (mojave_next_credential_expiry_seconds > 0) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The credential of a connected client expires within two weeks.
+      - alert: MojaveClientsRefused
+        expr: increase(mojave_refused_clients_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A client has no valid credential. The log gives its address and the cause.
+      - alert: MojaveFramesDropped
+        expr: rate(mojave_dropped_frames_total[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A peer or a client reads too slowly.
+      - alert: MojaveDatagramsBlocked
+        expr: rate(mojave_datagram_frames_total[20s]) == 0 and delta(mojave_round[20s]) > 20
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: UDP between validators is blocked or lossy, so they use TCP.
+      - alert: MojaveCommitsSlow
+        expr: histogram_quantile(0.5, rate(mojave_commit_latency_seconds_bucket[20s])) > 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The median commit takes over 1 s. Look for packet loss, a slow disk or too little CPU.
+      - alert: MojaveServiceNotReady
+        expr: '{__name__=~"mojave_(gateway|indexer|planner|archiver)_ready"} == 0'
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The service cannot do its job. Its /ready gives the reasons.
+      - alert: MojaveShardUnreachable
+        expr: '{__name__=~"mojave_(gateway|indexer)_shard_has_quorum"} == 0'
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No quorum of this shard answers the service.
+      - alert: MojaveIndexBehind
+        expr: '{__name__=~"mojave_(gateway|indexer)_index_lag_seconds"} > 10'
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The index is over 10 s behind the ledger, so history is unavailable by default.
