@@ -49,3 +49,19 @@ A validator that starts 48 hours after its last block cannot tell whether it was
 
 Our first version let only the validator that received a request extend the hold. Its peers accepted the wrong clock after an hour, and their
 vertices then confirmed it for everyone. A peer's vertex with payload now extends the hold too, once it gets a vote.
+
+## Ids after a jump
+
+Validators and one client that were 48 hours fast defeated the guard. After the correction every id of the true time was older than the retention
+period, so all transfers ended as `outcome_unknown`.
+
+| Option, compared on paper | Verdict |
+|---|---|
+| Lower the ledger time | Records behind the watermark are gone, so old requests could execute again |
+| Sign again after the refusal | The refusal does not prove that the first id never executed |
+| One time for all shards | An idle shard may not have jumped, and refuses that time as the future |
+| Let the gateway name the time | A faulty gateway could date a request years ahead, and submit it then |
+| **The later of the wall clock and a certified time of the sender's shard** | Chosen. The SDKs compute the sender's bucket, but only while some shard is ahead. |
+
+A command pays one quorum read for it, on connections that it needs anyway. An account that moves from a shard that is ahead to one that is not
+was not tested.

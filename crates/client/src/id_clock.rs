@@ -5,11 +5,11 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use mojave_types::{AccountId, BlockHeader, BucketId, Ownership, ShardId};
+use mojave_types::{AccountId, BlockHeader, BucketId, Height, Ownership, ShardId};
 
 struct Observations {
-    /// Indexed by shard, from verified headers. It is 0 until there is one.
-    ledger_times_ms: Vec<u64>,
+    /// Indexed by shard: the ledger time and the height of the newest verified header, or zeros.
+    headers: Vec<(u64, Height)>,
     ownership: Ownership,
 }
 
@@ -20,6 +20,9 @@ pub struct IdClock(Arc<Mutex<Observations>>);
 /// A shard whose ledger time is ahead of the wall clock.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LedgerLead {
+    pub shard: ShardId,
+    /// A block that has `ledger_time_ms`.
+    pub height: Height,
     pub ledger_time_ms: u64,
     pub buckets: Vec<BucketId>,
 }
@@ -27,7 +30,7 @@ pub struct LedgerLead {
 impl IdClock {
     pub(crate) fn new(shard_count: usize) -> Self {
         let ownership = Ownership::for_genesis(shard_count);
-        Self(Arc::new(Mutex::new(Observations { ledger_times_ms: vec![0; shard_count], ownership })))
+        Self(Arc::new(Mutex::new(Observations { headers: vec![(0, Height(0)); shard_count], ownership })))
     }
 
     fn lock(&self) -> MutexGuard<'_, Observations> {
@@ -35,8 +38,8 @@ impl IdClock {
     }
 
     pub(crate) fn observe_header(&self, header: &BlockHeader) {
-        if let Some(time_ms) = self.lock().ledger_times_ms.get_mut(header.shard.index()) {
-            *time_ms = header.ledger_time_ms.max(*time_ms);
+        if let Some(newest) = self.lock().headers.get_mut(header.shard.index()) {
+            *newest = (header.ledger_time_ms, header.height).max(*newest);
         }
     }
 
@@ -50,22 +53,22 @@ impl IdClock {
 
     /// Without a `sender`, it follows the earliest of the known ledger times, which no known shard takes for the future.
     pub fn get_id_time_ms(&self, sender: Option<AccountId>, wall_time_ms: u64) -> u64 {
-        let Observations { ledger_times_ms, ownership } = &*self.lock();
+        let Observations { headers, ownership } = &*self.lock();
         let ledger_time_ms = match sender {
-            Some(account) => ledger_times_ms[ownership.get_owner(account.bucket()).index()],
-            None => ledger_times_ms.iter().copied().filter(|time_ms| *time_ms > 0).min().unwrap_or(0),
+            Some(account) => headers[ownership.get_owner(account.bucket()).index()].0,
+            None => headers.iter().map(|header| header.0).filter(|time_ms| *time_ms > 0).min().unwrap_or(0),
         };
         ledger_time_ms.max(wall_time_ms)
     }
 
     /// Returns the shards whose ledger time is after `time_ms`.
     pub fn list_leads(&self, time_ms: u64) -> Vec<LedgerLead> {
-        let Observations { ledger_times_ms, ownership } = &*self.lock();
-        let create_lead = |(shard_index, &ledger_time_ms): (usize, &u64)| {
+        let Observations { headers, ownership } = &*self.lock();
+        let create_lead = |(shard, &(ledger_time_ms, height))| {
             let owners = (0..).map(BucketId).zip(&ownership.owners);
-            let buckets = owners.filter(|(_, owner)| owner.index() == shard_index).map(|(bucket, _)| bucket);
-            LedgerLead { ledger_time_ms, buckets: buckets.collect() }
+            let buckets = owners.filter(|(_, owner)| **owner == shard).map(|(bucket, _)| bucket).collect();
+            LedgerLead { shard, height, ledger_time_ms, buckets }
         };
-        ledger_times_ms.iter().enumerate().filter(|(_, other)| **other > time_ms).map(create_lead).collect()
+        (0..).map(ShardId).zip(headers).filter(|(_, header)| header.0 > time_ms).map(create_lead).collect()
     }
 }

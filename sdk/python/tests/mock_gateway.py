@@ -71,7 +71,7 @@ class Handler(BaseHTTPRequestHandler):
         elif self.server.connect_statuses:
             self.send_json(self.server.connect_statuses.pop(0), "proxy error")
         else:
-            self.send_json(200, {"genesis": VECTORS["genesis"]})
+            self.send_json(200, {"genesis": VECTORS["genesis"], **self.server.network_fields})
 
     def do_POST(self) -> None:
         self.server.last_headers = self.headers
@@ -85,6 +85,7 @@ def start_gateway() -> Iterator[ThreadingHTTPServer]:
     ThreadingHTTPServer.request_queue_size = 256
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.received, server.connect_statuses, server.url = [], [], f"http://127.0.0.1:{server.server_port}"
+        server.network_fields = {}
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
         server.shutdown()

@@ -3,7 +3,8 @@
 import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
 import { requireKnownKeys } from "./codec.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
-import { LedgerError } from "./errors.js";
+import { LedgerError, UnresolvedError } from "./errors.js";
+import { IdClock } from "./id-clock.js";
 import { computeNetworkId, Network } from "./network.js";
 import type { AccountId, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
@@ -13,6 +14,7 @@ import { describeMalformedOperation, describeUnusableId } from "./validity.js";
 import type { Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket } from "./views.js";
 
 const MAX_CONCURRENT_BATCHES = 8;
+const ID_CLOCK_TIMEOUT_MS = 2000;
 
 type Segments = (string | number)[];
 
@@ -64,6 +66,7 @@ function getWaitFor(options: SubmitOptions): WaitFor {
 export class Ledger {
   readonly #transport: Transport;
   readonly #batcher: Batcher;
+  readonly #idClock: IdClock;
   readonly #timeoutMs: number;
 
   private constructor(
@@ -73,6 +76,7 @@ export class Ledger {
   ) {
     this.#transport = transport;
     this.#batcher = new Batcher(transport, network);
+    this.#idClock = new IdClock(network);
     this.#timeoutMs = timeoutMs;
   }
 
@@ -88,18 +92,31 @@ export class Ledger {
     }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
     const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
-    const genesis = await transport.fetchGenesis(timeoutMs);
+    const { genesis, leads } = await transport.fetchNetwork(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
     }
-    return new Ledger(transport, network instanceof Network ? network : new Network(genesis), timeoutMs);
+    const ledger = new Ledger(transport, network instanceof Network ? network : new Network(genesis), timeoutMs);
+    ledger.#idClock.updateLeads(leads);
+    return ledger;
+  }
+
+  /** An id that is current here and too old for the ledger means that the ledger time is ahead. */
+  async #updateIdClock(results: readonly SubmitResult[]): Promise<void> {
+    const errors = results.filter((result) => result instanceof UnresolvedError);
+    if (!errors.some((error) => error.code === "outcome_unknown" && !error.isFinal)) return;
+    try {
+      this.#idClock.updateLeads((await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS)).leads);
+    } catch {
+      // The results of the requests matter more, and the next such refusal tries again.
+    }
   }
 
   /** Signs under a new id, unless one is given. It makes no network call. Invalid input throws `RangeError`. */
   sign(signer: Signer, operation: Operation, options: SignOptions = {}): SignedRequest {
     requireKnownKeys(options, ["expiresAtMs", "requestId"], "option");
-    const { expiresAtMs, requestId = createRequestId() } = options;
+    const { expiresAtMs, requestId = createRequestId(this.#idClock.getTimeMs(signer.account)) } = options;
     const request = { sender: signer.account, request_id: requestId, expires_at_ms: expiresAtMs, operation };
     // Encoding checks the types that the other checks rely on.
     const signed = SignedRequest.sign(this.network.id, signer.key, request);
@@ -117,8 +134,9 @@ export class Ledger {
   /** Returns a verified outcome, or throws `RejectedError` or `UnresolvedError`. Concurrent calls share HTTP calls. */
   async submit(request: SignedRequest, options: SubmitOptions = {}): Promise<Outcome> {
     const result = await this.#resolveRequest(request, getWaitFor(options));
-    if (result instanceof LedgerError) throw result;
-    return result;
+    if (!(result instanceof LedgerError)) return result;
+    await this.#updateIdClock([result]);
+    throw result;
   }
 
   /**
@@ -137,7 +155,9 @@ export class Ledger {
       }
     };
     await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, resolveGroups));
-    return groups.flat();
+    const results = groups.flat();
+    await this.#updateIdClock(results);
+    return results;
   }
 
   async #getOptional<T>(segments: Segments): Promise<T | null> {

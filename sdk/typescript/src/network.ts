@@ -117,6 +117,11 @@ export class Network {
     });
   }
 
+  /** Returns the ledger time that `certificate` proves. */
+  verifyLedgerTimeMs(certificate: string): number {
+    return checkProof(() => Number(this.#verifyCertificate(certificate).ledger_time_ms));
+  }
+
   /** Verifies the two parts of a proof. Each certificate's signatures are checked once. */
   verifyEntry(certificate: string, provenEntry: string): Outcome {
     return checkProof(() => {

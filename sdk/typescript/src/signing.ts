@@ -15,9 +15,9 @@ export function createAccountId(): AccountId {
   return randomBytes(16).toString("hex");
 }
 
-/** Returns a UUIDv7 of the current time. A UUIDv4 has the same variant and random bits. */
-export function createRequestId(): RequestId {
-  return `${Date.now().toString(16).padStart(12, "0")}7${randomUUID().replaceAll("-", "").slice(13)}`;
+/** Returns a UUIDv7 of `timeMs`. A UUIDv4 has the same variant and random bits. */
+export function createRequestId(timeMs: number = Date.now()): RequestId {
+  return `${timeMs.toString(16).padStart(12, "0")}7${randomUUID().replaceAll("-", "").slice(13)}`;
 }
 
 /** An Ed25519 key. Without a 32-byte `seed`, it is random. */

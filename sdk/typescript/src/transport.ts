@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
+import type { LedgerLead } from "./id-clock.js";
 import type { Digest } from "./operations.js";
 import { computeResponseTimeoutMs, RetryTimer, TRANSIENT_CODES } from "./retry.js";
 
@@ -129,11 +130,13 @@ export class Transport {
   }
 
   /** Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once. */
-  async fetchGenesis(timeoutMs: number): Promise<Buffer> {
-    const { genesis } = await repeatCall(new RetryTimer(timeoutMs), new Set(["unavailable"]), () =>
-      this.#getDocument<{ genesis?: unknown }>("/v1/network", timeoutMs),
+  async fetchNetwork(timeoutMs: number): Promise<{ genesis: Buffer; leads: LedgerLead[] }> {
+    const { genesis, ledger_leads: leads = [] } = await repeatCall(
+      new RetryTimer(timeoutMs),
+      new Set(["unavailable"]),
+      () => this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[] }>("/v1/network", timeoutMs),
     );
-    if (typeof genesis === "string") return Buffer.from(genesis, "hex");
+    if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
   }
 

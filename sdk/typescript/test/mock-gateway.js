@@ -19,7 +19,7 @@ export async function startGateway(context, script, options) {
     const sendJson = (status, body, headers) => response.writeHead(status, headers).end(JSON.stringify(body));
     gateway.lastHeaders = request.headers;
     if (request.url === "/v1/network")
-      return sendJson(gateway.connectStatuses.shift() ?? 200, { genesis: vectors.genesis });
+      return sendJson(gateway.connectStatuses.shift() ?? 200, { genesis: vectors.genesis, ...gateway.networkFields });
     const requests = request.method === "POST" && (await json(request)).requests;
     if (requests) gateway.received.push(requests);
     const step = script.length > 1 ? script.shift() : script[0];

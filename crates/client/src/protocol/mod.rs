@@ -257,12 +257,18 @@ impl ClientCore {
     }
 
     fn handle_read(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
-        match result.as_ref().map(|read| &read.answer) {
-            Ok(Answer::Ownership(ownership)) if self.context.routes.adopt_ownership(ownership) => {
-                self.submissions.handle_new_routes()
+        let routes = &mut self.context.routes;
+        let have_routes_changed = match result.as_ref().map(|read| &read.answer) {
+            Ok(Answer::Ownership(ownership)) => routes.adopt_ownership(ownership),
+            Ok(Answer::Control(view)) => routes.adopt_ownership(&view.ownership),
+            Ok(Answer::Header(header)) => {
+                routes.id_clock.observe_header(header);
+                false
             }
-            Ok(Answer::Header(header)) => self.context.routes.id_clock.observe_header(header),
-            _ => {}
+            _ => false,
+        };
+        if have_routes_changed {
+            self.submissions.handle_new_routes();
         }
         if call.0 >= self.call_count {
             self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.calls.remove(*refresh));

@@ -42,3 +42,8 @@ fn refusal_of_a_current_id_as_too_old_makes_the_client_read_the_ledger_time() {
     assert_eq!(world.core.create_request_id(world.now).timestamp_ms(), ledger_time_ms);
     assert_eq!(world.events.len(), 1);
 }
+
+#[test]
+fn bucket_of_the_sdk_test_account_is_the_one_that_the_sdks_compute() {
+    assert_eq!(mojave_types::AccountId([0xa1; 16]).bucket().0, 1925);
+}

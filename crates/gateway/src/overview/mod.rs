@@ -5,6 +5,7 @@ mod conservation;
 mod control;
 mod false_replies;
 mod heights;
+mod leads;
 mod move_log;
 mod probe;
 mod sample;
@@ -27,6 +28,7 @@ use self::connection_error::ConnectionError;
 use self::conservation::Conservation;
 use self::control::{ControlOverview, PlanLoads};
 use self::false_replies::FalseReplies;
+use self::leads::Leads;
 use self::move_log::MoveLog;
 use self::probe::SAMPLE_INTERVAL;
 use self::sample::{Sample, Sampler};
@@ -61,6 +63,7 @@ struct History {
 pub struct Monitor {
     client: Client,
     sampler: Sampler,
+    pub leads: Leads,
     history: Mutex<History>,
     first_sample: SetOnce<()>,
 }
@@ -73,6 +76,7 @@ impl Monitor {
         let monitor = Arc::new(Self {
             client: client.clone(),
             sampler: Sampler::start(runtime, client.clone()),
+            leads: Leads::start(runtime, client.clone()),
             history,
             first_sample: SetOnce::new(),
         });

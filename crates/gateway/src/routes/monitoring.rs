@@ -18,6 +18,15 @@ pub struct Network {
     fee_account: AccountId,
     fee_bps: u16,
     genesis: Encoded,
+    /// The shards whose ledger time is ahead of the gateway's clock. It is empty unless a clock is or was wrong.
+    ledger_leads: Vec<LedgerLead>,
+}
+
+/// The request ids of accounts in `buckets` should have the ledger time of `certificate`.
+#[derive(Serialize, ToSchema)]
+pub struct LedgerLead {
+    certificate: Encoded,
+    buckets: Vec<u16>,
 }
 
 /// Read the network's identity
@@ -28,6 +37,10 @@ pub struct Network {
 pub async fn get_network(services: State) -> Json<Network> {
     let network = services.client.network();
     let genesis = &network.genesis;
+    let leads = services.monitor.leads.list_certified().into_iter().map(|certified| LedgerLead {
+        certificate: Encoded::new(&certified.certificate),
+        buckets: certified.lead.buckets.iter().map(|bucket| bucket.0).collect(),
+    });
     Json(Network {
         network_id: Digest(network.id),
         name: genesis.name.clone(),
@@ -35,6 +48,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         fee_account: AccountId(genesis.fee_account),
         fee_bps: genesis.parameters.fee_bps,
         genesis: Encoded::new(genesis),
+        ledger_leads: leads.collect(),
     })
 }
 

@@ -1,5 +1,6 @@
 """What the blocking and the asyncio client have in common: the pinned network, and signing."""
 
+from ._id_clock import IdClock
 from ._validity import describe_malformed_operation, describe_unusable_id
 from .network import Network
 from .operations import Operation, Request, RequestId
@@ -8,6 +9,7 @@ from .signing import SignedRequest, Signer, create_request_id
 
 class BaseLedger:
     network: Network
+    _id_clock: IdClock
 
     def sign(
         self,
@@ -18,7 +20,8 @@ class BaseLedger:
         request_id: RequestId | None = None,
     ) -> SignedRequest:
         """Signs under a new id, unless one is given. It makes no network call. Invalid input raises `ValueError`."""
-        request_id = create_request_id() if request_id is None else request_id
+        if request_id is None:
+            request_id = create_request_id(self._id_clock.get_time_ms(signer.account))
         request = Request(signer.account, request_id, expires_at_ms, operation)
         # Encoding checks the types that the other checks rely on.
         signed = SignedRequest.sign(self.network.id, signer.key, request)

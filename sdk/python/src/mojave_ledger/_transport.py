@@ -90,13 +90,16 @@ class Transport:
         await self.send_call(target, timeout_s, document.update)
         return document
 
-    async def fetch_genesis(self, timeout_s: float) -> bytes:
-        """Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once."""
+    async def fetch_network(self, timeout_s: float) -> tuple[bytes, dict[str, Any]]:
+        """Returns genesis and the whole response.
+
+        It retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once.
+        """
         timer = RetryTimer(timeout_s)
         while True:
             try:
                 document = await self._get_document("/v1/network", min(timeout_s, MAX_ATTEMPT_TIMEOUT_S))
-                return bytes.fromhex(document["genesis"])
+                return bytes.fromhex(document["genesis"]), document
             except (KeyError, TypeError, ValueError):
                 raise LedgerError("invalid_response", "the response to /v1/network has no genesis") from None
             except LedgerError as error:

@@ -1,6 +1,7 @@
 """The asyncio client of one gateway. The blocking `Ledger` is a wrapper of it."""
 
 import asyncio
+import contextlib
 import math
 from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -11,9 +12,10 @@ from ._base import BaseLedger
 from ._batcher import MAX_BATCH_SIZE, Batcher
 from ._codec import convert_json
 from ._endpoint import parse_endpoint
+from ._id_clock import IdClock
 from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
-from .errors import LedgerError
+from .errors import LedgerError, UnresolvedError
 from .network import Network, compute_network_id
 from .operations import AccountId, Digest, EventId, RequestId, TicketId
 from .signing import SignedRequest
@@ -22,6 +24,7 @@ from .views import Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ti
 T = TypeVar("T")
 
 _MAX_CONCURRENT_BATCHES = 8
+_ID_CLOCK_TIMEOUT_S = 2.0
 
 
 def _build_path(*segments: str | int) -> str:
@@ -48,7 +51,8 @@ class Items(AsyncIterator[T]):
 class AsyncLedger(BaseLedger):
     """Create it with `connect`, and use it on that event loop only. Concurrent submissions share their HTTP calls."""
 
-    def __init__(self, transport: Transport, network: Network, timeout_s: float) -> None:
+    def __init__(self, transport: Transport, network: Network, id_clock: IdClock, timeout_s: float) -> None:
+        self._id_clock = id_clock
         self.network = network
         self._transport = transport
         self._timeout_s = timeout_s
@@ -74,18 +78,29 @@ class AsyncLedger(BaseLedger):
         network_id = network.id if isinstance(network, Network) else network.lower()
         transport = Transport(parse_endpoint(url, token, headers or {}), network_id)
         try:
-            genesis = await transport.fetch_genesis(timeout_s)
+            genesis, document = await transport.fetch_network(timeout_s)
             actual_id = compute_network_id(genesis)
             if actual_id != network_id:
                 raise LedgerError("wrong_network", f"the gateway serves network {actual_id}, expected {network_id}")
-            return cls(transport, network if isinstance(network, Network) else Network(genesis), timeout_s)
+            network = network if isinstance(network, Network) else Network(genesis)
+            id_clock = IdClock(network)
+            id_clock.update_leads(document)
+            return cls(transport, network, id_clock, timeout_s)
         except BaseException:
             await transport.close()
             raise
 
     async def _copy_for_running_loop(self) -> Self:
         """Returns a client with connections of its own. It makes no network call."""
-        return type(self)(Transport(self._transport.endpoint, self.network.id), self.network, self._timeout_s)
+        transport = Transport(self._transport.endpoint, self.network.id)
+        return type(self)(transport, self.network, self._id_clock, self._timeout_s)
+
+    async def _update_id_clock(self, results: Sequence[SubmitResult]) -> None:
+        """An id that is current here and too old for the ledger means that the ledger time is ahead."""
+        errors = (result for result in results if isinstance(result, UnresolvedError))
+        if any(error.code == "outcome_unknown" and not error.is_final for error in errors):
+            with contextlib.suppress(LedgerError):
+                self._id_clock.update_leads((await self._transport.fetch_network(_ID_CLOCK_TIMEOUT_S))[1])
 
     async def close(self) -> None:
         await self._transport.close()
@@ -108,6 +123,7 @@ class AsyncLedger(BaseLedger):
         """
         result = await self._start_submission(request, wait_for)
         if isinstance(result, LedgerError):
+            await self._update_id_clock([result])
             raise result
         return result
 
@@ -127,7 +143,9 @@ class AsyncLedger(BaseLedger):
                 return await asyncio.gather(*(self._start_submission(request, wait_for) for request in group))
 
         groups = await asyncio.gather(*map(resolve_group, range(0, len(requests), MAX_BATCH_SIZE)))
-        return [result for group in groups for result in group]
+        results = [result for group in groups for result in group]
+        await self._update_id_clock(results)
+        return results
 
     async def _get_optional(self, view: type[T], *segments: str | int) -> T | None:
         try:

@@ -48,6 +48,7 @@ class Ledger(BaseLedger):
         self._first_client = run_coroutine(AsyncLedger.connect(url, network, timeout_s, token=token, headers=headers))
         self._sessions_by_process = {os.getpid(): _Session(self._first_client, deque())}
         self.network = self._first_client.network
+        self._id_clock = self._first_client._id_clock
 
     def _get_session(self) -> _Session:
         process_id = os.getpid()
@@ -75,6 +76,8 @@ class Ledger(BaseLedger):
         submission = Submission(request, wait_for, client._timeout_s, waiter)
         result = waiter.wait_for_result(lambda: client._batcher.add_submission(submission))
         if isinstance(result, LedgerError):
+            if result.code == "outcome_unknown":
+                run_coroutine(client._update_id_clock([result]))
             raise result
         return result
 

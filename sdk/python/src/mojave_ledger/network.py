@@ -88,6 +88,13 @@ class Network:
                 raise ValueError("a signature in the certificate is invalid")
         return header
 
+    def verify_ledger_time_ms(self, certificate: bytes) -> int:
+        """Returns the ledger time that `certificate` proves. Raises the code `invalid_proof`."""
+        try:
+            return self._get_certified_header(certificate).ledger_time_ms
+        except ValueError as error:
+            raise LedgerError("invalid_proof", str(error)) from None
+
     def verify_proof(self, proof: bytes) -> Outcome:
         """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`."""
         reader = Reader(proof)

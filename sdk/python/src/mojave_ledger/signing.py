@@ -32,11 +32,12 @@ def _get_random_pool(_process_id: int, _period: int) -> list[bytes]:
     return [data[offset : offset + 10] for offset in range(0, len(data), 10)]
 
 
-def create_request_id() -> RequestId:
-    """Returns a UUIDv7 of the current time."""
-    time_ms = time.time_ns() // 1_000_000
+def create_request_id(time_ms: int | None = None) -> RequestId:
+    """Returns a UUIDv7 of `time_ms`, or of the current time."""
+    wall_time_ms = time.time_ns() // 1_000_000
+    time_ms = wall_time_ms if time_ms is None else time_ms
     try:
-        random_bytes = _get_random_pool(os.getpid(), time_ms // _RANDOM_POOL_LIFETIME_MS).pop()
+        random_bytes = _get_random_pool(os.getpid(), wall_time_ms // _RANDOM_POOL_LIFETIME_MS).pop()
     except IndexError:
         random_bytes = os.urandom(10)
     uuid = bytearray(time_ms.to_bytes(6, "big") + random_bytes)

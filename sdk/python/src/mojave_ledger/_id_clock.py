@@ -1,0 +1,45 @@
+"""The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later."""
+
+import time
+from typing import Any
+
+from .errors import LedgerError
+from .network import Network
+from .operations import AccountId
+
+_BUCKET_COUNT = 4096
+_U64_MASK = 2**64 - 1
+
+
+def _mix_bits(value: int) -> int:
+    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & _U64_MASK
+    value = (value ^ value >> 27) * 0x94D049BB133111EB & _U64_MASK
+    return value ^ value >> 31
+
+
+def _compute_bucket(account: AccountId) -> int:
+    high, low = int(account[:16], 16), int(account[16:], 16)
+    return (_mix_bits(high ^ _mix_bits(low >> 12)) ^ low) % _BUCKET_COUNT
+
+
+class IdClock:
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._times_by_bucket_ms: dict[int, int] = {}
+
+    def update_leads(self, document: dict[str, Any]) -> None:
+        """Takes a response to /v1/network. Only a certificate can date an id ahead, since that extends its lifetime."""
+        times_by_bucket_ms: dict[int, int] = {}
+        try:
+            for lead in document.get("ledger_leads", []):
+                time_ms = self._network.verify_ledger_time_ms(bytes.fromhex(lead["certificate"]))
+                times_by_bucket_ms.update(dict.fromkeys(lead["buckets"], time_ms))
+        except (KeyError, TypeError, ValueError):
+            raise LedgerError("invalid_response", "the response to /v1/network has malformed ledger_leads") from None
+        self._times_by_bucket_ms = times_by_bucket_ms
+
+    def get_time_ms(self, sender: AccountId) -> int:
+        wall_time_ms = time.time_ns() // 1_000_000
+        if not self._times_by_bucket_ms:
+            return wall_time_ms
+        return max(wall_time_ms, self._times_by_bucket_ms.get(_compute_bucket(sender), 0))

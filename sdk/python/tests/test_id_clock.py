@@ -1,0 +1,47 @@
+"""The times of new request ids while a shard's ledger time is ahead of the clock."""
+
+import time
+from typing import Any
+
+import pytest
+from mock_gateway import build_error
+from test_submission import FREEZE
+from vectors import NETWORK, OTHER, SIGNER, VECTORS
+
+import mojave_ledger as mojave
+
+LEDGER_TIME_MS = 1_800_000_000_123
+WALL_TIME_MS = LEDGER_TIME_MS - 48 * 3_600_000
+SIGNER_BUCKET = 1925
+LEAD = {"certificate": VECTORS["certificate"], "buckets": [SIGNER_BUCKET]}
+
+
+@pytest.fixture(autouse=True)
+def set_wall_clock(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(time, "time_ns", lambda: WALL_TIME_MS * 1_000_000)
+
+
+def get_id_time_ms(ledger: mojave.Ledger, signer: mojave.Signer) -> int:
+    return int(ledger.sign(signer, FREEZE).request_id[:12], 16)
+
+
+def test_id_has_the_certified_time_of_the_senders_shard(gateway: Any) -> None:
+    gateway.network_fields = {"ledger_leads": [LEAD]}
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+        assert get_id_time_ms(ledger, mojave.Signer(OTHER)) == WALL_TIME_MS
+
+
+def test_refusal_of_a_current_id_as_too_old_corrects_the_next_one(gateway: Any, ledger: mojave.Ledger) -> None:
+    gateway.network_fields, gateway.script = {"ledger_leads": [LEAD]}, [[build_error("outcome_unknown")]]
+    with pytest.raises(mojave.UnresolvedError):
+        ledger.submit(ledger.sign(SIGNER, FREEZE))
+    assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+
+
+def test_gateway_cannot_date_ids_without_a_valid_certificate(gateway: Any) -> None:
+    later_time = (LEDGER_TIME_MS + 1).to_bytes(8, "little").hex()
+    certificate = VECTORS["certificate"].replace(LEDGER_TIME_MS.to_bytes(8, "little").hex(), later_time)
+    gateway.network_fields = {"ledger_leads": [{**LEAD, "certificate": certificate}]}
+    with pytest.raises(mojave.LedgerError, match="invalid_proof"):
+        mojave.Ledger(gateway.url, NETWORK)

@@ -1,0 +1,35 @@
+// The times of new request ids while a shard's ledger time is ahead of the clock.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Ledger } from "mojave-ledger";
+import { buildError, startGateway } from "./mock-gateway.js";
+import { network, other, signer, vectors } from "./vectors.js";
+
+const LEDGER_TIME_MS = 1_800_000_000_123;
+const WALL_TIME_MS = LEDGER_TIME_MS - 48 * 3_600_000;
+const SIGNER_BUCKET = 1925;
+const lead = { certificate: vectors.certificate, buckets: [SIGNER_BUCKET] };
+const freeze = { type: "freeze_account" };
+
+const getIdTimeMs = (ledger, account) =>
+  Number.parseInt(ledger.sign({ ...signer, account }, freeze).requestId.slice(0, 12), 16);
+
+test("id has the certified time of the sender's shard, after a connection or a refusal", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const gateway = await startGateway(context, [[buildError("outcome_unknown")]]);
+  gateway.networkFields = { ledger_leads: [lead] };
+  assert.equal(getIdTimeMs(gateway.ledger, signer.account), WALL_TIME_MS);
+  await assert.rejects(gateway.ledger.submit(gateway.ledger.sign(signer, freeze)), { code: "outcome_unknown" });
+  for (const ledger of [gateway.ledger, await Ledger.connect(gateway.url, network)]) {
+    assert.equal(getIdTimeMs(ledger, signer.account), LEDGER_TIME_MS);
+    assert.equal(getIdTimeMs(ledger, other), WALL_TIME_MS);
+  }
+});
+
+test("gateway cannot date ids without a valid certificate", async (context) => {
+  const gateway = await startGateway(context, []);
+  const certificate = vectors.certificate.replace("7b505c18a3010000", "7c505c18a3010000");
+  gateway.networkFields = { ledger_leads: [{ ...lead, certificate }] };
+  await assert.rejects(Ledger.connect(gateway.url, network), { code: "invalid_proof" });
+});
