@@ -232,3 +232,21 @@ fn validator_lists_only_after_a_missed_announcement_or_a_new_archive() {
     // After 0, 10, 30, 70, 150 and 230 s, and once more on a validator that skips blocks that it does not keep.
     assert!(take_listing_count(&fixture) <= 4 * 7);
 }
+
+#[test]
+fn validator_that_keeps_only_certificates_reports_no_block_and_stops_listing() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.committee.tuning.archives_entries = false;
+    for index in 0..4 {
+        fixture.committee.restart_member(index, ProtocolVersion::LATEST);
+        fixture.committee.members[index].validator.as_mut().unwrap().attach_archive(fixture.archive.clone());
+    }
+    fixture.committee.run_for_ms(3000);
+    fixture.archive.0.lock().unwrap().listing_count = 0;
+    (0..30).for_each(|number| fixture.committee.open_accounts(number..number + 1));
+    let status = fixture.committee.get_status(0);
+    assert_eq!(
+        (status.archived_height, fixture.archive.0.lock().unwrap().listing_count),
+        (status.certified_height, 0)
+    );
+}

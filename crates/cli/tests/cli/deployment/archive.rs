@@ -1,5 +1,6 @@
 //! An archiver and validators on an archive that is in turn corrupt, slow, down and full.
 
+mod announcements;
 mod faulty_store;
 
 use std::fs;

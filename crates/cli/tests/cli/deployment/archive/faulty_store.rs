@@ -84,3 +84,17 @@ fn archiver_exits_if_the_location_is_unusable() {
     deployment.assert_command_fails(&format!("{prefix} s3:/bucket"), "s3://BUCKET/PREFIX");
     deployment.assert_command_fails("archive verify --network h1 --archive storage", "no archiver");
 }
+
+#[test]
+fn indexer_uses_the_validators_while_the_store_hangs() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture { test_store: Some(TestStore::start().unwrap()), ..Fixture::create(false) };
+    fixture.get_store().lock().faults.latency = Duration::from_secs(3600);
+    fixture.restart_hosts(true);
+    fixture.pay_until_sealed();
+    fixture.index_all_blocks("index.sqlite", "");
+    let log_path = &fixture.hosts[0].log_path;
+    wait_until("a validator logs the cause", || {
+        fs::read_to_string(log_path).unwrap().contains("is not readable")
+    });
+}
