@@ -66,7 +66,7 @@ impl Archive {
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_verified_range(first_height, Certificates::All))
+        self.report_error(self.get_segments(shard).read_range(first_height, Certificates::Verify))
     }
 
     /// Like [`Self::read_verified_blocks`], but several times faster for small blocks. Headers, entries and events are
@@ -76,7 +76,7 @@ impl Archive {
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_verified_range(first_height, Certificates::Last))
+        self.report_error(self.get_segments(shard).read_verified_chain(first_height))
     }
 
     /// Checks that this network's archive is at the location, and that it can be listed and read.

@@ -67,7 +67,7 @@ pub(crate) fn find_block_gaps(
     let (mut height, mut gaps) = (first_height.max(Height(1)), Vec::new());
     let mut parent = (height == Height(1)).then_some(archive.objects.network.id);
     while height <= last_height {
-        let result = segments.read_verified_range(height, Certificates::All);
+        let result = segments.read_range(height, Certificates::Verify);
         match classify_result(result.map(|blocks| Some(blocks).filter(|blocks| !blocks.is_empty())))? {
             Ok(blocks) => {
                 for header in blocks.iter().map(|block| &block.certificate.header) {

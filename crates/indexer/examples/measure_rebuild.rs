@@ -17,8 +17,9 @@ use mojave_indexer::*;
 use mojave_types::*;
 
 const TRANSFER_INTERVAL_MS: u64 = 100;
-/// That of the archiver.
-const SEGMENT_INTERVAL_MS: u64 = 3000;
+/// The archiver ends a segment after the first interval if it has this size, and otherwise after the second.
+const SMALL_SEGMENT_BYTES: usize = 128 << 10;
+const SEGMENT_INTERVALS_MS: [u64; 2] = [3000, 8000];
 const LATENCY: Duration = Duration::from_millis(50);
 
 fn build_entry(number: u64, is_credit: bool) -> Entry {
@@ -37,6 +38,7 @@ fn archive_shard(archive: &Archive, network: &Network, shard: ShardId, transfer_
     let shard_count = network.shards().count() as u64;
     let mut header = BlockHeader { shard, events_hash: hash_events(&[]), ..BlockHeader::default() };
     let (mut blocks, mut parent) = (Vec::new(), network.id);
+    let (mut size_bytes, mut age_ms) = (0, 0);
     for number in 0..transfer_count {
         for hop in (0..3).filter(|hop| (number + hop % 2) % shard_count == u64::from(shard.0)) {
             let entries = Vec::from_iter((hop < 2).then(|| build_entry(number, hop == 1)));
@@ -46,11 +48,15 @@ fn archive_shard(archive: &Archive, network: &Network, shard: ShardId, transfer_
             header.entries_root = MerkleTree::new(leaves).root();
             parent = header.compute_hash();
             let certificate = testing::certify_header(network, header.clone());
-            blocks.push(CertifiedBlock { certificate, events: Vec::new(), entries });
+            let block = CertifiedBlock { certificate, events: Vec::new(), entries };
+            size_bytes += encode(&block).len();
+            blocks.push(block);
         }
-        if (number + 1).is_multiple_of(SEGMENT_INTERVAL_MS / TRANSFER_INTERVAL_MS)
+        age_ms += TRANSFER_INTERVAL_MS;
+        if age_ms >= SEGMENT_INTERVALS_MS[usize::from(size_bytes < SMALL_SEGMENT_BYTES)]
             || number + 1 == transfer_count
         {
+            (size_bytes, age_ms) = (0, 0);
             store_blocks(archive, &std::mem::take(&mut blocks)).expect("the store has no faults");
         }
     }

@@ -141,7 +141,7 @@ impl Committee {
         for source in sources.into_iter().take_while(|_| Instant::now() < deadline) {
             let blocks = self.request_blocks(source, first_height)?;
             if !blocks.is_empty()
-                && verify_blocks(&self.network, source.shard, first_height, &blocks, Certificates::All)
+                && verify_blocks(&self.network, source.shard, first_height, &blocks, Certificates::Verify)
                     .is_ok()
             {
                 return Ok(blocks);

@@ -18,7 +18,11 @@ use crate::segments::count_fitting_blocks;
 
 /// It decides the cost of the requests. A longer one costs less, but validators write the blocks that a flush finds
 /// unconfirmed.
-pub const SEGMENT_INTERVAL: Duration = Duration::from_secs(3);
+const SEGMENT_INTERVAL: Duration = Duration::from_secs(3);
+/// Few blocks are cheap to write, and the time of a rebuild follows the number of segments. So a segment below this size
+/// waits longer, but less than validators wait for an announcement.
+const SMALL_SEGMENT_BYTES: usize = 128 << 10;
+const SMALL_SEGMENT_INTERVAL: Duration = Duration::from_secs(8);
 /// The pause after a page that reached the newest block. Larger pages take less CPU on both sides.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A page below both limits has reached the newest block.
@@ -122,9 +126,12 @@ impl BlockFollower {
         self.set_resume_height(first_height);
         let mut parent = self.read_parent_hash(first_height)?;
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
-        let (mut due_at, mut is_at_gap) = (Instant::now(), false);
+        let (mut uploaded_at, mut is_at_gap) = (None::<Instant>, false);
         loop {
             let fitting_count = count_fitting_blocks(first_height, &blocks);
+            let is_small = blocks.iter().map(Vec::len).sum::<usize>() < SMALL_SEGMENT_BYTES;
+            let interval = if is_small { SMALL_SEGMENT_INTERVAL } else { SEGMENT_INTERVAL };
+            let due_at = uploaded_at.map_or_else(Instant::now, |time| time + interval);
             let is_due =
                 is_at_gap || fitting_count < blocks.len() || !blocks.is_empty() && due_at <= Instant::now();
             if let Some((thread, end_height)) = upload.take_if(|(thread, _)| is_due || thread.is_finished()) {
@@ -140,7 +147,7 @@ impl BlockFollower {
                     (self.context.clone(), blocks.drain(..fitting_count).collect());
                 let thread = scope.spawn(move || context.publish_segment(first_height, &segment));
                 first_height += fitting_count as u64;
-                (upload, due_at) = (Some((thread, first_height)), Instant::now() + SEGMENT_INTERVAL);
+                (upload, uploaded_at) = (Some((thread, first_height)), Some(Instant::now()));
                 continue;
             }
             let (next_height, is_idle) =

@@ -13,13 +13,11 @@ const MAX_RANGE_SEGMENTS: usize = 32;
 /// A range takes no further segment from this size on.
 const TARGET_RANGE_BYTES: u64 = 8 << 20;
 
-/// Whose signatures a read verifies.
+/// Whether a read verifies the signatures of its blocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Certificates {
-    All,
-    /// That of a segment's last block, which authenticates the earlier headers through their hashes. At light load,
-    /// signatures are most of the work.
-    Last,
+    Verify,
+    Skip,
 }
 
 /// Decodes `encoded_blocks`, and checks their `certificates`, their contents and that they are a chain from `first_height`.
@@ -34,7 +32,7 @@ pub(crate) fn verify_blocks(
     let verify_block = |(offset, bytes): (usize, &Vec<u8>)| {
         let (block, height) = (decode::<CertifiedBlock>(bytes)?, first_height + offset as u64);
         block.verify_contents()?;
-        if certificates == Certificates::All || offset + 1 == encoded_blocks.len() {
+        if certificates == Certificates::Verify {
             block.certificate.verify(network, &mut rand::rng())?;
         }
         let header = &block.certificate.header;
@@ -69,18 +67,14 @@ impl Segments<'_> {
     ) -> Result<Option<ConfirmedBlocks>> {
         self.search_segments(height, |name, segment, has_alternative| {
             if has_alternative {
-                self.verify_segment(name, height, &segment.blocks, Certificates::All)?;
+                self.verify_segment(name, height, &segment.blocks, Certificates::Verify)?;
             }
             Ok(is_accepted(&segment.archiver).then_some(segment))
         })
     }
 
     /// Returns the blocks from `height` to the end of a segment, or none if the archive lacks that height.
-    fn read_verified_blocks(
-        &self,
-        height: Height,
-        certificates: Certificates,
-    ) -> Result<Vec<CertifiedBlock>> {
+    fn read_segment_blocks(&self, height: Height, certificates: Certificates) -> Result<Vec<CertifiedBlock>> {
         let verify_segment = |name: &SegmentName, segment: ConfirmedBlocks, _| {
             self.verify_segment(name, height, &segment.blocks, certificates).map(Some)
         };
@@ -115,9 +109,19 @@ impl Segments<'_> {
         Ok(heights)
     }
 
-    /// Like [`Self::read_verified_blocks`], but it reads and verifies several segments at once. It stops before the
+    /// Reads a range and verifies only its last certificate, which authenticates the earlier headers through their
+    /// hashes. At light load, signatures are most of the work.
+    pub fn read_verified_chain(&self, first_height: Height) -> Result<Vec<CertifiedBlock>> {
+        let chain = self.read_range(first_height, Certificates::Skip)?;
+        match chain.last().map(|block| block.certificate.verify(&self.objects.network, &mut rand::rng())) {
+            Some(Err(_)) => self.read_range(first_height, Certificates::Verify),
+            _ => Ok(chain),
+        }
+    }
+
+    /// Like [`Self::read_segment_blocks`], but it reads and checks several segments at once. It stops before the
     /// first block that it cannot read.
-    pub fn read_verified_range(
+    pub fn read_range(
         &self,
         first_height: Height,
         certificates: Certificates,
@@ -126,7 +130,7 @@ impl Segments<'_> {
         std::thread::scope(|scope| {
             let spawn_read = |height| {
                 std::thread::Builder::new()
-                    .spawn_scoped(scope, move || self.read_verified_blocks(height, certificates))
+                    .spawn_scoped(scope, move || self.read_segment_blocks(height, certificates))
             };
             let threads: Vec<_> = heights.into_iter().map(spawn_read).collect::<Result<_, _>>()?;
             let mut chain = Vec::<CertifiedBlock>::new();

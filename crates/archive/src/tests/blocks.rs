@@ -121,6 +121,9 @@ fn chain_read_detects_every_altered_byte_of_a_header_or_of_the_last_certificate(
         );
         std::fs::remove_file(fixture.get_segment_path(id)).unwrap();
     }
+    let mut forged = fixture.build_blocks(1..4);
+    *forged[2].iter_mut().nth_back(20).unwrap() ^= 1;
+    fixture.store_blocks(1, &forged);
     fixture.store_blocks(1, &blocks);
     assert_eq!(fixture.archive.read_verified_chain(SHARD, Height(1)).unwrap().len(), 2);
 }
