@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
 use mojave_types::{
-    AuthenticatedClient, ClientCredential, Network, SignedCredential, decode, encode, hash_value,
+    AuthenticatedClient, ClientCredential, Network, SignedCredential, decode, encode, encode_into, hash_value,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -88,7 +88,9 @@ pub(crate) fn encode_confirmed(
     subject: &str,
     value: &impl BorshSerialize,
 ) -> (Digest, [Bytes; 2]) {
-    let body = encode(value);
+    // Growing a buffer to megabytes would copy it, and fault in twice the pages.
+    let mut body = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    encode_into(value, &mut body);
     let body_digest = hash_bulk(&body);
     let confirmation = Confirmation::sign(network, credential, subject, body_digest);
     (confirmation.compute_object_digest(body_digest), [encode(&confirmation), body].map(Bytes::from))
