@@ -51,3 +51,9 @@ committed batches for ever. An author that is not eligible now needs f+1 abstent
 
 The author also sent those batches again. On a saturated uplink a large vertex was late, was skipped, and was sent again behind its own first
 copy: the shard ran no round in 2 s, long after the link had recovered. The new vertex now only names the batches.
+
+## Faulty validators that never wait
+
+A validator stopped waiting as soon as f+1 others had proposed the next round. f faulty ones that skip the grace period and one honest one that has
+every certificate were enough, so the other honest ones omitted a slightly late author: only 4.2 of 7 honest authors stayed eligible. The wait now ends per author,
+when f+1 proposals omit that author. Waiting for 2f+1 proposals instead would never end early while f validators are silent.

@@ -88,6 +88,12 @@ impl Strategy for Equivocate {
             ServerMessage::Answers { answers, .. } | ServerMessage::AnswersAt { answers, .. } => {
                 answers.iter_mut().for_each(falsify_answer)
             }
+            ServerMessage::TentativeEntries(reply) if context.rng.random_bool(0.5) => {
+                reply.signature.0[40] ^= 1
+            }
+            ServerMessage::TentativeEntries(reply) => {
+                reply.entries.iter_mut().flat_map(|(entries, _)| entries).for_each(|entry| entry.balance ^= 1)
+            }
             ServerMessage::Blocks { blocks, .. } => {
                 blocks.iter_mut().filter_map(|block| block.last_mut()).for_each(|byte| *byte ^= 1)
             }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{ArchiveReply, ArchiveRequest};
 use crate::{
-    AccountId, Answer, Certificate, Entry, Epoch, Height, ProtocolVersion, Query, Refusal, RequestKey, Round,
-    SignedPlan, SignedRequest, ValidatorSet,
+    AccountId, Answer, BlockHeader, Certificate, Entry, Epoch, Height, ProtocolVersion, Query, Refusal,
+    RequestKey, Round, SignedPlan, SignedRequest, ValidatorSet,
 };
 
 /// A validator forgets a watch or an unanswered read after this time and [`SUBSCRIPTION_LIFETIME_BLOCKS`]. The client
@@ -58,6 +58,8 @@ pub enum ClientMessage {
         queries: Vec<Query>,
     },
     Archive(ArchiveRequest),
+    /// Asks for [`ServerMessage::TentativeEntries`] until the connection closes.
+    EnableTentativeEntries,
 }
 
 /// The largest sum of `Query::get_weight` in one `ClientMessage::Read`.
@@ -120,6 +122,17 @@ pub enum ServerMessage {
     ReadDropped {
         id: u64,
     },
+    TentativeEntries(Box<TentativeEntries>),
+}
+
+/// A block with watched entries that its sender has signed. It proves nothing until the client has 2f+1 signatures on
+/// `header`. `ServerMessage::Entries` follows as usual.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TentativeEntries {
+    pub header: BlockHeader,
+    pub signature: Signature,
+    /// Those that are final, if there is one, and their proof.
+    pub entries: Option<(Vec<Entry>, MultiProof)>,
 }
 
 /// One validator's unverifiable report on itself, for monitoring only. Counters start at 0 in each process.

@@ -35,12 +35,12 @@ impl CertificateCache {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn get(&self, key: &CacheKey) -> Option<Arc<Certificate>> {
+    pub(super) fn get(&self, key: &CacheKey) -> Option<Arc<Certificate>> {
         let generations = self.lock();
         generations.newer.get(key).or_else(|| generations.older.get(key)).cloned()
     }
 
-    fn insert(&self, key: CacheKey, certificate: Arc<Certificate>) {
+    pub(super) fn insert(&self, key: CacheKey, certificate: Arc<Certificate>) {
         let mut generations = self.lock();
         if generations.newer.len() >= GENERATION_SIZE {
             generations.older = std::mem::take(&mut generations.newer);

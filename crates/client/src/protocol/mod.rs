@@ -17,6 +17,7 @@ mod round_trips;
 mod routing;
 mod send_queue;
 mod submissions;
+mod tentative_replies;
 mod timers;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ use reads::{Reads, Target};
 use reply::decode_reply;
 use round_trips::is_echo_id;
 use submissions::{Reply, Submissions};
+use tentative_replies::TentativeReplies;
 use timers::Timer;
 
 use crate::{CallId, ClientConfig, ClientCounters, ClientError, ClientEvent, IdClock, ReadResult};
@@ -52,6 +54,7 @@ pub struct ClientCore {
     context: Context,
     call_count: u64,
     submissions: Submissions,
+    tentative_replies: TentativeReplies,
     reads: Reads,
     /// Each has one read in `reads`, under its own id, and a start time.
     procedures: BTreeMap<CallId, (Procedure, Micros)>,
@@ -69,6 +72,7 @@ impl ClientCore {
             context: Context::new(network, config, seed),
             call_count: 0,
             submissions: Submissions::default(),
+            tentative_replies: TentativeReplies::default(),
             reads: Reads::default(),
             procedures: BTreeMap::new(),
             followers: BTreeMap::new(),
@@ -135,8 +139,14 @@ impl ClientCore {
         let Some(message) = decode_reply(frame) else { return context.report_invalid_reply(from) };
         match message {
             ServerMessage::Entries { certificate, entries, proof } => {
+                self.tentative_replies.observe_reply(from, entries.len(), context);
                 let reply = Reply { from, certificate, entries, proof };
                 self.submissions.handle_entries(reply, frame.len(), context);
+            }
+            ServerMessage::TentativeEntries(reply) => {
+                for reply in self.tentative_replies.insert(from, reply, frame.len(), context) {
+                    self.submissions.handle_entries(reply, frame.len(), context);
+                }
             }
             ServerMessage::Refused { key, account, signature, refusal } => {
                 self.submissions.handle_refusal(from, key, account, signature, refusal, context);
@@ -200,6 +210,7 @@ impl ClientCore {
             return;
         }
         context.report_failure(validator);
+        self.tentative_replies.handle_disconnect(validator);
         self.reads.handle_disconnect(validator, context);
         for follower in self.followers.values_mut() {
             follower.handle_failure(validator, context);

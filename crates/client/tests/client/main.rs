@@ -12,4 +12,5 @@ mod on_sale;
 mod overload;
 mod reads;
 mod submissions;
+mod tentative_replies;
 mod world;

@@ -16,7 +16,8 @@ mod watches;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mojave_execution::RefusedItem;
+use mojave_crypto::Signature;
+use mojave_execution::{ExecutedBlock, RefusedItem};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
@@ -101,6 +102,7 @@ impl ClientService {
                 let watch = Watch { client, account, awaits_final, signature: None, created_at };
                 self.queries.push(client, ClientQuery::Watch(key, watch), now);
             }
+            ClientMessage::EnableTentativeEntries => _ = self.watches.tentative_clients.insert(client),
             ClientMessage::ProbeHeight { id } => {
                 if context.readiness.can_report_height {
                     let executed = context.executor.get_height();
@@ -259,6 +261,15 @@ impl ClientService {
         self.watches.notify(block, outbox);
         let height = block.certificate.header.height;
         refusals.into_iter().for_each(|refused| self.watches.refuse(refused, height, outbox));
+    }
+
+    pub fn notify_watchers_tentatively(
+        &self,
+        block: &ExecutedBlock,
+        signature: Signature,
+        outbox: &mut Outbox,
+    ) {
+        self.watches.notify_tentatively(block, signature, outbox);
     }
 
     /// Redirects the watches on buckets that have left, and looks up those on buckets that have arrived.

@@ -1,11 +1,13 @@
 //! Which clients wait for which requests, and the proofs that they get when a block is certified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use mojave_crypto::Signature;
-use mojave_execution::RefusedItem;
-use mojave_types::{AccountId, BucketId, ClientId, Entry, Height, Micros, RequestKey, ServerMessage, Step};
+use mojave_execution::{ExecutedBlock, RefusedItem};
+use mojave_types::{
+    AccountId, BucketId, ClientId, Entry, Height, Micros, RequestKey, ServerMessage, Step, TentativeEntries,
+};
 
 use super::occupancy::Occupancy;
 use super::subscription::ChainTime;
@@ -53,6 +55,8 @@ pub(super) struct Watches {
     by_key: HashMap<RequestKey, Vec<RegisteredWatch>>,
     /// Of the watches that were added since the last sweep, or that it kept.
     occupancy: Occupancy,
+    /// The clients that have asked for tentative entries.
+    pub tentative_clients: BTreeSet<ClientId>,
     next_sweep_at: Micros,
 }
 
@@ -62,7 +66,12 @@ fn create_occupancy() -> Occupancy {
 
 impl Default for Watches {
     fn default() -> Self {
-        Self { by_key: HashMap::new(), occupancy: create_occupancy(), next_sweep_at: 0 }
+        Self {
+            by_key: HashMap::new(),
+            occupancy: create_occupancy(),
+            tentative_clients: BTreeSet::new(),
+            next_sweep_at: 0,
+        }
     }
 }
 
@@ -97,6 +106,7 @@ impl Watches {
     /// The next sweep drops the watches of `client`.
     pub fn remove_client(&mut self, client: ClientId) {
         self.occupancy.forget_client(client);
+        self.tentative_clients.remove(&client);
     }
 
     /// Drops the watches that have expired or lost their client, and recounts the others, once per `SWEEP_INTERVAL`.
@@ -147,6 +157,33 @@ impl Watches {
             indexes.reverse();
             indexes.dedup();
             outbox.reply(client, block.prove_entries(indexes));
+        }
+    }
+
+    /// Sends the own `signature` on the uncertified `block` to those of its watchers who have asked for that, with their
+    /// final entries. No watch changes, since the block may be rolled back.
+    pub fn notify_tentatively(&self, block: &ExecutedBlock, signature: Signature, outbox: &mut Outbox) {
+        if self.tentative_clients.is_empty() {
+            return;
+        }
+        let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
+        for index in 0..block.entries.len() {
+            let Some(watches) = self.by_key.get(&block.entries.get_key(index)) else { continue };
+            let entry = block.entries.get(index);
+            let clients = watches.iter().map(|registered| registered.watch.client);
+            for client in clients.filter(|client| self.tentative_clients.contains(client)) {
+                let indexes = replies.entry(client).or_default();
+                indexes.extend((entry.status.is_final() && is_on_route(&entry)).then_some(index as u32));
+            }
+        }
+        for (client, mut indexes) in replies {
+            indexes.dedup();
+            let entries = (!indexes.is_empty()).then(|| {
+                let entries = indexes.iter().map(|index| block.entries.get(*index as usize)).collect();
+                (entries, block.entry_tree.build_multi_proof(indexes))
+            });
+            let reply = TentativeEntries { header: block.header.clone(), signature, entries };
+            outbox.reply(client, ServerMessage::TentativeEntries(Box::new(reply)));
         }
     }
 

@@ -7,7 +7,9 @@ use mojave_types::{Certificate, Micros};
 use super::Validator;
 use crate::chain::{CertifiedTip, RecentBlock};
 use crate::effect::HaltCause;
-use crate::pipeline::{PendingBlock, PendingSnapshot};
+use crate::message::BlockSignature;
+use crate::outbox::Outbox;
+use crate::pipeline::{PendingBlock, PendingSnapshot, Pipeline};
 
 impl Validator {
     /// Continues from the snapshot on which the executor was just opened.
@@ -129,20 +131,21 @@ impl Validator {
 
     /// Returns whether a block was certified.
     pub(super) fn certify_blocks(&mut self, now: Micros) -> bool {
-        let Self { pipeline, relay, log, outbox, .. } = self;
         // While it catches up, `poll` prefers the certificates of peers to signing.
         if self.readiness.is_ready && !self.sync.is_replacing_store() {
-            while let Some((pending, signature)) =
-                pipeline.certification.sign_next_block(log.get_durable_end(), outbox)
-            {
+            let Self { pipeline: Pipeline { state, certification, speculation, .. }, relay, clients, .. } =
+                self;
+            let mut push = |block: &ExecutedBlock, signed: BlockSignature, outbox: &mut Outbox| {
+                relay.push_signed_block(block, signed, &mut state.executor, outbox);
+                clients.notify_watchers_tentatively(block, signed.signature, outbox);
+            };
+            let durable_end = self.log.get_durable_end();
+            while let Some((pending, signed)) = certification.sign_next_block(durable_end, &mut self.outbox) {
                 if !std::mem::replace(&mut pending.is_pushed, true) {
-                    relay.push_signed_block(&pending.block, signature, &mut pipeline.state.executor, outbox);
+                    push(&pending.block, signed, &mut self.outbox);
                 }
             }
-            let executor = &mut pipeline.state.executor;
-            pipeline.speculation.sign_blocks(&self.config, &mut **log, outbox, |block, signature, outbox| {
-                relay.push_signed_block(block, signature, executor, outbox)
-            });
+            speculation.sign_blocks(&self.config, &mut *self.log, &mut self.outbox, push);
         }
         let certified = self.pipeline.certification.poll(&mut *self.log, &mut self.outbox, now);
         if certified.is_empty() {
