@@ -1,12 +1,12 @@
-//! Reads the store on another thread: uncached accounts while consensus orders their items, buckets that move in, and
-//! ranges with many deleted rows.
+//! Reads the store on another thread: uncached accounts while consensus orders their items, the old records of a commit,
+//! buckets that move in, and ranges with many deleted rows.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_state::keys::RowKey;
-use mojave_state::{BucketRows, RangeRows, State, read_stored_account};
+use mojave_state::{BucketRows, PrefetchedRecords, RangeRows, State, read_stored_account};
 use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{Account, AccountId, BucketId, Bundle, Height, Item};
 
@@ -19,6 +19,7 @@ pub struct PrefetchPlan {
     height: Height,
     evictable_height: Height,
     accounts: Vec<(Partition, AccountId)>,
+    record_keys: Vec<RowKey>,
     copies: Vec<(BucketId, Partition)>,
     records_from_ms: u64,
     range: Option<Arc<Range<RowKey>>>,
@@ -29,8 +30,15 @@ pub struct Prefetched {
     height: Height,
     evictable_height: Height,
     accounts: Vec<(AccountId, Option<Account>)>,
+    records: PrefetchedRecords,
     copies: Vec<(BucketId, BucketRows)>,
     range: Option<RangeRows>,
+}
+
+impl Prefetched {
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
 }
 
 impl PrefetchPlan {
@@ -40,6 +48,7 @@ impl PrefetchPlan {
             height: state.journal.get_open_height() - 1,
             evictable_height: state.get_evictable_height(),
             accounts: Vec::new(),
+            record_keys: Vec::new(),
             copies: Vec::new(),
             records_from_ms: 0,
             range: None,
@@ -80,8 +89,35 @@ impl PrefetchPlan {
         plan
     }
 
+    /// Returns a plan that reads the uncached records of `items`, as far as their authors can choose old ones.
+    pub(crate) fn for_records<'a>(state: &State, items: impl Iterator<Item = &'a Item>) -> Self {
+        let mut plan = Self::new(state);
+        for item in items {
+            let (account, key) = match item {
+                Item::Request(signed) => (signed.request.key.account, signed.request.key),
+                Item::Prove { key, account } => (*account, *key),
+                Item::Bundle(_)
+                | Item::Plan(_)
+                | Item::Attestation(_)
+                | Item::Witness(_)
+                | Item::Tick
+                | Item::SupportedVersion(_) => continue,
+            };
+            state.list_record_reads(account.bucket(), key, &mut plan.record_keys);
+        }
+        plan
+    }
+
+    /// Returns how many reads of records execution would make without this plan.
+    pub fn count_record_reads(&self) -> usize {
+        self.record_keys.len()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.accounts.is_empty() && self.copies.is_empty() && self.range.is_none()
+        self.accounts.is_empty()
+            && self.record_keys.is_empty()
+            && self.copies.is_empty()
+            && self.range.is_none()
     }
 
     /// Reads the store. It blocks.
@@ -98,6 +134,7 @@ impl PrefetchPlan {
             height: self.height,
             evictable_height: self.evictable_height,
             accounts: self.accounts.iter().map(read_account).collect(),
+            records: PrefetchedRecords::read(store, self.record_keys),
             copies: self.copies.iter().map(read_copy).collect(),
             range: self.range.map(|range| RangeRows::read(store, range)),
         }
@@ -140,6 +177,9 @@ impl PreloadQueue {
         destination: &MigrationDestination,
         rows: Prefetched,
     ) {
+        if rows.has_records() && state.journal.get_open_height() == rows.height + 1 {
+            state.set_prefetched_records(rows.records);
+        }
         if let Some(range) = rows.range {
             state.rows.finish_range_load(range, state.get_evictable_height() == rows.evictable_height);
         }

@@ -14,7 +14,7 @@ const MAX_LATE_REQUESTS_PER_ACCOUNT: u32 = 1 << 20;
 pub struct FrozenRecord {
     bucket: BucketId,
     key: RequestKey,
-    late_key: RowKey,
+    pub(crate) late_key: RowKey,
     pub is_sealed: bool,
 }
 

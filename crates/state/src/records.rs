@@ -1,12 +1,13 @@
 //! Reads and writes of request records. The caller checks the watermark.
 
-use mojave_types::storage::SharedReader;
+use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{BUCKET_COUNT, BucketId, Height, Record, RequestKey, encode};
 
 use crate::bucket::BucketTable;
 use crate::config::CacheConfig;
 use crate::journal::Journal;
 use crate::keys::{EncodedRow, RowKey};
+use crate::prefetched_records::PrefetchedRecords;
 use crate::record_cache::RecordCache;
 use crate::values::{RecordValue, decode_record};
 
@@ -21,6 +22,7 @@ struct Coverage {
 pub struct RecordStore {
     store: SharedReader,
     cache: RecordCache,
+    pub(crate) prefetched: PrefetchedRecords,
     /// Indexed by bucket.
     coverage: Vec<Coverage>,
 }
@@ -31,7 +33,12 @@ impl RecordStore {
             inherited_end_ms: buckets[BucketId(index)].summary.record_end_ms,
             loaded_from_ms: None,
         });
-        Self { store, cache: RecordCache::default(), coverage: coverage.collect() }
+        Self {
+            store,
+            cache: RecordCache::default(),
+            prefetched: PrefetchedRecords::default(),
+            coverage: coverage.collect(),
+        }
     }
 
     /// Returns the newest record of `key` in the active `bucket`.
@@ -45,12 +52,33 @@ impl RecordStore {
         if let Some((_, value)) = self.cache.find(state.partition, key) {
             return Some(decode_record(value));
         }
-        let coverage = &self.coverage[bucket.index()];
-        let cached_from_ms = coverage.inherited_end_ms.min(coverage.loaded_from_ms.unwrap_or(u64::MAX));
-        if time_ms >= cached_from_ms && !self.cache.may_be_evicted(state.partition, key) {
+        if !self.may_be_uncached(state.partition, bucket, key) {
             return None;
         }
-        self.store.get(RowKey::for_record(state.partition, key).as_bytes()).as_deref().map(decode_record)
+        let value = self.prefetched.get_or_read(RowKey::for_record(state.partition, key), &*self.store);
+        value.as_deref().map(decode_record)
+    }
+
+    /// Returns false only if the cache has the record of `key`, should it exist.
+    #[inline]
+    fn may_be_uncached(&self, partition: Partition, bucket: BucketId, key: RequestKey) -> bool {
+        let coverage = &self.coverage[bucket.index()];
+        let cached_from_ms = coverage.inherited_end_ms.min(coverage.loaded_from_ms.unwrap_or(u64::MAX));
+        key.id.timestamp_ms() < cached_from_ms || self.cache.may_be_evicted(partition, key)
+    }
+
+    /// Returns the row that [`Self::get`] would read from the store, if any.
+    #[inline]
+    pub(crate) fn find_needed_read(
+        &self,
+        buckets: &BucketTable,
+        bucket: BucketId,
+        key: RequestKey,
+    ) -> Option<RowKey> {
+        let partition = buckets[bucket].partition;
+        let needs_read =
+            self.may_be_uncached(partition, bucket, key) && self.cache.find(partition, key).is_none();
+        needs_read.then(|| RowKey::for_record(partition, key))
     }
 
     pub fn get_at(

@@ -11,6 +11,7 @@ use mojave_types::{BucketId, Height, MAX_PAGE_SIZE};
 use crate::bucket::BucketTable;
 use crate::journal::Journal;
 use crate::keys::{EncodedRow, RowKey, decode_row};
+use crate::prefetched_records::PrefetchedRecords;
 use crate::row_cache::RowCache;
 use crate::row_scan::{NO_LIMITS, QUERY_LIMITS, RangeRows, RowScan};
 
@@ -22,6 +23,7 @@ const MAX_QUEUED_RANGES: usize = 256;
 pub struct RowStore {
     store: SharedReader,
     cache: RowCache,
+    pub(crate) prefetched: PrefetchedRecords,
     max_bytes: usize,
     /// The rows that `get_at` and `list_at` have passed. It wraps around.
     read_count: u64,
@@ -32,7 +34,14 @@ pub struct RowStore {
 
 impl RowStore {
     pub(crate) fn new(store: SharedReader, max_bytes: usize) -> Self {
-        Self { store, cache: RowCache::default(), max_bytes, read_count: 0, queued_ranges: VecDeque::new() }
+        Self {
+            store,
+            cache: RowCache::default(),
+            prefetched: PrefetchedRecords::default(),
+            max_bytes,
+            read_count: 0,
+            queued_ranges: VecDeque::new(),
+        }
     }
 
     /// Returns the newest value of `key` and caches it.
@@ -65,8 +74,12 @@ impl RowStore {
     pub fn get_uncached(&self, key: RowKey) -> Option<Vec<u8>> {
         match self.cache.find(&key) {
             Some((value, _)) => value.map(<[u8]>::to_vec),
-            None => self.store.get(key.as_bytes()),
+            None => self.prefetched.get_or_read(key, &*self.store),
         }
+    }
+
+    pub(crate) fn is_cached(&self, key: &RowKey) -> bool {
+        self.cache.find(key).is_some()
     }
 
     pub(crate) fn write_unversioned(&mut self, journal: &mut Journal, key: RowKey, value: Option<Vec<u8>>) {

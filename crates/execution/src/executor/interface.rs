@@ -158,6 +158,10 @@ impl Executor {
         PrefetchPlan::for_items(&self.state, &self.channels, items)
     }
 
+    pub fn plan_record_prefetch<'a>(&self, items: impl Iterator<Item = &'a Item>) -> PrefetchPlan {
+        PrefetchPlan::for_records(&self.state, items)
+    }
+
     /// Returns a plan that reads a bucket that is moving in, or a range on which `read` gave up. Call it until it returns
     /// `None` after each commit, each failed read and each `insert_prefetched`, which must get every result.
     pub fn plan_preload(&mut self) -> Option<PrefetchPlan> {

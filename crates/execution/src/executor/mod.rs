@@ -136,6 +136,7 @@ impl Executor {
 
     pub fn execute(&mut self, input: BlockInput<'_>) -> Execution {
         self.error = self.error.or_else(|| self.execute_commit(input).err());
+        self.state.set_prefetched_records(Default::default());
         let blocks = std::mem::take(&mut self.finished_blocks);
         if self.error.is_some() {
             return Execution { blocks: Vec::new(), snapshot: None, error: self.error };

@@ -226,7 +226,9 @@ impl Run {
     fn run_step(&mut self) {
         let shard = self.rng.random_range(0..self.shard_count);
         let items = self.choose_items(shard);
-        let secondary = &self.test.shards[usize::from(shard)].secondary.executor;
+        let secondary = &mut self.test.shards[usize::from(shard)].secondary.executor;
+        let records = secondary.plan_record_prefetch(items.iter().map(|(_, item)| item)).run();
+        secondary.insert_prefetched(records);
         let prefetched = secondary.plan_prefetch(items.iter().map(|(_, item)| item)).run();
         for entry in self.test.commit_from(shard, items).iter().flat_map(|block| block.entries.iter()) {
             if let (Step::Receipt(body), true) = (entry.step, entry.status.is_final()) {

@@ -14,6 +14,14 @@ use crate::outbox::Outbox;
 
 const MAX_PREFETCH_JOBS: usize = 16;
 
+/// The job that reads the old records of the next commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RecordJob {
+    NotStarted,
+    Running,
+    Finished,
+}
+
 pub(crate) struct ExecutedState {
     config: Arc<Config>,
     store: Arc<dyn StateStore>,
@@ -21,6 +29,7 @@ pub(crate) struct ExecutedState {
     /// How often `executor` was reopened.
     generation: u64,
     job_count: usize,
+    record_job: RecordJob,
 }
 
 fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> Executor {
@@ -32,12 +41,39 @@ fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> Executor {
 
 impl ExecutedState {
     pub fn open(config: Arc<Config>, store: Arc<dyn StateStore>) -> Self {
-        Self { executor: open_executor(&config, &store), config, store, generation: 0, job_count: 0 }
+        Self {
+            executor: open_executor(&config, &store),
+            config,
+            store,
+            generation: 0,
+            job_count: 0,
+            record_job: RecordJob::NotStarted,
+        }
     }
 
     pub fn reopen(&mut self) {
         self.executor = open_executor(&self.config, &self.store);
         self.generation += 1;
+    }
+
+    /// Returns whether `batches` may be executed. If they name many records that are not in memory, a job reads those
+    /// first, so that this thread keeps voting while the disk works.
+    pub fn poll_records(&mut self, batches: &[VerifiedItems], outbox: &mut Outbox) -> bool {
+        let min_count = self.config.tuning.min_offloaded_item_count;
+        if self.record_job == RecordJob::Finished {
+            self.record_job = RecordJob::NotStarted;
+        } else if self.record_job == RecordJob::NotStarted
+            && batches.iter().map(|items| items.len()).sum::<usize>() >= min_count
+        {
+            let items = batches.iter().flat_map(|items| items.iter()).map(|item| item.item());
+            let plan = self.executor.plan_record_prefetch(items);
+            if plan.count_record_reads() >= min_count.max(1) {
+                self.record_job = RecordJob::Running;
+                // On the other queues it would delay verification, or wait for an export.
+                self.start_job(JobQueue::Archive, plan, outbox);
+            }
+        }
+        self.record_job == RecordJob::NotStarted
     }
 
     /// Executes `commit`, whose valid items are `batches`. It returns no block if the executor stops with an error.
@@ -114,6 +150,9 @@ impl ExecutedState {
 
     pub fn handle_job_result(&mut self, generation: u64, rows: Prefetched, sync: &SyncService) {
         self.job_count -= 1;
+        if rows.has_records() {
+            self.record_job = RecordJob::Finished;
+        }
         if generation == self.generation && !sync.is_syncing() {
             self.executor.insert_prefetched(rows);
         }

@@ -167,6 +167,7 @@ impl Pipeline {
         let protocol = self.executor().get_system_config().protocol_version.get_config();
         let batches = self.verification.get_valid_items(&commit.batches, protocol, outbox, now);
         let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
+        self.state.poll_records(&batches, outbox).then_some(())?;
         self.turn_item_count += batches.iter().map(|items| items.len() + BATCH_OVERHEAD_ITEMS).sum::<usize>();
         let blocks = self.state.execute_commit(commit, &batches);
         Some((batches, blocks))
