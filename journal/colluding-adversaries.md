@@ -82,3 +82,35 @@ depend on a timer, so a refused download is now abandoned whenever the log conti
 Seed 12925 on `ef123ee` stopped a shard too. A laggard that the committee needed for its certificates lacked a staged bucket. With
 timers of zero, its search for a snapshot used up its whole budget at each peer, so they dropped its requests for the bucket's one
 chunk. Requests for offers, offers and transfers now have a budget each.
+
+## Varying the delivery
+
+A review of `0128b03`, which passed 20,000 seeds, found five more faults. The members always treated all correct validators alike,
+answered at once or never, and met only idle, healthy peers. No invariant looked at the progress of a single validator.
+
+Added: rules per kind of message (audience, delay, repetition, extremes), vertices that change from round to round, outages and hot
+spots at correct validators, charges for disk reads, and bounds on file reads, commit gaps, the round rate and the catch-up.
+
+The protocol code of `0128b03` with these changes gave the results below. Its simulated archive charged what its index read, without
+the larger groups after a restart. The test was not blind: the faults and their directed tests were known, and the dimensions and
+their weights were revised four times with them in view. A full sweep was too slow, so the seeds were selected by the tactics that they draw.
+
+| Fault | Invariant | Seeds | Found in |
+|---|---|---|---|
+| Alternating heights re-read the archive's index | File reads | 784, 3644, 4844 | 3 of 12 selected floods |
+| Alternating offers stall a search for a snapshot | Catch-up | None with today's weights | 0 of about 100 selected. An earlier version found it once in 216 unselected seeds. |
+| Vertices for one busy author raise its budget | Round rate | 8664, 13044 | 2 of 41 selected hot spots |
+| Unvotable proposals exhaust a victim's reply budget | Commit gap | None | 0 of 59 selected. Peers refused the victim's fetches in 7 of 10 traced seeds, but never for 3 s. |
+| Late replies raise the timeout of fetches | Commit gap | 1794, with a timeout of 12.8 s | 1 of about 35 selected. The variant in state sync was not found: at worst 4.3 s. |
+
+Independent dimensions are poor at faults that need five things at once. Two fixed kinds of vertices in alternate rounds drew the
+combination for the reply budget in 13 of 200,000 seeds. Cycling through 16 random kinds drew it in 59 of 20,000, but weakly. The next
+step is a search that keeps and mutates the tactics which came closest to a bound.
+
+Wrong guesses:
+
+- A delay that grows with the time since the first reply passes the timeout too early or never. It now grows per message.
+- The bound on ledger time does not hold across an outage: a request that joins a stalled round gets the time of that round.
+- Floods found nothing in the archive while they began at height 0, and ended by their CPU budget before there were old blocks.
+- Exempting leases from the bound on the retained log had switched it off for every coalition. The simulator now scales the
+  allowance for leases down, as it does the caches.

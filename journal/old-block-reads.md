@@ -1,0 +1,39 @@
+# Reads that a peer can ask for
+
+## Problem
+
+The block archive had one index entry per 64 blocks, or per 8 MiB segment after a restart, and cached the positions of one
+such group. Requests for certificates at alternating heights re-read a group each time: 130 to 22,850 read calls per block,
+on the protocol thread, charged as one. Real processes showed a commit gap of 36 s. The simulator's archive cost nothing.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Cache more groups | Not built: a peer asks for one more |
+| An index file beside each segment | Not built: a second format that a crash can leave inconsistent |
+| A height and a position per block in memory | Not built: 16 bytes per block |
+| Runs of consecutive heights with 32-bit offsets | Chosen: about 5 bytes per block, or 9 MB for a day at 20 blocks/s. Two read calls per block. |
+| Scan all segments at the start | Not built: it reads the whole archive. A segment is scanned by one read when it is first needed. |
+
+A cheap read still waits for the device, so only blocks in memory are served on the protocol thread. A job reads the others,
+one at a time per peer. It locates a record under a lock and reads it without one, so its segment may be recycled in between;
+the checksum covers the position, and such a block is reported as missing.
+
+## The same fault in execution
+
+Once the simulator charged reads, seed 411 of `Scenario::generate_attack` had a turn of 102 ms. One vertex replayed old requests,
+and execution made 19,568 reads of the store. On a real disk a recently flushed row costs 60 to 100 µs, not the 5 µs charged.
+
+| Option | Result |
+|---|---|
+| Read the records when a batch is decoded, into a cache that writes invalidate | Built. The turn stayed at 103 ms. |
+| Also make the commit wait for that job | Built. Still 103 ms: the ids were frozen, and the reads were those of their absent late records. |
+| Read both kinds of rows for one commit, and drop them after it | Chosen: the seed passes. Nothing needs invalidation, because no uncached row changes while execution waits. |
+
+A commit with fewer than 192 such reads makes them itself.
+
+## Still on the protocol thread
+
+Reads of the store for client queries, late watches and channel pulls; reads of the log for fetches; and accounts and sealed
+ranges that execution misses in its caches.
