@@ -34,6 +34,9 @@ requests. Repeated fetches have classes of their own for the same reason. The ca
 Our first weights and capacity, a fifth of the thread, were chosen with one committee in mind. If three validators of each of 16 shards flood, an honest relayer would have had 0.7 ms/s by calculation,
 which is about its need. It now has up to 4 ms/s, and a test checks that its bundles do not wait.
 
+The replies of jobs at first had only the rate of their pool, and one of 150 simulator seeds then drew more than 100 MB/s from a validator. They are now charged to the queue of queries too.
+By calculation, a reply of 4 MB to a reader that catches up delays the other reads and watches of that validator by 40 ms. Submissions do not wait in that queue.
+
 Watches and waiting reads are tables, not queues: their entries leave in any order. They keep limits, with an equal share per credential.
 
 ## One estimator per peer

@@ -50,6 +50,8 @@ pub(crate) struct ArchiveQueries {
     disk_reads: JobPool<DiskQuery>,
     /// A pool of their own, because object storage may hang.
     archive_reads: JobPool<ArchiveQuery>,
+    /// The replies of finished jobs. The client service sends and charges them like its own.
+    pub(super) replies: Vec<(ClientId, ServerMessage)>,
 }
 
 /// Returns `None` after an error, which must not look like a gap that the client may skip.
@@ -87,7 +89,13 @@ fn append_pages(
 
 impl ArchiveQueries {
     pub fn new(shard: ShardId) -> Self {
-        Self { archive: None, shard, disk_reads: JobPool::new(), archive_reads: JobPool::new() }
+        Self {
+            archive: None,
+            shard,
+            disk_reads: JobPool::new(),
+            archive_reads: JobPool::new(),
+            replies: Vec::new(),
+        }
     }
 
     pub(super) fn push(&mut self, client: ClientId, query: DiskQuery, now: Micros) {
@@ -95,13 +103,14 @@ impl ArchiveQueries {
     }
 
     /// Replies with `page`, unless this validator lacks its first block and the archive must answer.
-    pub fn handle_stored_page(&mut self, page: StoredPage, outbox: &mut Outbox, now: Micros) {
+    pub fn handle_stored_page(&mut self, page: StoredPage, now: Micros) {
         let StoredPage { client, id, first_height, blocks, next_local_height, read_bytes } = page;
         self.disk_reads.finish_job(client, read_bytes, now);
         if !blocks.is_empty() {
-            outbox.reply(client, ServerMessage::Blocks { id, blocks });
+            self.replies.push((client, ServerMessage::Blocks { id, blocks }));
         } else if self.archive.is_none() {
-            outbox.reply(client, ServerMessage::BlocksUnavailable { id, next_height: next_local_height });
+            self.replies
+                .push((client, ServerMessage::BlocksUnavailable { id, next_height: next_local_height }));
         } else {
             self.archive_reads.push_query(client, ArchiveQuery { id, first_height, next_local_height }, now);
         }
@@ -143,7 +152,7 @@ impl ArchiveQueries {
     }
 
     /// Adds further pages to a full one, while this rate has credit. One page per round trip would be too slow for the
-    /// distant archiver of a busy shard, and a larger charge to the budget of queries would delay other clients.
+    /// distant archiver of a busy shard.
     pub fn extend_page(
         &mut self,
         client: ClientId,
@@ -193,22 +202,14 @@ impl ArchiveQueries {
         }
     }
 
-    pub fn handle_job_result(
-        &mut self,
-        client: ClientId,
-        reply: Option<Box<ServerMessage>>,
-        outbox: &mut Outbox,
-        now: Micros,
-    ) {
+    pub fn handle_job_result(&mut self, client: ClientId, reply: Option<Box<ServerMessage>>, now: Micros) {
         let size_bytes = borsh::object_length(&reply).unwrap_or(0) as u64;
         if matches!(reply.as_deref(), Some(ServerMessage::Archive(ArchiveReply::Pages { .. }))) {
             self.disk_reads.finish_job(client, size_bytes, now);
         } else {
             self.archive_reads.finish_job(client, size_bytes, now);
         }
-        if let Some(reply) = reply {
-            outbox.reply(client, *reply);
-        }
+        self.replies.extend(reply.map(|reply| (client, *reply)));
     }
 }
 

@@ -302,6 +302,10 @@ impl ClientService {
     /// validator.
     pub fn poll(&mut self, context: &mut ClientContext<'_>) -> Vec<StatusRequest> {
         self.watches.sweep(context.get_chain_time());
+        for (client, reply) in self.archive_queries.replies.drain(..) {
+            self.queries.charge(client, cost::estimate_reply(&reply), context.now);
+            context.outbox.reply(client, reply);
+        }
         let mut status_requests = Vec::new();
         while let Some((client, query)) = self.queries.pop(context.now) {
             let mut work = 0;
@@ -362,10 +366,8 @@ impl ClientService {
                     );
                     return None;
                 }
-                *work += cost::estimate_reply(&blocks);
                 self.archive_queries.extend_page(client, &mut blocks, height, context.chain, context.now);
-                context.outbox.reply(client, ServerMessage::Blocks { id, blocks });
-                None
+                Some(ServerMessage::Blocks { id, blocks })
             }
             ClientQuery::Backlog => Some(self.archive_queries.build_backlog(context.chain, context.volumes)),
             ClientQuery::Volumes => {

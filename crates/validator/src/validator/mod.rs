@@ -274,11 +274,9 @@ impl Validator {
                     now,
                 );
             }
-            JobResult::StoredPage(page) => {
-                self.clients.archive_queries.handle_stored_page(page, &mut self.outbox, now)
-            }
+            JobResult::StoredPage(page) => self.clients.archive_queries.handle_stored_page(page, now),
             JobResult::ArchiveQuery { client, reply } => {
-                self.clients.archive_queries.handle_job_result(client, reply, &mut self.outbox, now)
+                self.clients.archive_queries.handle_job_result(client, reply, now)
             }
             JobResult::Sync(completion) => {
                 self.sync.handle_completion(completion, now);

@@ -160,3 +160,26 @@ fn flood_of_archive_queries_does_not_block_the_archiver() {
         committee.replies.iter().filter(|(client, reply)| client.0 == ARCHIVER && is_backlog(reply));
     assert_eq!(replies.count(), ROUND_COUNT);
 }
+
+#[test]
+fn replies_from_the_disk_count_toward_the_rate_of_all_replies() {
+    let mut committee = start_committee();
+    committee.open_accounts(0..1000);
+    while committee.get_status(0).certified_height < Height(100) {
+        committee.submit_operation(Operation::Transfer { to: ACCOUNT, amount: 0 });
+        committee.run_for_ms(10);
+    }
+    committee.run_for_ms(1000);
+    let recent_height = committee.get_status(0).certified_height;
+    committee.open_accounts(1000..2000);
+    let mut size_bytes = 0;
+    for id in 0..1000 {
+        for (client, first_height) in [(1, Height(1)), (2, recent_height)] {
+            committee.send_message(client, ClientMessage::GetBlocks { id, first_height });
+        }
+        committee.run_for_ms(1);
+        size_bytes += committee.replies.drain(..).map(|(_, reply)| encode(&reply).len()).sum::<usize>();
+    }
+    // The rate is 100 MB/s, after a burst.
+    assert!((50_000_000..102_000_000).contains(&size_bytes), "{size_bytes} bytes were sent in a second");
+}
