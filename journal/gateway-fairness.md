@@ -42,6 +42,15 @@ With current validators, single runs had no timeout, and a p99 of 5.2 s, 1.0 and
   is the likely cause. Requests that skip the window now have two clients of their own, and no run had a timeout since.
 - Validators throttle a connection for invalid signatures. The gateway verifies them itself, but only for a caller that has
   just sent one.
+- In one run the machine was so busy that direct requests took 1.5 s, and the gateway settled 13,150 of 20,000/s. A limit that
+  the ledger misses by itself would hold the window at its minimum for good. So the limit doubles while requests are late at
+  the minimum, and halves again when they take under a quarter of it.
+
+## Cost
+
+At 20,000 transfers/s from one account, in three alternating runs of `measure_gateway`, the gateway's CPU per request rose from
+30 to 35 µs to 43 to 45 µs. The profile is flat: two more client threads, and a future and two timers per request. The added p50
+was 5 to 8 ms before and 3 to 9 ms after.
 
 ## Open
 

@@ -114,10 +114,12 @@ def test_cancelled_call_is_not_resent(gateway: Any) -> None:
 
 def test_interrupted_thread_blocks_no_later_call(gateway: Any, ledger: mojave.Ledger) -> None:
     def interrupt_caller(_: list[str]) -> Lines:
-        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
         was_interrupted.wait()
         yield {0: SETTLED}
 
+    # A shell starts background jobs with SIGINT ignored.
+    signal.signal(signal.SIGUSR1, signal.default_int_handler)
     was_interrupted = threading.Event()
     gateway.script = [interrupt_caller, [SETTLED]]
     with pytest.raises(KeyboardInterrupt):

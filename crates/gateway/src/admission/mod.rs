@@ -5,6 +5,7 @@
 //! the queues of validators and channels that everyone shares (`journal/gateway-fairness.md`).
 
 mod suspects;
+mod window;
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -14,14 +15,13 @@ use mojave_types::{AccountId, FairClass, FairQueue, ShardId};
 use tokio::sync::oneshot;
 
 use self::suspects::Suspects;
+pub use self::window::Completion;
+use self::window::WindowSize;
 use crate::access::CallerId;
 use crate::error::{ApiError, Code};
 
 /// This many unfinished requests of one caller and account need no slot in a window.
 const UNQUEUED_REQUEST_COUNT: usize = 4;
-/// Two full batches, so that an idle gateway delays none.
-const INITIAL_WINDOW: usize = 2048;
-const MIN_WINDOW: usize = 16;
 /// Per pair of shards. Beyond it, the newest requests of the longest queue are refused.
 const MAX_QUEUED_COUNT: usize = 16_384;
 
@@ -39,21 +39,22 @@ impl FairClass for Class {
 }
 
 struct Window {
-    size: usize,
+    size: WindowSize,
     used_count: usize,
-    queue: FairQueue<Class, oneshot::Sender<()>>,
+    /// A grant carries the `limit_factor`.
+    queue: FairQueue<Class, oneshot::Sender<u32>>,
 }
 
 impl Window {
     fn new() -> Self {
-        Self { size: INITIAL_WINDOW, used_count: 0, queue: FairQueue::new(1, MAX_QUEUED_COUNT) }
+        Self { size: WindowSize::default(), used_count: 0, queue: FairQueue::new(1, MAX_QUEUED_COUNT) }
     }
 
     fn grant_slots(&mut self) {
-        while self.used_count < self.size
+        while self.used_count < self.size.slot_count
             && let Some((_, grant)) = self.queue.pop()
         {
-            self.used_count += usize::from(grant.send(()).is_ok());
+            self.used_count += usize::from(grant.send(self.size.limit_factor).is_ok());
         }
     }
 }
@@ -71,16 +72,6 @@ pub struct Admission {
     pub suspects: Suspects,
 }
 
-/// How a request ended, as far as its window is concerned.
-#[derive(Clone, Copy, Default)]
-pub enum Completion {
-    /// It has no certificate, so it says nothing about the ledger's capacity.
-    #[default]
-    Inconclusive,
-    Timely,
-    Late,
-}
-
 /// One request's claim. Dropping it ends the claim.
 pub struct Permit {
     admission: Arc<Admission>,
@@ -88,7 +79,9 @@ pub struct Permit {
     /// Set if it needs a slot of that window.
     route: Option<Route>,
     /// Set while it is queued.
-    grant: Option<oneshot::Receiver<()>>,
+    grant: Option<oneshot::Receiver<u32>>,
+    /// Multiplies the request's latency limit.
+    pub limit_factor: u32,
     pub completion: Completion,
 }
 
@@ -106,10 +99,12 @@ impl Admission {
         let unfinished_count = state.unfinished_counts.entry(class).or_default();
         *unfinished_count += 1;
         let route = (*unfinished_count > UNQUEUED_REQUEST_COUNT).then_some(route);
+        let mut limit_factor = 1;
         let grant = route.and_then(|route| {
             let window = state.windows.entry(route).or_insert_with(Window::new);
-            if window.used_count < window.size {
+            if window.used_count < window.size.slot_count {
                 window.used_count += 1;
+                limit_factor = window.size.limit_factor;
                 return None;
             }
             let (sender, receiver) = oneshot::channel();
@@ -117,7 +112,14 @@ impl Admission {
             drop(window.queue.push(class, sender, 1, 1));
             Some(receiver)
         });
-        Permit { admission: self.clone(), class, route, grant, completion: Completion::default() }
+        Permit {
+            admission: self.clone(),
+            class,
+            route,
+            grant,
+            limit_factor,
+            completion: Completion::default(),
+        }
     }
 }
 
@@ -135,7 +137,7 @@ impl Permit {
         let Some(grant) = &mut self.grant else { return Ok(()) };
         let result = grant.await;
         self.grant = None;
-        result.map_err(|_| {
+        result.map(|limit_factor| self.limit_factor = limit_factor).map_err(|_| {
             self.route = None;
             let message =
                 format!("{MAX_QUEUED_COUNT} requests wait for these shards, and this account has the most");
@@ -158,11 +160,7 @@ impl Drop for Permit {
         let Some(route) = self.route.filter(|_| has_slot) else { return };
         let Some(window) = state.windows.get_mut(&route) else { return };
         window.used_count -= 1;
-        window.size = match self.completion {
-            Completion::Timely if !window.queue.is_empty() => window.size + 1,
-            Completion::Late => (window.size - 1).max(MIN_WINDOW),
-            _ => window.size,
-        };
+        window.size.record_completion(self.completion, !window.queue.is_empty());
         window.grant_slots();
         if window.used_count == 0 {
             state.windows.remove(&route);

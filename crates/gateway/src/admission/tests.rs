@@ -2,10 +2,11 @@ use std::net::Ipv4Addr;
 
 use futures_util::FutureExt;
 
+use super::window::{INITIAL_SIZE, MIN_SIZE};
 use super::*;
 
 const ROUTE: Route = (ShardId(0), ShardId(1));
-const FIRST_QUEUED_INDEX: usize = UNQUEUED_REQUEST_COUNT + INITIAL_WINDOW;
+const FIRST_QUEUED_INDEX: usize = UNQUEUED_REQUEST_COUNT + INITIAL_SIZE;
 
 fn request_permits(admission: &Arc<Admission>, caller: u32, account: u8, count: usize) -> Vec<Permit> {
     let caller = CallerId { address: Ipv4Addr::from_bits(caller).into(), token: None };
@@ -53,12 +54,12 @@ fn slots_go_in_turns_by_caller_and_then_by_account() {
 #[test]
 fn window_grows_with_timely_results_and_shrinks_with_late_ones() {
     for (completion, count, expected) in [
-        (Completion::Timely, 100, INITIAL_WINDOW + 100),
-        (Completion::Late, 100, INITIAL_WINDOW - 100),
-        (Completion::Late, INITIAL_WINDOW, MIN_WINDOW),
+        (Completion::Timely, 100, INITIAL_SIZE + 100),
+        (Completion::Late, 100, INITIAL_SIZE - 100),
+        (Completion::Late, INITIAL_SIZE, MIN_SIZE),
     ] {
         let admission = Arc::default();
-        let mut permits = request_permits(&admission, 0, 0, 3 * INITIAL_WINDOW);
+        let mut permits = request_permits(&admission, 0, 0, 3 * INITIAL_SIZE);
         complete_requests(&mut permits, count, completion);
         assert_eq!(count_decided(&mut permits), (UNQUEUED_REQUEST_COUNT + expected, 0));
     }
@@ -76,4 +77,23 @@ fn abandoned_requests_leave_no_state() {
         let state = admission.lock_state();
         assert_eq!((state.unfinished_counts.len(), state.windows.len()), (0, 0));
     }
+}
+
+#[test]
+fn ledger_that_is_slow_for_another_reason_does_not_keep_the_window_small() {
+    let mut size = WindowSize::default();
+    let mut complete_at_latency = |latency_in_limits: f64, count| {
+        for _ in 0..count {
+            let completion = match latency_in_limits / f64::from(size.limit_factor) {
+                ..0.25 => Completion::Fast,
+                0.25..1.0 => Completion::Timely,
+                _ => Completion::Late,
+            };
+            size.record_completion(completion, true);
+        }
+        (size.limit_factor, size.slot_count)
+    };
+    assert_eq!(complete_at_latency(3.0, INITIAL_SIZE - MIN_SIZE), (1, MIN_SIZE));
+    assert_eq!(complete_at_latency(3.0, 2 * MIN_SIZE + 1000), (4, MIN_SIZE + 1000));
+    assert_eq!(complete_at_latency(0.4, 1000).0, 1);
 }

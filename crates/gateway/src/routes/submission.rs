@@ -34,23 +34,30 @@ pub struct Resolution {
     pub error: Option<ApiError>,
 }
 
+#[derive(Clone, Copy)]
+struct LatencyLimit {
+    sent_at: Instant,
+    duration: Duration,
+}
+
 /// A request that was sent. It holds its permit until it ends or is late, whether or not its caller waits that long.
 struct Call {
     first: Pending<Outcome>,
     /// `None` once it has ended.
     last: Option<Pending<Outcome>>,
     permit: Option<Permit>,
-    late_at: Instant,
+    limit: LatencyLimit,
 }
 
-/// Returns the result, unless `late_at` comes first. Either ends `permit`.
+/// Returns the result, unless `limit` passes first. Either ends `permit`.
 async fn wait_with_permit(
     last: &mut Pending<Outcome>,
     permit: &mut Option<Permit>,
-    late_at: Instant,
+    limit: LatencyLimit,
 ) -> Option<Result<Outcome, ClientError>> {
-    let result = timeout_at(late_at, last).await.ok();
+    let result = timeout_at(limit.sent_at + limit.duration, last).await.ok();
     permit.take()?.completion = match result {
+        Some(Ok(_)) if limit.sent_at.elapsed() < limit.duration / 4 => Completion::Fast,
         Some(Ok(_)) => Completion::Timely,
         Some(Err(_)) => Completion::Inconclusive,
         None => Completion::Late,
@@ -61,7 +68,7 @@ async fn wait_with_permit(
 impl Call {
     async fn wait_for_last(&mut self) -> Result<Outcome, ClientError> {
         let last = self.last.as_mut().ok_or(ClientError::Stopped)?;
-        let result = match wait_with_permit(last, &mut self.permit, self.late_at).await {
+        let result = match wait_with_permit(last, &mut self.permit, self.limit).await {
             Some(result) => result,
             None => last.await,
         };
@@ -100,9 +107,9 @@ impl Call {
 impl Drop for Call {
     /// Otherwise a caller could escape its share by not waiting.
     fn drop(&mut self) {
-        let (mut permit, late_at) = (self.permit.take(), self.late_at);
+        let (mut permit, limit) = (self.permit.take(), self.limit);
         if let (Some(mut last), Some(_), Ok(runtime)) = (self.last.take(), &permit, Handle::try_current()) {
-            runtime.spawn(async move { wait_with_permit(&mut last, &mut permit, late_at).await });
+            runtime.spawn(async move { wait_with_permit(&mut last, &mut permit, limit).await });
         }
     }
 }
@@ -139,8 +146,9 @@ impl Batch {
             }
         }
         let (first, last) = client.submit_with_saved(request);
-        let late_at = Instant::now() + self.topology.get_normal_latency_limit();
-        let call = Call { first, last: Some(last), permit: Some(permit), late_at };
+        let duration = self.topology.get_normal_latency_limit() * permit.limit_factor;
+        let limit = LatencyLimit { sent_at: Instant::now(), duration };
+        let call = Call { first, last: Some(last), permit: Some(permit), limit };
         Ok(call.finish(self.wait_for, self.deadline).await)
     }
 }
