@@ -5,7 +5,6 @@ Each host has a network namespace, so the kernel's real retransmission timers ap
 
 import argparse
 import contextlib
-import os
 import shutil
 import socket
 import subprocess
@@ -35,7 +34,7 @@ class Router:
         configure_tunnel(f"tun{CLIENT_ADDRESS}", f"{CLIENT_ADDRESS}/24", [])
         for address in HOST_ADDRESSES:
             holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
-            while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            while Path(f"/proc/{holder.pid}/ns/net").samefile("/proc/self/ns/net"):
                 time.sleep(0.01)
             subprocess.run(["ip", "link", "set", f"tun{address}", "netns", str(holder.pid)], check=True)
             command_prefix = ["nsenter", "--net", f"--target={holder.pid}"]
