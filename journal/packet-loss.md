@@ -1,5 +1,7 @@
 # Real packet loss, and datagrams
 
+This is the first datagram layer. [datagram-streams.md](datagram-streams.md) replaced its parity, its window and its use of TCP as the overflow.
+
 ## Problem
 
 Real 0.5% loss raised the median commit from 172 to 319 ms and the p99 of the on-sale to between 2 and 5 s, while the
