@@ -42,4 +42,5 @@ Two changes repaired that:
 - Calls are up to 25 ms further apart in proportion to the process's CPU use. With aiohttp, a fixed 25 ms gave 3,026 and
   3,650/s, against 1,700 to 2,000/s.
 
-The final code gave 2,600 to 2,900/s from threads, which misses the aim of 4,000/s. A quiet machine was not available.
+In six runs, the final code gave 2,600 to 3,200/s from threads, which misses the aim of 4,000/s, 5,800 to 7,800/s with asyncio,
+and 6,400 to 10,100/s in Node.js, where one run was below the aim of 8,000/s. A quiet machine was not available.
