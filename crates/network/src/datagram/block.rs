@@ -1,11 +1,15 @@
 //! Splitting a block into fragments with Reed-Solomon parity, and restoring it from any `data_count` of them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::ReedSolomonEncoder;
+use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+
+use super::small_code::{MAX_POSITION_COUNT, SmallCodeEngine};
 
 /// With its usual parity, such a block fills one segmentation offload at an MTU of 1,500.
 pub(super) const MAX_DATA_COUNT: usize = 40;
 const MAX_PARITY_COUNT: u8 = 8;
+const _: () = assert!(MAX_DATA_COUNT + MAX_PARITY_COUNT.next_power_of_two() as usize <= MAX_POSITION_COUNT);
 /// A block counts as at least this much of a window, which bounds the number of blocks.
 pub(super) const MIN_BLOCK_COST_BYTES: usize = 256;
 
@@ -77,7 +81,7 @@ impl Layout {
 #[derive(Default)]
 pub(super) struct Coder {
     encoder: Option<ReedSolomonEncoder>,
-    decoder: Option<ReedSolomonDecoder>,
+    decoder: Option<DefaultRateDecoder<SmallCodeEngine>>,
 }
 
 impl Coder {
@@ -118,7 +122,7 @@ impl Coder {
         Ok(())
     }
 
-    /// Fills in the missing data fragments, given at least `data_count` in `received_bits`. It takes about 0.2 ms.
+    /// Fills in the missing data fragments, given at least `data_count` in `received_bits`.
     pub fn restore_data(&mut self, layout: Layout, fragments: &mut [u8], received_bits: u64) {
         self.decode_data(layout, fragments, received_bits).expect("any data_count fragments restore a block");
     }
@@ -132,7 +136,7 @@ impl Coder {
         let size = layout.get_fragment_bytes();
         let decoder = match &mut self.decoder {
             Some(decoder) => decoder,
-            empty => empty.insert(ReedSolomonDecoder::new(1, 1, 2)?),
+            empty => empty.insert(DefaultRateDecoder::new(1, 1, 2, SmallCodeEngine::default(), None)?),
         };
         decoder.reset(layout.get_data_count(), layout.parity_count.into(), size)?;
         for (index, fragment) in fragments.chunks(size).enumerate() {
@@ -196,6 +200,29 @@ mod tests {
             }
             coder.restore_data(layout, &mut fragments, received_bits);
             assert!(fragments[..block_bytes] == block, "{layout:?}");
+        }
+    }
+
+    #[test]
+    fn every_valid_layout_restores_any_run_of_lost_fragments() {
+        let (mut coder, mut rng) = (Coder::default(), StdRng::seed_from_u64(2));
+        for data_count in 1..=MAX_DATA_COUNT as u8 {
+            for parity_count in 1..=MAX_PARITY_COUNT.min(2 * data_count) {
+                let layout = Layout { block_bytes: 4 * u32::from(data_count), data_count, parity_count };
+                let block: Vec<u8> = (0..layout.block_bytes).map(|_| rng.random()).collect();
+                let mut complete = block.clone();
+                coder.append_parity(layout, &mut complete);
+                for first_lost in 0..layout.get_data_count() {
+                    let (mut fragments, mut received_bits) = (complete.clone(), u64::MAX);
+                    for index in first_lost..first_lost + usize::from(parity_count) {
+                        fragments[4 * index..][..4].fill(0);
+                        received_bits &= !(1 << index);
+                        let mut restored = fragments.clone();
+                        coder.restore_data(layout, &mut restored, received_bits);
+                        assert!(restored[..block.len()] == block, "{layout:?} lost {first_lost}..={index}");
+                    }
+                }
+            }
         }
     }
 }

@@ -18,6 +18,7 @@ mod routes;
 mod sender;
 #[cfg(test)]
 mod simulation;
+mod small_code;
 #[cfg(test)]
 mod tests;
 mod timers;
