@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// The `format_version` of the files that users keep, such as genesis and key files.
 pub const DOCUMENT_VERSION: u16 = 1;
 /// The layout of a validator's data directory. An older directory is migrated on start.
-pub const DISK_VERSION: u16 = 2;
+pub const DISK_VERSION: u16 = 3;
 /// The message formats that this release speaks. A connection uses the highest that both ends support.
 pub const WIRE_VERSIONS: RangeInclusive<u16> = 2..=3;
 

@@ -1,18 +1,22 @@
-//! The block archive on disk: one record per block, and the position of each in memory.
+//! The block archive on disk: one record per block, and the position of each in memory. A thread of its own
+//! compresses the blocks.
 //!
 //! A segment that predates the process is indexed by one read of its file, when it is first needed. Damage here never
 //! affects the ledger, so a damaged block is reported and then treated as missing.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
 
 use mojave_types::Height;
 use mojave_types::storage::{BlockArchive, BlockReader};
 
 use super::block_index::{BlockIndex, IndexedBlock, Lookup};
-use super::error::{Result, StorageError, UNPOISONED, stop_process};
+use super::block_queue::{BlockQueue, QueuedBlock};
+use super::block_record::{self, PREFIX_BYTES};
+use super::error::{Context, OrStop, Result, StorageError, UNPOISONED, stop_process};
 use super::files;
-use super::records::{Profile, RecordLocation, RecordSequence};
+use super::records::{MAX_RECORD_BYTES, Profile, RecordLocation, RecordSequence};
 
 const PROFILE: Profile = Profile {
     thread_name: "archive-writer",
@@ -22,24 +26,27 @@ const PROFILE: Profile = Profile {
     prewrites_zeros: false,
     rejects_damage: false,
 };
-/// A record starts with the height and the ledger time.
-const PREFIX_BYTES: usize = 16;
+const MAX_BLOCK_BYTES: usize = MAX_RECORD_BYTES - PREFIX_BYTES;
 
 struct State {
     records: RecordSequence,
     index: BlockIndex,
 }
 
-/// No thread reads a file while it holds the lock.
-struct SharedState(Mutex<State>);
+struct SharedState {
+    /// No thread reads a file while it holds this lock.
+    state: Mutex<State>,
+    queue: BlockQueue,
+}
 
 pub struct DiskArchive {
     shared: Arc<SharedState>,
     newest_height: Option<Height>,
+    compressor: Option<JoinHandle<()>>,
 }
 
 fn decode_prefix(position: u64, payload: &[u8]) -> Option<IndexedBlock> {
-    let (height, ledger_time_ms) = mojave_types::decode(payload.get(..PREFIX_BYTES)?).ok()?;
+    let (height, ledger_time_ms) = block_record::decode_prefix(payload)?;
     Some(IndexedBlock { height, ledger_time_ms, position })
 }
 
@@ -60,7 +67,8 @@ impl DiskArchive {
             result => result?,
         };
         let starts = records.list_segment_starts();
-        let shared = Arc::new(SharedState(Mutex::new(State { records, index: BlockIndex::default() })));
+        let state = Mutex::new(State { records, index: BlockIndex::default() });
+        let shared = Arc::new(SharedState { state, queue: BlockQueue::default() });
         let mut newest_segment = None;
         for start in starts {
             let prefix = shared.read_at(start, |location| location.read(PREFIX_BYTES)).flatten();
@@ -70,13 +78,27 @@ impl DiskArchive {
             }
         }
         let newest_height = newest_segment.and_then(|first| shared.scan_segment(first));
-        Ok(Self { shared, newest_height })
+        let consumer = shared.clone();
+        let compressor = thread::Builder::new()
+            .name("archive-compressor".to_owned())
+            .spawn(move || consumer.queue.consume_blocks(|block| consumer.store_block(block)))
+            .context("start the compressor of", directory)?;
+        Ok(Self { shared, newest_height, compressor: Some(compressor) })
     }
 }
 
 impl SharedState {
     fn lock(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect(UNPOISONED)
+        self.state.lock().expect(UNPOISONED)
+    }
+
+    fn store_block(&self, block: &QueuedBlock) {
+        let QueuedBlock { height, ledger_time_ms, .. } = *block;
+        let (prefix, body) = block_record::encode_record(height, ledger_time_ms, &block.bytes);
+        let mut state = self.lock();
+        // The block has at most `MAX_BLOCK_BYTES`, so its record is within the limit.
+        let position = state.records.append(&[&prefix, &body]).or_stop();
+        state.index.push(IndexedBlock { height, ledger_time_ms, position });
     }
 
     /// Returns `None` if the record at `position` is damaged, or is released before `read` ends.
@@ -121,14 +143,18 @@ impl SharedState {
 
 impl BlockReader for SharedState {
     fn read(&self, height: Height) -> Option<Vec<u8>> {
+        // A block is indexed before it leaves the queue, so look-ups in this order cannot miss it.
+        if let Some(block) = self.queue.find_block(height).filter(|block| block.height == height) {
+            return Some(block.bytes.clone());
+        }
         let (_, position) = self.find_block(height).filter(|block| block.0 == height)?;
-        let mut payload = self.read_at(position, |location| location.read(usize::MAX))??;
-        payload.drain(..PREFIX_BYTES);
-        Some(payload)
+        block_record::decode_block(self.read_at(position, |location| location.read(usize::MAX))??)
     }
 
     fn find_next_height(&self, height: Height) -> Option<Height> {
-        Some(self.find_block(height.checked_add(1)?)?.0)
+        let height = height.checked_add(1)?;
+        let queued_height = self.queue.find_block(height).map(|block| block.height);
+        self.find_block(height).map(|block| block.0).into_iter().chain(queued_height).min()
     }
 }
 
@@ -137,15 +163,12 @@ impl BlockArchive for DiskArchive {
         if Some(height) <= self.newest_height {
             return;
         }
-        let prefix = [height.0.to_le_bytes(), ledger_time_ms.to_le_bytes()];
-        let mut state = self.shared.lock();
-        match state.records.append(&[&[prefix.as_flattened()], parts].concat()) {
-            Ok(position) => {
-                state.index.push(IndexedBlock { height, ledger_time_ms, position });
-                self.newest_height = Some(height);
-            }
-            Err(error) => tracing::error!(%error, %height, "a block is not archived"),
+        let size_bytes: usize = parts.iter().map(|part| part.len()).sum();
+        if size_bytes > MAX_BLOCK_BYTES {
+            return tracing::error!(%height, size_bytes, max_bytes = MAX_BLOCK_BYTES, "a block is not archived");
         }
+        self.shared.queue.push(QueuedBlock { height, ledger_time_ms, bytes: parts.concat() });
+        self.newest_height = Some(height);
     }
 
     fn get_reader(&self) -> Arc<dyn BlockReader> {
@@ -153,10 +176,26 @@ impl BlockArchive for DiskArchive {
     }
 
     fn prepare_sync(&mut self, oldest_time_ms: u64) -> Box<dyn FnOnce() + Send> {
-        let mut state = self.shared.lock();
-        if let Some(position) = state.index.remove_expired(oldest_time_ms) {
-            state.records.release_before(position);
+        let (shared, newest_height) = (self.shared.clone(), self.newest_height.unwrap_or(Height(0)));
+        Box::new(move || {
+            shared.queue.wait_until_stored(newest_height);
+            let mut state = shared.lock();
+            if let Some(position) = state.index.remove_expired(oldest_time_ms) {
+                state.records.release_before(position);
+            }
+            let wait_for_sync = state.records.prepare_sync();
+            drop(state);
+            wait_for_sync();
+        })
+    }
+}
+
+impl Drop for DiskArchive {
+    fn drop(&mut self) {
+        self.shared.queue.close();
+        if let Some(compressor) = self.compressor.take() {
+            // The compressor stops the process on an error, and has already reported a panic.
+            let _ = compressor.join();
         }
-        Box::new(state.records.prepare_sync())
     }
 }

@@ -2,6 +2,8 @@
 
 mod archive;
 mod block_index;
+mod block_queue;
+mod block_record;
 mod directory;
 mod error;
 mod files;

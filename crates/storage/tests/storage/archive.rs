@@ -2,11 +2,18 @@
 
 use mojave_types::Height;
 use mojave_types::storage::{BlockArchive, DiskCondition};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::{Fixture, flip_bit};
 
+const RANDOM_BYTES: usize = 40_000;
+
+/// Every block has `RANDOM_BYTES` on disk. Those at multiples of 4 also have as many zeros, and are compressed.
 fn create_block(height: Height) -> Vec<u8> {
-    height.0.to_le_bytes().repeat(5000)
+    let mut block = vec![0; if height.0.is_multiple_of(4) { 2 * RANDOM_BYTES } else { RANDOM_BYTES }];
+    StdRng::seed_from_u64(height.0).fill_bytes(&mut block[..RANDOM_BYTES]);
+    block
 }
 
 /// Appends the even heights from 2 to 1200, which fill three segments. The time of a block is its height.
@@ -44,6 +51,31 @@ fn blocks_are_found_across_gaps_restarts_and_replays() {
     append_blocks(&mut archive);
     archive.append(Height(1199), 0, &[b"old"]);
     check_blocks(&archive);
+}
+
+#[test]
+fn a_sync_writes_all_earlier_blocks_in_compressed_form() {
+    let fixture = Fixture::new();
+    let mut archive = fixture.open().archive;
+    append_blocks(&mut archive);
+    archive.prepare_sync(0)();
+    let paths = fixture.list_files("data/archive", "segment");
+    let size_bytes: usize = paths.iter().map(|path| path.metadata().unwrap().len() as usize).sum();
+    assert!((600 * RANDOM_BYTES..606 * RANDOM_BYTES).contains(&size_bytes), "{size_bytes}");
+}
+
+#[test]
+fn an_appended_block_is_readable_at_every_step_of_its_compression() {
+    let fixture = Fixture::new();
+    let mut archive = fixture.open().archive;
+    for height in (1..=300).map(Height) {
+        let block = create_block(height);
+        archive.append(height, height.0, &[&block]);
+        for _ in 0..20 {
+            assert_eq!(archive.find_next_height(Height(height.0 - 1)), Some(height));
+            assert_eq!(archive.read(height).as_ref(), Some(&block));
+        }
+    }
 }
 
 #[test]

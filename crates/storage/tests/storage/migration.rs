@@ -1,4 +1,4 @@
-//! The migration from disk version 1, and the refusal of a newer version.
+//! The migrations from disk versions 1 and 2, and the refusal of a newer version.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -88,6 +88,25 @@ fn a_crash_at_any_step_of_the_migration_loses_nothing() {
                 .all(|path| read_version(path) == DISK_VERSION && !path.with_extension("tmp").exists())
         );
     }
+}
+
+#[test]
+fn version_2_changes_only_in_its_identity_and_takes_compressed_blocks() {
+    let (fixture, large_block) = (Fixture::new(), b"entry".repeat(10_000));
+    let mut archive = fixture.open().archive;
+    archive.append(Height(1), 1, &[b"block"]);
+    archive.prepare_sync(0)();
+    drop(archive);
+    for name in MIGRATED_NAMES.into_iter().chain(["data/archive/0000000000000000.segment"]) {
+        write_version(&fixture.get_path(name), 2);
+    }
+    let mut archive = fixture.open().archive;
+    assert_eq!(MIGRATED_NAMES.map(|name| read_version(&fixture.get_path(name))), [2, DISK_VERSION]);
+    archive.append(Height(2), 2, &[&large_block]);
+    archive.prepare_sync(0)();
+    drop(archive);
+    let archive = fixture.open().archive;
+    assert_eq!([1, 2].map(|height| archive.read(Height(height)).unwrap()), [b"block".to_vec(), large_block]);
 }
 
 #[test]

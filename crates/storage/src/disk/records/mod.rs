@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use self::format::{MAX_RECORD_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt};
+pub use self::format::MAX_RECORD_BYTES;
+use self::format::{SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt};
 pub use self::reads::RecordLocation;
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
 use super::error::{Context, Result, StorageError};

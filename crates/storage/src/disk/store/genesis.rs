@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
+use mojave_types::ShardId;
 use mojave_types::storage::{ChangeSet, Partition};
-use mojave_types::{DISK_VERSION, ShardId};
 use rayon::prelude::*;
 
 use super::options::create_table_options;
@@ -129,9 +129,10 @@ impl GenesisStore {
         result.map_err(|reason| report_unusable(&self.path, reason))
     }
 
-    /// Atomically rewrites an index of an older disk version, after which older releases refuse the store.
+    /// Atomically rewrites an index of disk version 1, after which release 0.1.0 refuses the store. Later versions have
+    /// one layout, so a validator that is not upgraded yet can still start from a store that it shares.
     pub fn migrate(self) -> Result<()> {
-        if self.version == DISK_VERSION {
+        if self.version > 1 {
             return Ok(());
         }
         // The validators of a host share the store and start together.
