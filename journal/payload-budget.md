@@ -35,6 +35,9 @@ more than its peers allowed, and each of its rounds waited a second for the exem
 A streamed batch is now paid for on arrival. That added a way to charge an author twice: another author names the batch first, so it is logged, and the
 owner pays again for its own vertex. The mean latency of an author at 1.1 MB/s rose from 150 to 172 ms. The owner is refunded in that case.
 
+Paying batch by batch also let an author save up. In the simulator, one that proposed every 41 rounds had 4 MiB committed at once, which took a turn of 162 ms.
+A vertex may now weigh no more than the limit of the credit.
+
 ## Uneven honest load
 
 The limits were tuned on an even load. We sent 8 MB/s in bundles of 32 kB, alone or in bursts of 4 or 8, to 8 or 10 authors, evenly or with shares of 1/k, where the

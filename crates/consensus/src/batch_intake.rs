@@ -28,6 +28,8 @@ struct QueuedBatch {
 /// A vertex with batches that are not logged and charged for it yet.
 struct PendingVertex {
     digests: Vec<Digest>,
+    /// Of its other batches.
+    admitted_weight: usize,
     /// Since when it has been above the budget in the first round without a quorum.
     blocked_since: Option<Micros>,
 }
@@ -90,7 +92,7 @@ impl BatchIntake {
         if digests.is_empty() {
             self.pending.remove(&id);
         } else {
-            self.pending.insert(id, PendingVertex { digests, blocked_since: None });
+            self.pending.insert(id, PendingVertex { digests, admitted_weight: 0, blocked_since: None });
         }
     }
 
@@ -140,15 +142,16 @@ impl BatchIntake {
                 let weight =
                     queued.map(|(_, queued)| queued.weight).or_else(|| store.batches.get_weight(digest));
                 let Some(weight) = weight.filter(|weight| {
-                    is_paid
-                        || is_certified
-                        || store.payload_budget.has_credit(id.author, *weight)
+                    is_certified
+                        || (is_paid || store.payload_budget.has_credit(id.author, *weight))
+                            && store.payload_budget.is_within_capacity(vertex.admitted_weight + weight)
                         || poll_exemption(id, &mut vertex.blocked_since, store, context)
                 }) else {
                     is_incomplete = true;
                     return true;
                 };
                 store.payload_budget.spend_credit(id.author, if is_paid { 0 } else { weight });
+                vertex.admitted_weight += weight;
                 store.payload_budget.add_vertex_weight(id, weight);
                 if let Some((owner, index)) = location
                     && let Some(QueuedBatch { batch, is_paid: is_announced, .. }) =

@@ -49,6 +49,8 @@ pub(crate) struct PayloadBudget {
     refilled_at: (Round, Micros),
     /// The credit for the time since the last round.
     timed_bytes: u64,
+    /// The limit of every credit.
+    capacity_bytes: u64,
 }
 
 impl PayloadBudget {
@@ -62,6 +64,7 @@ impl PayloadBudget {
             vertices: BTreeMap::new(),
             refilled_at: (Round(0), 0),
             timed_bytes: 0,
+            capacity_bytes: MIN_CAPACITY_BYTES,
         }
     }
 
@@ -83,9 +86,11 @@ impl PayloadBudget {
             let added_bytes =
                 (REFILL_FACTOR * reference_bytes).saturating_sub(std::mem::take(&mut self.timed_bytes));
             self.add_credit(added_bytes, CAPACITY_FACTOR * reference_bytes);
-            self.accounts
-                .iter_mut()
-                .for_each(|account| account.peak_bytes -= account.peak_bytes / PEAK_DECAY_ROUNDS);
+            self.capacity_bytes = MIN_CAPACITY_BYTES.max(CAPACITY_FACTOR * reference_bytes);
+            for account in &mut self.accounts {
+                account.credit_bytes = account.credit_bytes.min(self.capacity_bytes);
+                account.peak_bytes -= account.peak_bytes / PEAK_DECAY_ROUNDS;
+            }
         }
     }
 
@@ -121,6 +126,12 @@ impl PayloadBudget {
 
     pub fn has_credit(&self, author: ValidatorIndex, weight: usize) -> bool {
         self.compute_charge(author, weight) <= self.accounts[author.index()].credit_bytes
+    }
+
+    /// Returns whether one vertex may have this `weight`. An author that pays batch by batch could otherwise save up for
+    /// a larger burst than its credit ever covers.
+    pub fn is_within_capacity(&self, weight: usize) -> bool {
+        weight as u64 <= self.capacity_bytes
     }
 
     /// Returns the weight that this validator may still propose.

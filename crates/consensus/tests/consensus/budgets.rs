@@ -202,3 +202,25 @@ fn author_pays_once_for_a_batch_that_another_names_first() {
     println!("{latency_ms} ms, against {control_ms} ms");
     assert!(latency_ms <= control_ms + 10, "{latency_ms} ms, against {control_ms} ms");
 }
+
+#[test]
+fn author_cannot_save_up_for_a_vertex_above_its_largest_credit() {
+    for (batch_count, expected_voter_count) in [(2, HONEST.len()), (MAX_BATCHES_PER_VERTEX, 0)] {
+        let (mut cluster, view, _) = start_honest(8, 8);
+        let mut batches = Vec::new();
+        for index in 0..batch_count {
+            let batch = Batch::new(vec![0; MAX_BATCH_BYTES - 8 * index]);
+            HONEST
+                .iter()
+                .for_each(|to| cluster.inject_message(0, *to, Message::Batch(batch.clone()), cluster.now));
+            batches.push(batch.digest());
+            cluster.run_load(&HONEST, 50 * MILLISECOND, 400 * MILLISECOND);
+        }
+        let round = view.borrow().get_newest_round();
+        let id = get_id(round, 0);
+        let vertex = Vertex { batches, ..create_vertex(&cluster, id, view.borrow().list_links(round - 1)) };
+        send_proposal(&mut cluster, &vertex, &HONEST, 0);
+        cluster.run_load(&HONEST, 50 * MILLISECOND, 3 * SECOND);
+        assert_eq!(view.borrow().voters.get(&id).map_or(0, |voters| voters.len()), expected_voter_count);
+    }
+}
