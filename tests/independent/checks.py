@@ -95,6 +95,37 @@ def check_purchases(history: History) -> None:
             require_equal((payment != 0, bool(seats), seats), (is_settled, is_settled, outcome.seats), buyer_hops)
 
 
+def check_payout_slots(history: History) -> None:
+    """Under any request ids, at most one request debits the sender for an index of a batch."""
+    executed = history.find_executed_submissions()
+    debit_counts: Counter[tuple[str, str, int]] = Counter()
+    for entry in history.feed:
+        if entry.kind == "payout" and entry.status != "rejected" and (submission := executed.get(get_key(entry))):
+            if not isinstance(payout := submission.body.operation, mojave.Payout):
+                raise ViolationError(f"{entry} belongs to {submission.body}")
+            debit_counts[entry.sender, payout.slot.batch, payout.slot.index] += 1
+    require_equal([slot for slot, count in debit_counts.items() if count > 1], [], "slots that were paid twice")
+
+
+def check_payout_files(history: History) -> None:
+    """Concurrent, killed and repeated runs of `mojave transfer --file` debit and credit each row exactly once."""
+    keys = history.find_payout_file_keys()
+    surplus = Counter((e.account, e.balance_change) for e in history.feed if get_key(e) in keys and e.balance_change)
+    for row in history.payout_rows:
+        surplus.subtract([(history.fee_account, -row.amount), (row.recipient, row.amount)])
+    require_equal({change: count for change, count in surplus.items() if count}, {}, "surplus balance changes")
+
+
+def check_archive(history: History) -> None:
+    """A name only ever receives the same bytes, and an index that is built from the archive has every entry."""
+    require_equal([name for name, hashes in history.object_hashes.items() if len(hashes) > 1], [], "rewritten objects")
+    for name, statement in history.statements.items():
+        # Sequence numbers depend on the order in which an indexer read the shards.
+        rebuilt = [replace(entry, sequence=0) for entry in history.rebuilt_statements[name]]
+        if rebuilt != [replace(entry, sequence=0) for entry in statement]:
+            raise ViolationError(f"the rebuilt statement of {name} differs from the original")
+
+
 def check_statements(history: History) -> None:
     """The feed has no gap, and each statement is the account's part of it and adds up to the balance."""
     entries, hops = defaultdict(list), history.group_feed_by_request()
@@ -203,6 +234,9 @@ CHECKS = (
     check_execution,
     check_conservation,
     check_purchases,
+    check_payout_slots,
+    check_payout_files,
+    check_archive,
     check_statements,
     check_lookups,
     check_linearizability,

@@ -39,8 +39,14 @@ def history(cluster: Cluster) -> History:
                 FaultInjector(cluster, recorder, seed).inject_all_faults()
             recorder.drain_load()
             cluster.require_command("audit", "--accounts", "--timeout", str(HANG_TIMEOUT_S))
+            recorder.rebuild_index()
+            cluster.require_command(
+                "archive", "verify", "--wait", str(HANG_TIMEOUT_S), "--timeout", str(HANG_TIMEOUT_S)
+            )
+            recorder.record_archived_objects()
             cluster.require_running()
         finally:
             (cluster.directory / "history.pickle").write_bytes(pickle.dumps(recorder.history))
         print(f"{recorder.abort_count} moves were aborted")
+        print(f"{cluster.count_log_lines('rolling back')} tentative blocks were rolled back")
         return recorder.history

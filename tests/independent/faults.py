@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import resource
 import shutil
@@ -10,7 +11,7 @@ import time
 from collections.abc import Iterable, Iterator
 
 from cluster import (
-    ARCHIVER,
+    ARCHIVERS,
     COMMITTEE_SIZE,
     HANG_TIMEOUT_S,
     LARGE_BUCKET,
@@ -27,6 +28,7 @@ from relay import LOOPBACK, Mode, Relay
 EXIT_CODE_IO_ERROR = 74
 BLOCKS_PER_STEP = 8
 MIN_STEP_DURATION_S = 1.5
+MIN_REPLY_PACKETS = 50
 BEHAVIORS = ["equivocate", "forge_items", "corrupt_snapshot", "withhold", "mutate_messages", "skip_signatures"]
 
 
@@ -42,8 +44,10 @@ class FaultInjector:
 
     def inject_all_faults(self) -> None:
         for inject_fault in (
+            self.activate_protocol,
             self.pause_validators,
             self.interrupt_leaders,
+            self.interrupt_certification,
             self.disturb_datagrams,
             self.kill_everything,
             self.restore_old_disks,
@@ -51,7 +55,8 @@ class FaultInjector:
             self.kill_random_subsets,
             self.fail_disk_writes,
             self.empty_disks,
-            self.start_archiver,
+            self.damage_volumes,
+            self.start_archivers,
             self.run_byzantine_validators,
             self.interrupt_large_moves,
         ):
@@ -59,6 +64,7 @@ class FaultInjector:
             inject_fault()
             self._cluster.wait_until_ready(VALIDATORS + SERVERS)
             self._cluster.require_command("audit", "--timeout", str(HANG_TIMEOUT_S))
+            self._recorder.record_archived_objects()
             request_count = len(self._recorder.history.submissions)
             print(f"{inject_fault.__name__}: {time.monotonic() - started_at:.1f} s, {request_count} requests so far")
 
@@ -84,6 +90,17 @@ class FaultInjector:
         self._cluster.kill_processes(peers)
         self._wait_for_progress()
         self._cluster.start_processes(peers)
+
+    def activate_protocol(self) -> None:
+        """One validator per committee is down during the activation, and every quorum needs it afterwards."""
+        self._wait_for_progress()
+        names = self._pick_one_per_committee()
+        self._cluster.kill_processes(names)
+        self._cluster.require_command("protocol", "activate", "3", "--timeout", str(HANG_TIMEOUT_S))
+        self._wait_for_progress()
+        self._recorder.enable_payouts()
+        self._cluster.start_processes(names)
+        self._require_in_quorum(names)
 
     def pause_validators(self) -> None:
         names = self._pick_one_per_committee()
@@ -120,14 +137,26 @@ class FaultInjector:
         self._cluster.kill_processes(faulty)
         self._cluster.start_processes(faulty)
 
+    def interrupt_certification(self) -> None:
+        """Half of a committee pauses. The rest is killed with blocks that it has signed and relayed, uncertified."""
+        for shard in [*range(SHARD_COUNT)] * 2:
+            committee = self._random.sample(list_committee(shard), COMMITTEE_SIZE)
+            paused, killed = committee[: COMMITTEE_SIZE // 2], committee[COMMITTEE_SIZE // 2 :]
+            self._cluster.send_signal(paused, signal.SIGSTOP)
+            time.sleep(self._random.uniform(0.0, 0.05))
+            self._cluster.kill_processes(killed)
+            self._cluster.send_signal(paused, signal.SIGCONT)
+            self._cluster.start_processes(killed)
+            self._wait_for_progress()
+
     def disturb_datagrams(self) -> None:
-        """Every quorum needs one validator behind a `Relay` and one without UDP."""
+        """Every quorum needs one validator behind a `Relay` and one without UDP. Clients use the relays too."""
         relayed = self._pick_one_per_committee()
         tcp_only = self._pick_one_per_committee(excluded=relayed)
         stopped = self._pick_one_per_committee(excluded=relayed + tcp_only)
         self._cluster.kill_processes(relayed + tcp_only + stopped)
         self._cluster.start_processes(tcp_only, "--no-datagrams")
-        modes: list[Mode] = ["pass", "garble", "drop_large", "pass", "drop_all"]
+        modes: list[Mode] = ["pass", "garble", "rebind", "drop_large", "pass", "drop_all"]
         with contextlib.ExitStack() as stack:
             relays = []
             for name, port in zip(relayed, find_free_ports(len(relayed)), strict=True):
@@ -139,6 +168,10 @@ class FaultInjector:
                     relay.mode = mode
                 self._wait_for_progress()
                 self._cluster.wait_until(lambda: all(r.packet_counts[r.mode] for r in relays), f"packets in {mode}")
+                if mode in ("pass", "garble"):
+                    self._cluster.wait_until(
+                        lambda: any(r.reply_counts[r.mode] >= MIN_REPLY_PACKETS for r in relays), f"replies in {mode}"
+                    )
             self._cluster.kill_processes(relayed + tcp_only)
         self._cluster.start_processes(relayed + tcp_only + stopped)
 
@@ -195,22 +228,47 @@ class FaultInjector:
         for name in names:
             self._cluster.wait_until_zero(name, "mojave_missing_volumes")
 
-    def start_archiver(self) -> None:
+    def damage_volumes(self) -> None:
+        """Running validators must restore altered, truncated and deleted volumes from their peers."""
+        names = self._pick_one_per_committee()
+        originals = {}
+        for name in names:
+            directory = self._cluster.get_data_directory(name) / "volumes"
+            paths = [directory / root for root in self._cluster.list_volumes(name)]
+            altered, truncated, deleted = sorted(paths, key=lambda path: path.stat().st_size)[-3:]
+            originals.update({path: path.read_bytes() for path in (altered, truncated, deleted)})
+            offset = self._random.randrange(len(originals[altered]))
+            with altered.open("r+b") as file:
+                os.pwrite(file.fileno(), bytes([originals[altered][offset] ^ 1]), offset)
+            os.truncate(truncated, len(originals[truncated]) // 2)
+            deleted.unlink()
+
+        def are_restored() -> bool:
+            with contextlib.suppress(FileNotFoundError):
+                return all(path.read_bytes() == contents for path, contents in originals.items())
+            return False
+
+        self._require_in_quorum(names)
+        self._cluster.wait_until(are_restored, f"the original contents of {list(originals)}")
+
+    def start_archivers(self) -> None:
         """The archive becomes unreadable once. Then it has the only copy of the old volumes, which must return."""
         cluster = self._cluster
         old_roots = {name: cluster.list_volumes(name) for name in VALIDATORS}
-        cluster.start_processes([ARCHIVER])
+        cluster.start_processes(ARCHIVERS)
         for _ in range(3):
             time.sleep(self._random.uniform(0.1, 0.8))
-            names = [ARCHIVER, *self._pick_one_per_committee()]
+            names = [self._random.choice(ARCHIVERS), *self._pick_one_per_committee()]
             cluster.kill_processes(names)
+            self._recorder.record_archived_objects()
             cluster.start_processes(names)
         cluster.wait_until_ready(VALIDATORS)
         for name in VALIDATORS:
             cluster.wait_until_zero(name, "mojave_unarchived_volumes")
         archived_roots = {path.name for path in cluster.archive_directory.glob("*/volumes/*")}
-        # The archiver would recreate its directory.
-        cluster.kill_processes([ARCHIVER])
+        # An archiver would recreate its directory.
+        cluster.kill_processes(ARCHIVERS)
+        self._recorder.record_archived_objects()
         renamed_directory = cluster.archive_directory.rename(cluster.directory / "renamed-archive")
         self._wait_for_progress()
         renamed_directory.rename(cluster.archive_directory)
@@ -218,9 +276,10 @@ class FaultInjector:
         deleted_roots = {name: roots & archived_roots for name, roots in old_roots.items()}
         assert all(deleted_roots.values()), "every validator has an archived volume"
         for name, roots in deleted_roots.items():
+            assert roots <= cluster.list_volumes(name), f"{name} keeps the volumes that the archive has"
             for root in roots:
                 (cluster.get_data_directory(name) / "volumes" / root).unlink()
-        cluster.start_processes([ARCHIVER, *VALIDATORS, *SERVERS])
+        cluster.start_processes(ARCHIVERS + VALIDATORS + SERVERS)
         cluster.wait_until(
             lambda: all(roots <= cluster.list_volumes(name) for name, roots in deleted_roots.items()), "the repairs"
         )

@@ -65,6 +65,14 @@ class Lookup:
     started_at: float
 
 
+@dataclass(frozen=True, slots=True)
+class PayoutRow:
+    """A row of a file that `mojave transfer --file` paid from the fee account. No two rows have the same amount."""
+
+    recipient: str
+    amount: int
+
+
 @dataclass
 class History:
     """`submissions` is indexed by digest. The fields from `accounts` on are read after the load has drained."""
@@ -77,11 +85,15 @@ class History:
     answers: list[Answer] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
+    payout_rows: list[PayoutRow] = field(default_factory=list)
     feed: list[mojave.Entry] = field(default_factory=list)
     accounts: dict[str, mojave.Account] = field(default_factory=dict)
     tickets: dict[str, list[mojave.Ticket]] = field(default_factory=dict)
     unsold_seats: dict[mojave.EventId, list[int]] = field(default_factory=dict)
     statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
+    rebuilt_statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
+    # The SHA-256 hashes of all contents that each object of the archive was seen with.
+    object_hashes: dict[str, set[str]] = field(default_factory=dict)
 
     def list_outcomes(self) -> list[mojave.Outcome]:
         return [answer.outcome for answer in self.answers if answer.outcome]
@@ -93,6 +105,10 @@ class History:
             if entry.kind not in ("royalty", "fee"):
                 hops.setdefault(get_key(entry), []).append(entry)
         return hops
+
+    def find_payout_file_keys(self) -> set[RequestKey]:
+        """Returns the requests that `mojave transfer --file` signed, which have no submission."""
+        return {get_key(entry) for entry in self.feed if (entry.kind, entry.sender) == ("payout", self.fee_account)}
 
     def find_executed_submissions(self) -> dict[RequestKey, Submission]:
         """Returns the body that a certificate names for each key, or else the key's only backdated body."""

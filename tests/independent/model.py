@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 
 import mojave_ledger as mojave
@@ -10,6 +10,7 @@ import mojave_ledger as mojave
 from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
 
 BASIS_POINTS = 10_000
+MAX_PAYOUT_ROWS = 10_000_000
 KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount)
 TicketOperation = (
     mojave.ListTicket | mojave.CancelListing | mojave.RedeemTicket | mojave.TransferTicket | mojave.RefundTicket
@@ -41,6 +42,13 @@ class EventState:
     unsold_seats: dict[int, mojave.SeatRange] = field(default_factory=dict)
     opening_times_ms: list[int] = field(default_factory=list)
     is_cancelled: bool = False
+
+
+@dataclass
+class PayoutBatch:
+    manifest_hash: int = 0
+    checksum: int = 0
+    paid_indexes: set[int] = field(default_factory=set)
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,11 +122,18 @@ class Model:
         # None marks a finished request.
         self._next_receipts: dict[RequestKey, Receipt | None] = {}
         # A royalty or a fee may precede its sale in the feed, so these are matched at the end.
-        self._unmatched_payouts: Counter[tuple[RequestKey, str, str, int]] = Counter()
+        self._unmatched_shares: Counter[tuple[RequestKey, str, str, int]] = Counter()
+        self._payout_batches: defaultdict[tuple[str, str], PayoutBatch] = defaultdict(PayoutBatch)
+        payout_file_keys = history.find_payout_file_keys()
         for entry in history.feed:
-            self._replay_entry(entry)
+            if get_key(entry) in payout_file_keys:
+                # `check_payout_files` compares these entries with the files.
+                self._update_account(entry.account, entry.balance_change)
+                self._append_version(entry, 0.0)
+            else:
+                self._replay_entry(entry)
         require_equal({key: item for key, item in self._next_receipts.items() if item}, {}, "lost receipts")
-        require_equal({key: count for key, count in self._unmatched_payouts.items() if count}, {}, "unmatched payouts")
+        require_equal({key: count for key, count in self._unmatched_shares.items() if count}, {}, "unmatched shares")
 
     def _replay_entry(self, entry: mojave.Entry) -> None:
         submission = self._submissions.get(get_key(entry))
@@ -126,23 +141,25 @@ class Model:
             raise ViolationError(f"no valid request has a certificate for {entry}")
         balance_before = self._get_balance(entry.account)
         result = self._apply_hop(entry, submission)
-        state = self.accounts.get(entry.account)
         balance = self._get_balance(entry.account)
         # The feed can deliver a failed hop before its reason is indexed. `check_statements` requires the reason.
         rejection = entry.rejection or (result[1] if is_failed_hop(entry) else None)
         actual = (entry.status, rejection, entry.balance_change, entry.balance)
         require_equal(actual, (*result, balance - balance_before, balance), (entry, submission.body))
+        self._append_version(entry, submission.created_at)
+
+    def _append_version(self, entry: mojave.Entry, created_at: float) -> None:
         versions = self.versions.setdefault(entry.account, [Version(0, 0, None, 0.0)])
-        not_before = max(versions[-1].not_before, submission.created_at)
+        not_before = max(versions[-1].not_before, created_at)
         if (versions[-1].shard, versions[-1].height) == (entry.shard, entry.height):
             versions.pop()
-        versions.append(Version(entry.shard, entry.height, state, not_before))
+        versions.append(Version(entry.shard, entry.height, self.accounts.get(entry.account), not_before))
 
     def _apply_hop(self, entry: mojave.Entry, submission: Submission) -> tuple[str, str | None]:
         """Returns the hop's status and rejection code."""
         key = submission.key
         if entry.kind in ("royalty", "fee"):
-            self._unmatched_payouts[key, entry.kind, entry.account, entry.balance_change] -= 1
+            self._unmatched_shares[key, entry.kind, entry.account, entry.balance_change] -= 1
             self._update_account(entry.account, entry.balance_change)
             return "saved", None
         receipt = self._next_receipts.get(key)
@@ -199,6 +216,8 @@ class Model:
                 reject_if(state.balance < amount, "insufficient_funds")
                 self._update_account(sender, -amount)
                 return Receipt("credit" if isinstance(operation, mojave.Transfer) else "order", account, amount)
+            case mojave.Payout():
+                return self._apply_payout(sender, operation)
             case mojave.FreezeAccount():
                 self.accounts[sender] = replace(state, is_frozen=True)
             case mojave.UnfreezeAccount():
@@ -222,6 +241,18 @@ class Model:
             case _:
                 return self._apply_ticket_operation(sender, operation, entry)
         return None
+
+    def _apply_payout(self, sender: str, payout: mojave.Payout) -> Receipt:
+        slot, batch = payout.slot, self._payout_batches[sender, payout.slot.batch]
+        reject_if(slot.index >= MAX_PAYOUT_ROWS, "invalid_argument")
+        reject_if(batch.manifest_hash != slot.manifest_hash and batch.checksum != slot.base_checksum, "batch_changed")
+        reject_if(slot.index in batch.paid_indexes, "already_paid")
+        reject_if(self.accounts[sender].balance < payout.amount, "insufficient_funds")
+        batch.paid_indexes.add(slot.index)
+        batch.manifest_hash = slot.manifest_hash
+        batch.checksum = (batch.checksum + slot.payment_hash) % 2**64
+        self._update_account(sender, -payout.amount)
+        return Receipt("credit", payout.to, payout.amount)
 
     def _get_running_event(self, event: mojave.EventId) -> EventState:
         reject_if(event not in self.events, "unknown_event")
@@ -326,6 +357,6 @@ class Model:
         self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
         for seat in self.sold_seats[key] if is_primary else []:
             del self.events[order.event].unsold_seats[seat]
-        for payout in (("royalty", order.event.issuer, royalty), ("fee", self._history.fee_account, fee)):
-            self._unmatched_payouts[(key, *payout)] += payout[2] > 0
+        for share in (("royalty", order.event.issuer, royalty), ("fee", self._history.fee_account, fee)):
+            self._unmatched_shares[(key, *share)] += share[2] > 0
         return Receipt("delivery", key[0], order.max_total - total, tuple(map(mark_held, tickets)))

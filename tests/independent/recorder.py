@@ -11,8 +11,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import mojave_ledger as mojave
 
-from cluster import HANG_TIMEOUT_S, LARGE_BUCKET_ACCOUNT, SERVERS, SHARD_COUNT, Cluster
+from cluster import HANG_TIMEOUT_S, LARGE_BUCKET_ACCOUNT, SECOND_INDEXER, SERVERS, SHARD_COUNT, Cluster
 from history import Answer, History, Lookup, Read, Submission, is_failed_hop
+from payout_files import PayoutFileClient
 from workload import INITIAL_BALANCE, Workload
 
 WRITER_COUNT = 6
@@ -21,6 +22,10 @@ REQUESTS_PER_BATCH = 15
 MIN_BATCH_INTERVAL_S = 0.15
 # Short, so that many calls end unresolved and are resent through the other server.
 CALL_TIMEOUT_S = 1.5
+# A gateway asks for tentative replies once a reply has 8 entries (docs/clients.md).
+REQUESTS_PER_BURST = 48
+BURST_INTERVAL_S = 1.0
+PAYOUT_INTERVAL_S = 1.0
 PAGE_SIZE = 1000
 READ_ERROR_CODES = ("timeout", "overloaded", "unavailable", "unreachable", "outcome_unknown")
 
@@ -40,7 +45,7 @@ class Recorder:
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         genesis_path = cluster.directory / "genesis.json"
-        network = mojave.Network.load(genesis_path)
+        network = self._network = mojave.Network.load(genesis_path)
         accounts = {a["id"]: (a["key"], a["balance"]) for a in json.loads(genesis_path.read_text())["accounts"]}
         self.history = History(accounts, network.registrar, network.fee_account, network.fee_bps)
         self.heights = [0] * SHARD_COUNT
@@ -50,6 +55,8 @@ class Recorder:
         self._workload = Workload(network.id, seed)
         self._ledgers = [mojave.Ledger(cluster.get_url(name), network, CALL_TIMEOUT_S) for name in SERVERS]
         self._indexer = mojave.Ledger(cluster.get_url("indexer"), network, HANG_TIMEOUT_S)
+        recipients = [wallet.account for wallet in self._workload.wallets]
+        self._payout_file_client = PayoutFileClient(cluster, recipients, self.history.payout_rows, seed)
         self._lock = threading.Lock()
         self._send_queue: deque[Submission] = deque()
         self._created: list[Submission] = []
@@ -128,6 +135,26 @@ class Recorder:
             self._send_queue.extend(unresolved)
         time.sleep(max(0.0, started_at + MIN_BATCH_INTERVAL_S - time.monotonic()))
 
+    def _write_burst(self) -> None:
+        with self._lock:
+            burst = self._register_submissions(self._workload.create_burst(REQUESTS_PER_BURST))
+        unresolved = self._submit_batch(self._random.choice(self._ledgers), burst)
+        with self._lock:
+            self._send_queue.extend(unresolved)
+        time.sleep(BURST_INTERVAL_S)
+
+    def enable_payouts(self) -> None:
+        self._workload.is_payout_enabled = True
+
+    def _pay_file(self) -> None:
+        if self._workload.is_payout_enabled:
+            self._payout_file_client.pay_next_file()
+        time.sleep(PAYOUT_INTERVAL_S)
+
+    def record_archived_objects(self) -> None:
+        for name, content_hash in self._cluster.hash_archived_objects().items():
+            self.history.object_hashes.setdefault(name, set()).add(content_hash)
+
     def _read_once(self) -> None:
         """Reads what the newest answer touched, which is where a stale read would show, and some old records."""
         ledger, draw = self._random.choice(self._ledgers), self._random.random()
@@ -182,7 +209,7 @@ class Recorder:
                 step()
 
         steps = [self._write_batch] * WRITER_COUNT + [self._read_once] * READER_COUNT
-        steps += [self._follow_feed, self._move_buckets]
+        steps += [self._write_burst, self._pay_file, self._follow_feed, self._move_buckets]
         with ThreadPoolExecutor(len(steps)) as executor:
             self._futures = [executor.submit(repeat_step, step) for step in steps]
             try:
@@ -227,3 +254,21 @@ class Recorder:
         for event in {mojave.EventId(*issue) for issue in issues}:
             if ledger.get_event(event):
                 history.unsold_seats[event] = list(ledger.list_unsold_seats(event))
+
+    def rebuild_index(self) -> None:
+        """Reads all statements from a new index, after the validators have deleted the archived blocks."""
+        self._cluster.start_processes([SECOND_INDEXER])
+        self._cluster.wait_until_ready([SECOND_INDEXER])
+        with mojave.Ledger(self._cluster.get_url(SECOND_INDEXER), self._network, HANG_TIMEOUT_S) as ledger:
+            cursor, entry_count = None, 0
+
+            def has_all_entries() -> bool:
+                nonlocal cursor, entry_count
+                with ignore_read_errors():
+                    while (page := ledger.read_changes(cursor)).items:
+                        cursor, entry_count = page.next_cursor, entry_count + len(page.items)
+                return entry_count >= len(self.history.feed)
+
+            self._cluster.wait_until(has_all_entries, f"{len(self.history.feed)} entries in the second index")
+            for name in self.history.statements:
+                self.history.rebuilt_statements[name] = list(ledger.list_statement(name, page_size=PAGE_SIZE))

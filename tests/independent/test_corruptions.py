@@ -73,6 +73,33 @@ def keep_the_payment_of_a_rejected_order(history: History) -> None:
     history.feed.remove(returned)
 
 
+def pay_a_slot_twice(history: History) -> None:
+    index, entry = next((i, e) for i, e in enumerate(history.feed) if is_already_paid(history, e))
+    history.feed[index] = replace(entry, status="saved", rejection=None)
+
+
+def is_already_paid(history: History, entry: mojave.Entry) -> bool:
+    return entry.rejection == "already_paid" and entry.sender != history.fee_account
+
+
+def pay_a_row_twice(history: History) -> None:
+    keys = history.find_payout_file_keys()
+    history.feed.append(next(entry for entry in history.feed if get_key(entry) in keys and entry.balance_change > 0))
+
+
+def skip_a_row(history: History) -> None:
+    history.payout_rows.append(replace(history.payout_rows[0], amount=len(history.payout_rows) + 1))
+
+
+def rewrite_an_object(history: History) -> None:
+    name, hashes = history.object_hashes.popitem()
+    history.object_hashes[name] = {*hashes, ""}
+
+
+def lose_an_archived_entry(history: History) -> None:
+    history.rebuilt_statements[history.fee_account] = history.rebuilt_statements[history.fee_account][:-1]
+
+
 def drop_a_statement_entry(history: History) -> None:
     history.statements[history.fee_account] = history.statements[history.fee_account][1:]
 
@@ -106,6 +133,12 @@ def read_a_future_balance(history: History) -> None:
         (mint_one_unit, checks.check_statements),
         (give_a_ticket_two_holders, checks.check_conservation),
         (keep_the_payment_of_a_rejected_order, checks.check_purchases),
+        (pay_a_slot_twice, checks.check_payout_slots),
+        (pay_a_slot_twice, checks.check_execution),
+        (pay_a_row_twice, checks.check_payout_files),
+        (skip_a_row, checks.check_payout_files),
+        (rewrite_an_object, checks.check_archive),
+        (lose_an_archived_entry, checks.check_archive),
         (drop_a_statement_entry, checks.check_statements),
         (forget_a_request, checks.check_lookups),
         (read_a_stale_balance, checks.check_linearizability),

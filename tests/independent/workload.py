@@ -19,6 +19,9 @@ RECORD_RETENTION_MS = 24 * 3_600_000
 SEATS_PER_RANGE = 12
 RANGES_PER_EVENT = 40
 HINT_COUNT = 150
+PAYOUTS_PER_BATCH = 30
+# They lie on both sides of a page boundary and of the limit.
+PAYOUT_INDEXES = [*range(506, 518), 9_999_999, 10_000_000]
 
 
 def get_time_ms() -> int:
@@ -42,6 +45,8 @@ class Workload:
         self._promoters = self.wallets[:PROMOTER_COUNT]
         self._signers = {wallet.account: wallet for wallet in self.wallets}
         self._unknown_signer = self._create_signer()
+        self.is_payout_enabled = False
+        self._payout_count = 0
         self._range_count = 0
         self._holdings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT)
         self._listings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT // 5)
@@ -98,6 +103,12 @@ class Workload:
         expires_at_ms = get_time_ms() + self._random.randrange(-200, 500) if draw > 0.95 else None
         return [self.sign_request(*self._create_operation(wallet), expires_at_ms=expires_at_ms)]
 
+    def create_burst(self, request_count: int) -> list[Submission]:
+        """Returns requests of one sender, so that they share a block."""
+        wallet = self._pick_wallet()
+        transfers = [mojave.Transfer(self._pick_recipient(), 2) for _ in range(request_count)]
+        return [self.sign_request(wallet, transfer) for transfer in transfers]
+
     def create_late_requests(self, old: Submission) -> list[Submission]:
         """Returns a first submission whose id is live, frozen or sealed, and another body for it or for `old`."""
         request_id = create_old_id(self._random.randrange(2 * SEALED_AGE_MS))
@@ -132,6 +143,18 @@ class Workload:
     def _create_transfer(self) -> mojave.Transfer:
         limit = INITIAL_BALANCE if self._random.random() < 0.05 else 1000
         return mojave.Transfer(self._pick_recipient(), self._random.randrange(2, limit))
+
+    def _create_payout(self) -> tuple[mojave.Signer, mojave.Payout]:
+        """Half of the payouts belong to any earlier batch. The hashes are few, so that a changed manifest may match."""
+        self._payout_count += 1
+        number = self._payout_count // PAYOUTS_PER_BATCH
+        number = self._random.choice([number, self._random.randint(0, number)])
+        manifest_hash = 1 if self._random.random() < 0.8 else 2
+        base_checksum, payment_hash = self._random.choices([0, 2**63], k=2)
+        index = self._random.choice(PAYOUT_INDEXES)
+        slot = mojave.PayoutSlot(f"{number:032x}", index, manifest_hash, base_checksum, payment_hash)
+        transfer = self._create_transfer()
+        return self.wallets[number % WALLET_COUNT], mojave.Payout(transfer.to, transfer.amount, slot)
 
     def _create_order(self) -> mojave.Purchase:
         _, event, first_seat = self._get_range(self._range_count - self._random.randrange(1, 12))
@@ -182,4 +205,6 @@ class Workload:
             seller, ticket = self._random.choice(self._listings)
             seats_named = mojave.NamedSeats([ticket.seat])
             return wallet, mojave.Purchase(seller.account, ticket.event, seats_named, self._random.randrange(200, 400))
+        if draw > 0.90 and self.is_payout_enabled:
+            return self._create_payout()
         return wallet, self._create_transfer()

@@ -1,0 +1,42 @@
+"""Pays files with `mojave transfer --file` while validators fail."""
+
+import random
+import shutil
+import time
+
+from cluster import Cluster, poll_until
+from history import PayoutRow
+
+ROWS_PER_FILE = 20
+
+
+class PayoutFileClient:
+    """Appends the rows of each file to `rows`."""
+
+    def __init__(self, cluster: Cluster, recipients: list[str], rows: list[PayoutRow], seed: int) -> None:
+        self._cluster = cluster
+        self._recipients = recipients
+        self._rows = rows
+        self._random = random.Random(seed)
+
+    def pay_next_file(self) -> None:
+        """Two runs start at once and are killed. Then runs without their manifests repeat until one succeeds."""
+        first_amount = len(self._rows) + 1
+        rows = [PayoutRow(self._random.choice(self._recipients), first_amount + i) for i in range(ROWS_PER_FILE)]
+        self._rows += rows
+        directory = self._cluster.directory / f"payout-{first_amount}"
+        directory.mkdir()
+        path = directory / "rows.csv"
+        path.write_text("to,amount\n" + "".join(f"{row.recipient},{row.amount}\n" for row in rows))
+
+        def list_arguments(machine: str) -> list[str]:
+            arguments = ["transfer", "--from", "treasury", "--file", str(path), "--batch", directory.name]
+            return [*arguments, "--journal-directory", str(directory / machine), "--timeout", "5"]
+
+        processes = [self._cluster.spawn_command("payouts", *list_arguments(machine)) for machine in ("a", "b")]
+        for process in processes:
+            time.sleep(self._random.uniform(0.02, 0.3))
+            process.kill()
+            process.communicate()
+        poll_until(lambda: self._cluster.run_command(*list_arguments("c")).returncode == 0, str(path))
+        shutil.rmtree(directory)
