@@ -1,6 +1,5 @@
 //! `mojave cluster-bench`, with loopback addresses standing for machines.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -17,20 +16,15 @@ promoters = [{ name = "a", accounts = 2, tickets = 100, placement = "one_shard" 
 moves = [{ at_s = 1, promoter = "a" }]
 phases = [{ duration_s = 4, rate_start = 400, rate_end = 400, background_mix = { transfer = 3, read = 1 } }]
 "#;
-/// Below the ephemeral ports and those of `mojave localnet`.
-const CANDIDATE_PORTS: std::ops::Range<u16> = 7400..10_000;
 const START_DELAY_S: u64 = 8;
 
-/// Describes four hosts on free ports.
+/// Describes four hosts on addresses of their own.
 fn write_hosts_file(directory: &Path, extra_line: &str) {
-    let is_free = |port: &u16| (*port..*port + 8).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    let first_port = CANDIDATE_PORTS.step_by(8).find(is_free).unwrap();
+    let subnet = create_random_subnet();
     let mut hosts = format!("name = 'test'\nshards = 2\nvalidators_per_shard = 4\n{extra_line}\n");
     for index in 0..4 {
-        let port = first_port + 2 * index;
-        hosts += &format!(
-            "[[hosts]]\naddress = '127.0.0.1'\nname = 'h{index}'\nsite = 's{index}'\nfirst_port = {port}\n"
-        );
+        let address = format!("{subnet}.{}", index + 1);
+        hosts += &format!("[[hosts]]\naddress = '{address}'\nname = 'h{index}'\nsite = 's{index}'\n");
     }
     std::fs::write(directory.join("hosts.toml"), hosts).unwrap();
 }

@@ -23,7 +23,7 @@ const FIRST_METRICS_PORT: u16 = 9400;
 
 struct Deployment {
     root: TempDir,
-    /// The first three bytes of the hosts' addresses. They are random, so that tests can run in parallel.
+    /// The first three bytes of the hosts' addresses.
     subnet: String,
     /// The environment variables of the hosts.
     variables: Vec<(&'static str, String)>,
@@ -41,8 +41,7 @@ fn split_words(line: &str) -> Vec<&str> {
 
 impl Deployment {
     fn new() -> Self {
-        let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-        Self { root: tempfile::tempdir().unwrap(), subnet, variables: Vec::new() }
+        Self { root: tempfile::tempdir().unwrap(), subnet: create_random_subnet(), variables: Vec::new() }
     }
 
     fn write_hosts_file(&self, extra_lines: &str) {

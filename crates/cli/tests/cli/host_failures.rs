@@ -14,7 +14,7 @@ const INITIALIZE: [&str; 4] = ["host", "--directory", "mojave-network", "--initi
 
 /// Writes the keys of all validators of a test network to one host directory.
 fn create_host(shell: &Shell, shard_count: usize) {
-    let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let subnet = create_random_subnet();
     let hosts: String = (1..=4)
         .map(|host| format!("[[hosts]]\nname = 'h{host}'\naddress = '{subnet}.{host}'\nsite = 's{host}'\n"))
         .collect();

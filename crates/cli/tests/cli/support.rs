@@ -1,6 +1,6 @@
 //! Helpers for tests that run the binary.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
@@ -13,12 +13,28 @@ use serde_json::Value;
 
 /// It only ends a test that would otherwise hang.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const CPUS_PER_NETWORK: usize = 8;
 
-/// Runs one network at a time, also across test processes, so that a small machine is not overloaded.
+/// Runs at most one network per `CPUS_PER_NETWORK`, also across test processes, so that no machine is overloaded.
 pub fn lock_machine() -> File {
-    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("network.lock")).unwrap();
-    file.lock().unwrap();
-    file
+    let slot_count = (std::thread::available_parallelism().unwrap().get() / CPUS_PER_NETWORK).max(1);
+    loop {
+        for slot in 0..slot_count {
+            let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("network-{slot}.lock"));
+            let file = File::create(path).unwrap();
+            match file.try_lock() {
+                Ok(()) => return file,
+                Err(TryLockError::WouldBlock) => {}
+                Err(TryLockError::Error(error)) => panic!("cannot lock slot {slot}: {error}"),
+            }
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Returns the first three bytes of loopback addresses. They are random, so that tests can run in parallel.
+pub fn create_random_subnet() -> String {
+    format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>())
 }
 
 /// Returns `mojave ARGUMENTS` with `directory` as its working and temporary directory.
