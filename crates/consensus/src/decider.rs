@@ -11,6 +11,7 @@ use crate::coins::Coins;
 use crate::commit_queue::CommitQueue;
 use crate::committer::{Block, Committer};
 use crate::dag::Dag;
+use crate::planted::PlantedBug;
 use crate::position::{GC_DEPTH, Position};
 use crate::record::{Decision, DecisionKind, Record};
 use crate::store::Store;
@@ -96,10 +97,11 @@ impl Decider {
         // A late validator's proposal may be left out of the DAG, with the only link to a leader.
         let nodes = || dag.iter_entries(round).filter_map(|(_, entry)| entry.node.as_ref());
         let omission_count = nodes().filter(|node| !self.eligible().is_subset(node.parent_set)).count();
-        if omission_count <= self.size.max_faulty() {
-            let predicted = self
-                .committer
-                .predict_block(own.parent_set, dag, &mut |round| coins.compute_coin(round, dag));
+        let ignores_links = PlantedBug::TentativeBlockWithoutLinks.is_selected();
+        if omission_count <= self.size.max_faulty() || ignores_links {
+            let linked = if ignores_links { self.eligible() } else { own.parent_set };
+            let predicted =
+                self.committer.predict_block(linked, dag, &mut |round| coins.compute_coin(round, dag));
             self.prediction = predicted.map(|(block, position)| (block, position, log.get_end()));
         }
     }

@@ -13,6 +13,8 @@ pub enum PlantedBug {
     VoteBeforeSync,
     /// A validator signs at once after a start, whatever happened to its disk.
     NoRecoveryFence,
+    /// A block is signed tentatively once its leaders are certified, whatever the proposals of the next round link.
+    TentativeBlockWithoutLinks,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -34,6 +34,11 @@ fn support_by_f_links_forks_a_shard() {
 }
 
 #[test]
+fn tentative_signature_without_a_link_to_every_leader_certifies_an_undecided_block() {
+    expect_violation(Consensus(TentativeBlockWithoutLinks), Focus::SplitViews, 4, "signed two headers");
+}
+
+#[test]
 fn fallback_coin_one_round_early_stops_commits() {
     expect_violation(Consensus(EarlyFallbackCoin), Focus::StarveLeaders, 10, "prevented any block");
 }
