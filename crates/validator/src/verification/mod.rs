@@ -57,6 +57,8 @@ pub(crate) struct Verification {
     slots: HashMap<Digest, Slot>,
     /// Indexed by author.
     early_batches: Vec<EarlyBatches>,
+    /// The batches of the commit that is next, whose slots are not evicted. That commit may be tentative.
+    pinned_batches: Vec<(ValidatorIndex, Batch)>,
     deferred: DeferredBatches,
     pub verdicts: Verdicts,
     /// Batches decoded since the last `take_decoded`.
@@ -87,6 +89,7 @@ impl Verification {
             rng,
             slots: HashMap::new(),
             early_batches: (0..size.0).map(|_| EarlyBatches::new()).collect(),
+            pinned_batches: Vec::new(),
             deferred: DeferredBatches::default(),
             verdicts: Verdicts::new(size),
             decoded: Vec::new(),
@@ -306,6 +309,15 @@ impl Verification {
         }
     }
 
+    /// Replaces `pinned_batches`. Those of a commit that was not decided can then be evicted again.
+    fn pin_batches(&mut self, batches: &[(ValidatorIndex, Batch)], now: Micros) {
+        for (author, batch) in std::mem::replace(&mut self.pinned_batches, batches.to_vec()) {
+            if batches.iter().all(|(_, pinned)| pinned.digest() != batch.digest()) {
+                self.retain_slot(author, &batch, now);
+            }
+        }
+    }
+
     /// Returns the items to execute of each committed batch under `protocol`, or starts the work on all that lack
     /// them. The error is the time to try again even if no job finishes and no verdict arrives.
     pub fn get_valid_items(
@@ -322,6 +334,7 @@ impl Verification {
                 inline_count += self.prepare_batch(author, batch, outbox, now);
             }
         }
+        self.pin_batches(batches, now);
         if batches.iter().any(|(author, batch)| self.deferred.batches.contains(&(*author, batch.digest()))) {
             self.verify_deferred(now);
         }
@@ -385,6 +398,7 @@ impl Verification {
     /// Forgets the batches of a commit that was executed or skipped. It keeps the result for invalid ones, since
     /// their author may name them again and no peer sends a verdict on them.
     pub fn release_batches(&mut self, batches: &[(ValidatorIndex, Batch)], now: Micros) {
+        self.pinned_batches.retain(|pinned| !batches.contains(pinned));
         for (author, batch) in batches {
             match self.get_prepared(&batch.digest()) {
                 Some(PreparedBatch::Invalid | PreparedBatch::Filtered(_)) => {

@@ -217,3 +217,16 @@ fn item_of_a_later_protocol_voids_its_batch_until_that_protocol_is_active() {
         assert_eq!(test.commit_batch(VERIFIED_AUTHOR, &batch, version), Ok(expected_count));
     }
 }
+
+#[test]
+fn batches_of_tentative_commits_that_are_never_decided_are_evicted() {
+    let mut test = Test::new();
+    for number in 0..1000 {
+        let batch = test.create_batch(number, 1, 0);
+        test.receive_batch(OTHER_AUTHOR, &batch);
+        let protocol = ProtocolVersion::LATEST.get_config();
+        _ = test.verification.get_valid_items(&[(OTHER_AUTHOR, batch)], protocol, &mut test.outbox, test.now);
+    }
+    let slot_count = test.verification.slots.len();
+    assert!(slot_count <= 257, "{slot_count} batches are retained, expected 256 early ones and one commit");
+}
