@@ -2,8 +2,9 @@
 
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolVersion, Query,
-    Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
+    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolConfig,
+    ProtocolVersion, Query, Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig,
+    ValidatorIndex,
 };
 
 use super::Executor;
@@ -32,6 +33,11 @@ impl Executor {
     /// Returns the configuration under which the next commit starts.
     pub fn get_system_config(&self) -> &SystemConfig {
         &self.system_config
+    }
+
+    /// Returns the rules of the next commit. After an unsupported version is activated, they are still supported ones.
+    pub fn get_protocol(&self) -> &'static ProtocolConfig {
+        self.protocol
     }
 
     /// Returns the last version that `validator` of this shard has reported, or else that of genesis.

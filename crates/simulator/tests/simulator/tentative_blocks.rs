@@ -116,9 +116,10 @@ fn block_with_only_tentative_signatures_survives_a_power_loss_and_counts_for_rea
     script.transfer(0, 5, 1)?;
     script.run_for(SECOND)?;
     let decided_height = script.get_height(ShardId(0));
-    let signers = filter_from_payload(&mut script, |round, _, _, message| {
-        !matches!(message, Message::Proposal(proposal) if proposal.vertex.id.round > round)
-    });
+    let signers = filter_from_payload(
+        &mut script,
+        |round, _, _, message| !matches!(message, Message::Proposal(proposal) if proposal.vertex.id.round > round),
+    );
     let request = script.sign_transfer(2, 3, 7);
     script.send_raw(0, get_validator_id(0, 3), &ClientMessage::Submit(request));
     script.run_for(SECOND)?;

@@ -164,7 +164,7 @@ impl Pipeline {
             self.execute_at = Some(now);
             return None;
         }
-        let protocol = self.executor().get_system_config().protocol_version.get_config();
+        let protocol = self.executor().get_protocol();
         let batches = self.verification.get_valid_items(&commit.batches, protocol, outbox, now);
         let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
         self.state.poll_records(&batches, outbox).then_some(())?;
@@ -181,7 +181,7 @@ impl Pipeline {
         now: Micros,
     ) -> Option<&[VerifiedItems]> {
         let executor = self.executor();
-        executor.get_system_config().protocol_version.get_config().has_tentative_blocks.then_some(())?;
+        executor.get_protocol().has_tentative_blocks.then_some(())?;
         let (previous_header, previous_position) =
             (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
         let (items, blocks) = self.run_commit(&commit, outbox, now)?;

@@ -125,7 +125,7 @@ impl OutboundRelay {
     /// Returns the parts of the segments that `block` has sent, each with its destination and whether it is relayed
     /// before the certificate.
     fn plan_parts(&self, block: &ExecutedBlock, executor: &Executor) -> Vec<(ShardId, Part, bool)> {
-        let protocol = executor.get_system_config().protocol_version.get_config();
+        let protocol = executor.get_protocol();
         let mut sent: Vec<_> = block.sent.iter().collect();
         sent.sort_by_cached_key(|(_, run)| Reverse(run.segments.iter().map(Vec::len).sum::<usize>()));
         let mut parts = Vec::new();
