@@ -139,7 +139,11 @@ impl Congestion {
         // A window that grew whenever pacing holds a burst back would soon pace nothing.
         let is_limited = has_backlog
             && (self.window_bytes < INITIAL_WINDOW_BYTES || self.in_flight_bytes > self.window_bytes / 2);
-        self.flights.push_back(Flight { first_number, byte_count, is_limited });
+        match self.flights.back_mut() {
+            // Urgent frames pass a full window, for as long as the peer acknowledges their blocks.
+            Some(flight) if self.in_flight_bytes >= self.window_bytes => flight.byte_count += byte_count,
+            _ => self.flights.push_back(Flight { first_number, byte_count, is_limited }),
+        }
         self.in_flight_bytes += byte_count;
         self.paced_until = self.paced_until.max(now) + self.compute_pacing_time(byte_count);
     }
@@ -206,5 +210,21 @@ impl Congestion {
             self.shrink_window(MIN_WINDOW_BYTES, now);
         }
         (self.flights, self.in_flight_bytes, self.queued_since) = (VecDeque::new(), 0, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Urgent frames pass a full window, and a peer may acknowledge their blocks without ever reporting their packets.
+    #[test]
+    fn unreported_flights_are_bounded_by_the_window() {
+        let now = Instant::now();
+        let mut congestion = Congestion::new(now);
+        (0..100_000).for_each(|number| congestion.record_flight(number, 1024, false, now));
+        assert_eq!(congestion.flights.len(), INITIAL_WINDOW_BYTES / 1024);
+        congestion.apply_report(100_000, 100_000, 0, Duration::ZERO, now);
+        assert_eq!(congestion.in_flight_bytes, 0);
     }
 }

@@ -1,6 +1,7 @@
 //! The receiving half of a path: it assembles blocks, and merges them with the TCP connection into one stream.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::block::{Coder, Layout, MIN_BLOCK_COST_BYTES};
 use super::format::{FragmentHeader, MAX_MISSING_BLOCKS, MissingBlock, split_block};
@@ -10,6 +11,12 @@ use crate::framing::{LENGTH_BYTES, decode_frames};
 
 /// What restoring a block counts against a read limit, since it takes as long as handling this many bytes.
 const RESTORE_COST_BYTES: usize = 32 << 10;
+/// A peer must send this many bytes of fragments per restored block, which any loss below 6% satisfies. Otherwise the
+/// parity is dropped and the block is repaired, so that a few tiny packets cannot each cost a restoration.
+const BYTES_PER_RESTORATION: usize = 8 << 10;
+const MAX_RESTORATION_CREDIT_BYTES: usize = 16 * BYTES_PER_RESTORATION;
+/// A report lists the missing blocks among this many. A window may have 32,768, and any packet can ask for a report.
+const MAX_SCANNED_BLOCKS: u64 = 512;
 
 struct Assembly {
     layout: Layout,
@@ -43,6 +50,7 @@ pub(super) struct Receiver {
     max_assembly_bytes: usize,
     assemblies: BTreeMap<u64, Assembly>,
     assembly_bytes: usize,
+    restoration_credit_bytes: usize,
     /// The blocks before it are delivered or abandoned.
     pub next_sequence: u64,
     /// The peer has sent all fragments of the blocks before it.
@@ -55,7 +63,11 @@ pub(super) struct Receiver {
 
 impl Receiver {
     pub fn new(window_bytes: usize) -> Self {
-        Self { max_assembly_bytes: 2 * window_bytes, ..Self::default() }
+        Self {
+            max_assembly_bytes: 2 * window_bytes,
+            restoration_credit_bytes: MAX_RESTORATION_CREDIT_BYTES,
+            ..Self::default()
+        }
     }
 
     pub fn count_buffered_bytes(&self) -> usize {
@@ -95,6 +107,14 @@ impl Receiver {
         let index = if layout.get_data_count() == 1 { 0 } else { header.index.into() };
         assembly.fragments[index * fragment.len()..][..fragment.len()].copy_from_slice(fragment);
         assembly.received_bits |= 1 << index;
+        self.restoration_credit_bytes =
+            MAX_RESTORATION_CREDIT_BYTES.min(self.restoration_credit_bytes + fragment.len());
+        if assembly.is_complete() && !assembly.has_all_data() {
+            match self.restoration_credit_bytes.checked_sub(BYTES_PER_RESTORATION) {
+                Some(credit_bytes) => self.restoration_credit_bytes = credit_bytes,
+                None => assembly.received_bits &= layout.get_data_bits(),
+            }
+        }
         assembly.is_complete()
     }
 
@@ -103,25 +123,29 @@ impl Receiver {
         Some(split_block(self.assemblies.get_mut(&sequence)?.restore_block(coder))?.1)
     }
 
-    fn list_missing_from(&self, first_sequence: u64) -> impl Iterator<Item = MissingBlock> {
-        (first_sequence.max(self.next_sequence)..self.end_sequence).filter_map(|sequence| {
-            let assembly = self.assemblies.get(&sequence);
-            let received_bits = assembly.map_or(0, |assembly| assembly.received_bits);
-            assembly
-                .is_none_or(|assembly| !assembly.is_complete())
-                .then_some(MissingBlock { sequence, received_bits })
-        })
+    fn list_missing_in(&self, sequences: Range<u64>) -> impl Iterator<Item = MissingBlock> {
+        (sequences.start.max(self.next_sequence)..sequences.end.min(self.end_sequence)).filter_map(
+            |sequence| {
+                let assembly = self.assemblies.get(&sequence);
+                let received_bits = assembly.map_or(0, |assembly| assembly.received_bits);
+                assembly
+                    .is_none_or(|assembly| !assembly.is_complete())
+                    .then_some(MissingBlock { sequence, received_bits })
+            },
+        )
     }
 
     pub fn list_missing_blocks(&self) -> Vec<MissingBlock> {
-        self.list_missing_from(0).take(MAX_MISSING_BLOCKS).collect()
+        self.list_missing_in(0..self.next_sequence.saturating_add(MAX_SCANNED_BLOCKS))
+            .take(MAX_MISSING_BLOCKS)
+            .collect()
     }
 
     /// Records that the peer has sent the blocks before `end_sequence`. Returns whether a further one is missing.
     pub fn advance_end_sequence(&mut self, end_sequence: u64) -> bool {
         let previous_end = self.end_sequence;
         self.end_sequence = previous_end.max(end_sequence.min(self.get_sequence_limit()));
-        self.list_missing_from(previous_end).next().is_some()
+        self.list_missing_in(previous_end..u64::MAX).next().is_some()
     }
 
     /// Advances the stream past a frame that has arrived whole over TCP.
@@ -185,4 +209,50 @@ fn append_new_bytes(stream: &mut ByteQueue, end_offset: &mut u64, offset: u64, b
     stream.append(new_bytes);
     *end_offset += new_bytes.len() as u64;
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::block::Protection;
+    use super::*;
+
+    const WINDOW_BYTES: usize = 4 << 20;
+
+    fn add_fragment(receiver: &mut Receiver, sequence: u64, layout: Layout, index: u8) -> bool {
+        let header = FragmentHeader { sequence, layout, index, needs_report: false };
+        let is_complete = receiver.add_fragment(header, &vec![0; layout.get_fragment_bytes()]);
+        receiver.advance_end_sequence(sequence + 1);
+        is_complete
+    }
+
+    #[test]
+    fn tiny_blocks_that_each_lack_a_fragment_are_repaired_instead_of_restored() {
+        let (mut receiver, mut coder) = (Receiver::new(WINDOW_BYTES), Coder::default());
+        let (layout, mut restored_count) = (Layout::plan(12, 6, Protection::Normal), 0);
+        for sequence in 0..1000 {
+            add_fragment(&mut receiver, sequence, layout, 2);
+            if add_fragment(&mut receiver, sequence, layout, 1) {
+                receiver.get_urgent_frames(sequence, &mut coder).unwrap();
+                restored_count += 1;
+            }
+        }
+        assert!(restored_count <= 20, "12 kB of fragments have {restored_count} blocks restored");
+        let missing = receiver.list_missing_blocks()[0];
+        assert_eq!(missing.received_bits, 0b10);
+        assert!(add_fragment(&mut receiver, missing.sequence, layout, 0));
+    }
+
+    #[test]
+    fn report_scans_a_bounded_number_of_blocks() {
+        let (mut receiver, layout) = (Receiver::new(WINDOW_BYTES), Layout::plan(10, 10, Protection::None));
+        (1..30_000).for_each(|sequence| assert!(add_fragment(&mut receiver, sequence, layout, 0)));
+        receiver.advance_end_sequence(30_001);
+        let list_sequences = |receiver: &Receiver| -> Vec<u64> {
+            receiver.list_missing_blocks().iter().map(|missing| missing.sequence).collect()
+        };
+        assert_eq!(list_sequences(&receiver), [0]);
+        add_fragment(&mut receiver, 0, layout, 0);
+        receiver.release_blocks(usize::MAX, &mut Coder::default()).unwrap();
+        assert_eq!(list_sequences(&receiver), [30_000]);
+    }
 }
