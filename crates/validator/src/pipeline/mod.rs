@@ -5,6 +5,7 @@ mod certificate_prefetcher;
 mod certificate_server;
 mod certification;
 mod executed_state;
+mod rollback_backoff;
 mod speculation;
 #[cfg(test)]
 mod tests;
@@ -212,7 +213,7 @@ impl Pipeline {
             self.speculation.observe_replay(self.state.executor.get_header(), outbox);
             return Some(batches);
         }
-        self.speculation.count_decided_commit();
+        self.speculation.backoff.record_commit();
         for mut pending in blocks {
             pending.durable_after = commit.durable_after;
             pending.snapshot.iter_mut().for_each(|snapshot| snapshot.replay_from = commit.replay_from);

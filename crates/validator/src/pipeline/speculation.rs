@@ -11,15 +11,11 @@ use mojave_types::storage::Log;
 use mojave_types::{BlockHeader, Height, VerifiedItems};
 
 use super::certification::PendingBlock;
+use super::rollback_backoff::RollbackBackoff;
 use crate::config::Config;
 use crate::effect::HaltCause;
 use crate::message::{BlockSignature, PeerMessage};
 use crate::outbox::Outbox;
-
-/// After the first rollback this many commits wait for their decision. It doubles with each further one, so that faulty
-/// validators or a hostile network gain little by causing them.
-const FIRST_PAUSE_COMMITS: u64 = 64;
-const MAX_PAUSE_COMMITS: u64 = 1 << 14;
 
 /// What a tentative commit has produced.
 pub(crate) struct Tentative {
@@ -56,16 +52,14 @@ pub(crate) enum Stage {
 #[derive(Default)]
 pub(crate) struct Speculation {
     pub stage: Stage,
-    /// The decided commits that must be executed before the next tentative one.
-    paused_commit_count: u64,
-    pause_commits: u64,
+    pub backoff: RollbackBackoff,
     pub tentative_count: u64,
     pub rollback_count: u64,
 }
 
 impl Speculation {
     pub fn can_start(&self) -> bool {
-        matches!(self.stage, Stage::Decided) && self.paused_commit_count == 0
+        matches!(self.stage, Stage::Decided) && !self.backoff.is_paused()
     }
 
     pub fn get_tentative(&self) -> Option<&Tentative> {
@@ -125,10 +119,6 @@ impl Speculation {
         }
     }
 
-    pub fn count_decided_commit(&mut self) {
-        self.paused_commit_count = self.paused_commit_count.saturating_sub(1);
-    }
-
     /// Ends the tentative stage. Returns its result if `decided` confirms it, and otherwise starts a rollback.
     pub fn resolve(&mut self, decided: Option<&Commit>) -> Option<Box<Tentative>> {
         let tentative = match std::mem::take(&mut self.stage) {
@@ -139,13 +129,11 @@ impl Speculation {
             }
         };
         if decided.is_some_and(|commit| tentative.is_confirmed_by(commit)) {
-            self.pause_commits = self.pause_commits.saturating_sub(1);
             return Some(tentative);
         }
         tracing::warn!(round = %tentative.commit.round, "a tentative block was not decided; rolling back");
         self.rollback_count += 1;
-        self.pause_commits = (2 * self.pause_commits).clamp(FIRST_PAUSE_COMMITS, MAX_PAUSE_COMMITS);
-        self.paused_commit_count = self.pause_commits;
+        self.backoff.record_rollback();
         self.stage = Stage::Refuted(tentative.previous_header);
         None
     }
