@@ -60,6 +60,9 @@ Each path has its own window, so a burst to nine peers is nine times one burst. 
 - **Floods.** A second port for clients would have needed new firewall rules and a field in genesis. Two sockets share the one port instead, and six instructions of classic BPF choose by a prefix of the path id.
   A faulty validator, or an observer of the link, knows that prefix and can still flood the validators' socket.
 - **Short commands.** A path opens two round trips after its offer, by when a command is nearly done. So a client binds no socket in its first second, unless it calls `connect_all`.
+- **Cheap packets with expensive effects.** 1,000 blocks of two 6-byte fragments, one of them parity, took 76 ms to restore, and a validator's were charged to no read limit.
+  A report scanned a full window of 30,000 blocks in 15 ms, against 0.06 ms now (one run each, without inlining, on an overloaded machine). Restoring is now paid for by received bytes,
+  and the fallback is a repair, which needs no timer and loses nothing.
 
 ## Measurements
 

@@ -87,6 +87,10 @@ include f+1 honest ones. So a signature that is sent with such a link proves as 
   process would stop its votes too. A replay from the snapshot uses only what a restart does, and its last header is compared with the certified one. None happened in the runs above.
 - **The simulator's invariant changed.** It said that honest validators never sign two headers at one height. It now says so of final signatures and of any header with f+1
   honest signatures of either kind, which is the condition for a certificate.
+- **The pause after a rollback first shrank by one per confirmed commit.** 32 of those undid each doubling, which allowed 10,417 rollbacks per million commits. It now halves per
+  4,096 commits, which allows at most 250. Each replays up to a snapshot interval, during which f silent validators stop certification. That time has not been measured under load.
+- **Seeds rarely roll back, so we forced it.** With every seventh tentative commit refuted and no pause, seeds 0 to 399 passed with 35,037 rollbacks.
+  They do not look at memory per batch or at unknown versions: a review found that the batches of an undecided commit were never evicted, and that the relay panicked on such a version.
 
 ## Early relay
 
