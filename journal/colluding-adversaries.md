@@ -99,9 +99,9 @@ their weights were revised four times with them in view. A full sweep was too sl
 |---|---|---|---|
 | Alternating heights re-read the archive's index | File reads | 784, 3644, 4844 | 3 of 12 selected floods |
 | Alternating offers stall a search for a snapshot | Catch-up | None with today's weights | 0 of about 100 selected. An earlier version found it once in 216 unselected seeds. |
-| Vertices for one busy author raise its budget | Round rate | 8664, 13044 | 2 of 41 selected hot spots |
+| Vertices for one busy author raise its budget | Round rate | 8664, 13044 | 2 of 33 selected hot spots |
 | Unvotable proposals exhaust a victim's reply budget | Commit gap | None | 0 of 59 selected. Peers refused the victim's fetches in 7 of 10 traced seeds, but never for 3 s. |
-| Late replies raise the timeout of fetches | Commit gap | 1794, with a timeout of 12.8 s | 1 of about 35 selected. The variant in state sync was not found: at worst 4.3 s. |
+| Late replies raise the timeout of fetches | Commit gap | 1794, with a timeout of 12.8 s | 1 of 38 selected. The variant in state sync was not found: at worst 4.3 s. |
 
 Independent dimensions are poor at faults that need five things at once. Two fixed kinds of vertices in alternate rounds drew the
 combination for the reply budget in 13 of 200,000 seeds. Cycling through 16 random kinds drew it in 59 of 20,000, but weakly. The next
