@@ -3,6 +3,7 @@
 //! Its name determines its bytes, so no write can replace a block. Segments may overlap in any way, and a reader takes
 //! a block from any valid one.
 
+mod compression;
 mod layout;
 mod listing;
 mod verified;
@@ -13,16 +14,17 @@ use anyhow::{Result, ensure};
 use mojave_types::archive::{ConfirmedBlocks, SegmentId};
 use mojave_types::{ClientCredential, Height, MAX_REPLY_FRAME_BYTES, ShardId};
 
+use self::compression::{compress_blocks, decompress_blocks};
 pub(crate) use self::layout::SegmentName;
 use self::layout::{Format, get_subject};
 pub(crate) use self::listing::ListingCache;
 pub(crate) use self::verified::{Certificates, verify_blocks};
-use crate::confirmation::{decode_confirmed, encode_confirmed};
+use crate::confirmation::{Confirmed, decode_confirmed, encode_confirmed};
 use crate::objects::{DamagedObject, Objects};
 
 /// A segment takes no further block from this size on.
 const TARGET_SEGMENT_BYTES: usize = 8 << 20;
-/// The last block fits in a reply, and the confirmation and the lengths take far less than 1 MiB.
+/// The last block fits in a reply, and the confirmation, the lengths and the overhead of LZ4 take less than 1 MiB.
 const MAX_SEGMENT_BYTES: u64 = (TARGET_SEGMENT_BYTES + MAX_REPLY_FRAME_BYTES + (1 << 20)) as u64;
 
 /// Returns how many of `blocks` fit in a segment that starts at `first_height`.
@@ -45,9 +47,14 @@ impl Segments<'_> {
         let Some(bytes) = self.objects.read(&path, name.size_bytes.min(MAX_SEGMENT_BYTES))? else {
             return Ok(None);
         };
-        let subject =
-            name.digest.map_or_else(|| path.clone(), |_| get_subject(self.shard, name.first_height));
-        let confirmed = decode_confirmed::<Vec<Vec<u8>>>(&self.objects.network, &subject, &bytes);
+        let network = &self.objects.network;
+        let confirmed: Option<Confirmed<Vec<Vec<u8>>>> = match name.digest {
+            None => decode_confirmed(network, &path, &bytes),
+            Some(_) => decode_confirmed(network, &get_subject(self.shard, name.first_height), &bytes)
+                .and_then(|Confirmed { value, archiver, object_digest }| {
+                    Some(Confirmed { value: decompress_blocks(value)?, archiver, object_digest })
+                }),
+        };
         let confirmed = confirmed.filter(|confirmed| {
             let offset = (confirmed.value.len() as u64).checked_sub(1);
             let last_height = offset.and_then(|offset| name.first_height.0.checked_add(offset)).map(Height);
@@ -118,7 +125,8 @@ impl Segments<'_> {
             "{block_count} blocks from height {first_height} are not one segment"
         );
         let subject = get_subject(self.shard, first_height);
-        let (digest, pieces) = encode_confirmed(&self.objects.network, credential, &subject, &blocks);
+        let (digest, pieces) =
+            encode_confirmed(&self.objects.network, credential, &subject, &compress_blocks(blocks));
         let size_bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
         let id = SegmentId {
             first_height,
