@@ -57,3 +57,10 @@ took 100 to 400 ms, which points to the shared CPUs.
 
 On 30 machines with real links of 1 Gbit/s, pacing kept other wallets within 1.26x during the copy, but the move took 53 s. Three destinations finished 6 to 18 s after
 the other seven, and were not executing meanwhile. A grace period proportional to the time of the copy would avoid that stall, at the price of a longer move. It was not built.
+
+## The start of a transfer
+
+The rate began at 100 MB/s, and fell only when replies to probes arrived. On 40 machines whose links carry about 40 MB/s, a plan of 109 aged
+buckets stopped all commits on the source's machines for 10 to 24 s, and the network did not recover. The on-sale at 300,000 requests/s failed in the same way.
+Each transfer now starts at 12 MB/s and gains 30% per adjustment until its first decrease. Overdue replies halve the rate.
+With that, the on-sale at 300,000/s ran to its end, but a plan of 52 buckets still gave one window a p99 of 9.3 s.

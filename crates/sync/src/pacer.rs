@@ -9,17 +9,20 @@ use crate::config::Config;
 use crate::message::Message;
 use crate::output::Outbox;
 
-const INITIAL_BYTES_PER_S: u64 = 100_000_000;
+/// Every transfer starts at this rate. What a first burst queues beyond a link's capacity stalls consensus until it has drained.
+const INITIAL_BYTES_PER_S: u64 = 12_000_000;
 /// Delay that bulk traffic does not cause must not stop it.
 const MIN_BYTES_PER_S: u64 = 4_000_000;
 /// Up to this rate the lowest sample counts. A full link delays every probe, and a CPU that others keep busy only some.
 const LOW_BYTES_PER_S: u64 = 30_000_000;
 const BURST_MS: u64 = 3;
 /// A smaller transfer ends before a measurement could affect it.
-const MIN_PROBED_BYTES: u64 = 8 << 20;
+const MIN_PROBED_BYTES: u64 = 1 << 20;
 /// A transfer has ended after this long without traffic.
 const IDLE_TIMEOUT: Micros = 500_000;
 const PROBE_INTERVAL: Micros = 10_000;
+/// After this long the newest sample counts. If there is none, the probes are in a queue, or were lost in it.
+const ADJUSTMENT_TIMEOUT: Micros = 700_000;
 const SAMPLES_PER_ADJUSTMENT: usize = 9;
 /// The rank of the sample that counts. A third of the peers can neither raise nor lower it beyond honest samples.
 const DECIDING_SAMPLE_INDEX: usize = 3;
@@ -30,6 +33,8 @@ const DRAIN_TIME: Micros = 200_000;
 const SLOW_INCREASE_COUNT: u32 = 12;
 const SLOW_INCREASE_PERCENT: u64 = 2;
 const FAST_INCREASE_PERCENT: u64 = 6;
+/// Until the first decrease of a transfer.
+const STARTUP_INCREASE_PERCENT: u64 = 30;
 /// The base round trip is the minimum over one or two such periods, so it follows a change of the route.
 const BASE_PERIOD: Micros = 10_000_000;
 const MAX_ROUND_TRIP: Micros = 3_600_000_000;
@@ -93,7 +98,7 @@ pub struct Pacer {
     bytes_since_adjustment: u64,
     delay_samples: Vec<Micros>,
     previous_delay: Micros,
-    /// The rate returns to this once a large decrease has drained the queue.
+    /// The rate returns to this once a large decrease has drained the queue. It is 0 until the first decrease of a transfer.
     safe_bytes_per_s: u64,
     remaining_slow_increase_count: u32,
 }
@@ -133,6 +138,8 @@ impl Pacer {
         if now.saturating_sub(self.spent_at) > IDLE_TIMEOUT {
             (self.transfer_bytes, self.bytes_since_adjustment, self.adjusted_at) = (0, 0, now);
             self.delay_samples.clear();
+            (self.safe_bytes_per_s, self.remaining_slow_increase_count, self.previous_delay) = (0, 0, 0);
+            self.set_rate(INITIAL_BYTES_PER_S);
             // These probes precede the transfer, so they measure the base round trips.
             (0..self.paths.len()).for_each(|_| self.send_probe(now, outbox));
         }
@@ -144,6 +151,12 @@ impl Pacer {
 
     pub fn poll(&mut self, now: Micros, outbox: &mut Outbox) {
         if self.transfer_bytes >= MIN_PROBED_BYTES && now.saturating_sub(self.spent_at) <= IDLE_TIMEOUT {
+            if now.saturating_sub(self.adjusted_at) > ADJUSTMENT_TIMEOUT {
+                if self.delay_samples.is_empty() {
+                    self.previous_delay = 0;
+                }
+                self.adjust_rate(self.delay_samples.last().copied().unwrap_or(ADJUSTMENT_TIMEOUT), now);
+            }
             if self.next_probe_at <= now {
                 self.send_probe(now, outbox);
             }
@@ -196,15 +209,24 @@ impl Pacer {
         } else if delay <= TARGET_DELAY && used_bytes_per_s >= rate * 3 / 4 {
             let is_slow = self.remaining_slow_increase_count > 0;
             self.remaining_slow_increase_count -= u32::from(is_slow);
-            rate += rate * if is_slow { SLOW_INCREASE_PERCENT } else { FAST_INCREASE_PERCENT } / 100;
+            let percent = match self.safe_bytes_per_s {
+                0 => STARTUP_INCREASE_PERCENT,
+                _ if is_slow => SLOW_INCREASE_PERCENT,
+                _ => FAST_INCREASE_PERCENT,
+            };
+            rate += rate * percent / 100;
         }
         if delay <= TARGET_DELAY {
             rate = rate.max(self.safe_bytes_per_s);
         }
-        self.bytes_per_s = rate.max(MIN_BYTES_PER_S).min(self.max_bytes_per_s);
+        self.set_rate(rate);
         tracing::debug!(delay, used_bytes_per_s, self.bytes_per_s, "adjusted the rate of bulk traffic");
-        self.limiters.iter_mut().for_each(|limiter| limiter.set_rate(self.bytes_per_s));
         (self.adjusted_at, self.bytes_since_adjustment) = (now, 0);
         self.delay_samples.clear();
+    }
+
+    fn set_rate(&mut self, bytes_per_s: u64) {
+        self.bytes_per_s = bytes_per_s.max(MIN_BYTES_PER_S).min(self.max_bytes_per_s);
+        self.limiters.iter_mut().for_each(|limiter| limiter.set_rate(self.bytes_per_s));
     }
 }

@@ -71,3 +71,18 @@ fn an_upload_nearly_fills_a_slow_link_and_keeps_its_queue_short() {
     let used_percent = 100 * sent_bytes as u64 / (4 * LINK_BYTES_PER_S);
     assert!(used_percent >= 80 && delays[200] < 10_000, "{used_percent}% used, median delay {}", delays[200]);
 }
+
+#[test]
+fn an_upload_builds_no_queue_before_its_first_probes_return() {
+    let mut cluster = Cluster::new(4, Tuning { chunk_bytes: 24 << 10, ..Tuning::default() }, 1);
+    let exports = Exports::new(&mut cluster, &[100_000]);
+    let (source, destinations) = (get_id(SOURCE, 0), cluster.list_members(DESTINATION));
+    cluster.uplink_bytes_per_s = 12_000_000;
+    cluster.set_tasks(&destinations, Height(5), &exports.list_stage_tasks(false));
+    cluster.run_until(|cluster| cluster.sent_chunks.iter().any(|chunk| chunk.0 == source));
+    for _ in 0..20 {
+        cluster.run_for(SECOND / 100);
+        let delay = cluster.get_node(source).uplink_idle_at.saturating_sub(cluster.now);
+        assert!(delay < 15_000, "a queue of {delay} µs");
+    }
+}
