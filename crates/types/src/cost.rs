@@ -44,7 +44,7 @@ pub fn estimate_message(message: &impl borsh::BorshSerialize) -> Cost {
 }
 
 /// Returns the charge for a reply to a client. It exceeds the CPU time, because replies share the link with consensus:
-/// half of the thread allows 100 MB/s.
+/// half of the thread allows 83 MB/s, which leaves consensus its part of 100 MB/s.
 pub fn estimate_reply(reply: &impl borsh::BorshSerialize) -> Cost {
-    MESSAGE + 5 * estimate_bytes(borsh::object_length(reply).unwrap_or(0))
+    MESSAGE + 6 * estimate_bytes(borsh::object_length(reply).unwrap_or(0))
 }

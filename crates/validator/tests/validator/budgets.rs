@@ -180,6 +180,6 @@ fn replies_from_the_disk_count_toward_the_rate_of_all_replies() {
         committee.run_for_ms(1);
         size_bytes += committee.replies.drain(..).map(|(_, reply)| encode(&reply).len()).sum::<usize>();
     }
-    // The rate is 100 MB/s, after a burst.
-    assert!((50_000_000..102_000_000).contains(&size_bytes), "{size_bytes} bytes were sent in a second");
+    // The rate is 83 MB/s, after a burst.
+    assert!((50_000_000..85_000_000).contains(&size_bytes), "{size_bytes} bytes were sent in a second");
 }
