@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use mojave_crypto::SecretKey;
 use mojave_crypto::coin::CoinSecret;
+use mojave_crypto::{Digest, SecretKey};
 use mojave_types::storage::LogPosition;
 use mojave_types::{Micros, Network, ProtocolVersion, Round, ValidatorId, ValidatorIndex, ValidatorSet};
 
@@ -77,6 +77,8 @@ pub trait PayloadSource {
     /// Returns at most `max_count` batches. It is called at the moment of proposing.
     /// Batches beyond a total weight of `max_weight` wait for later vertices, and delay whatever is taken after them.
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch>;
+    /// Reports that an own batch will not be proposed again. Clients and relayers send its contents again.
+    fn discard_batch(&mut self, _digest: &Digest) {}
     /// Returns the times that the items of a peer's `batch` depend on. It is called only while rounds are outdated.
     fn list_item_times(&self, _batch: &Batch) -> Vec<ItemTime> {
         Vec::new()

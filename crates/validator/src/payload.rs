@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES, PayloadSource};
+use mojave_crypto::Digest;
 use mojave_execution::{Executor, SealedLookup};
 use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
@@ -139,6 +140,10 @@ impl PayloadSource for Payload<'_> {
         self.allows_requests && self.mempool.admission.has_requests()
             || !self.mempool.protocol_queue.is_empty()
             || self.relay.has_due_bundle(self.now)
+    }
+
+    fn discard_batch(&mut self, digest: &Digest) {
+        self.mempool.admission.finish_batch(digest);
     }
 
     fn list_item_times(&self, batch: &Batch) -> Vec<ItemTime> {

@@ -22,7 +22,7 @@ use crate::vertex::{MAX_BATCHES_PER_VERTEX, Vertex, VertexId};
 const RESERVED_BATCH_COUNT: usize = 2;
 const MAX_STAGED_BATCHES: usize = MAX_BATCHES_PER_VERTEX - RESERVED_BATCH_COUNT;
 const MIN_STAGING_CREDIT: usize = MAX_BATCH_BYTES / 2;
-/// Further batches are not re-proposed. Clients and relayers send their contents again.
+/// Further batches are discarded.
 const MAX_REQUEUED_BATCHES: usize = 1024;
 /// After this many abandoned vertices in a row, no new batch joins the old ones. New items could otherwise have the
 /// votes for each repetition postponed.
@@ -81,13 +81,19 @@ impl Backlog {
         store: &mut Store,
         log: &mut dyn Log,
     ) -> Vec<(Batch, bool)> {
+        for (digest, _) in self.requeued.drain(self.requeued.len().min(MAX_REQUEUED_BATCHES)..) {
+            source.discard_batch(&digest);
+        }
         let accepts_new_batches = self.accepts_new_batches();
         let has_long_queue = self.requeued.len() > MAX_BATCHES_PER_VERTEX;
         let mut batches: Vec<_> = self.staged.drain(..).map(|batch| (batch, false)).collect();
         while batches.len() < MAX_STAGED_BATCHES
             && let Some((digest, is_unsent)) = self.requeued.pop_front()
         {
-            batches.extend(store.batches.read_batch(&digest, log).map(|batch| (batch, is_unsent)));
+            match store.batches.read_batch(&digest, log) {
+                Some(batch) => batches.push((batch, is_unsent)),
+                None => source.discard_batch(&digest),
+            }
         }
         let weight =
             batches.iter().map(|(batch, _)| store.payload_budget.compute_weight(batch.bytes())).sum();
@@ -135,9 +141,7 @@ impl Backlog {
         for id in block.vertices.iter().filter(|id| id.author == own_index) {
             for digest in self.uncommitted.remove(&id.round).unwrap_or_default() {
                 self.abandoned_count = 0;
-                if included.next_if_eq(&&(*id, digest)).is_none()
-                    && self.requeued.len() < MAX_REQUEUED_BATCHES
-                {
+                if included.next_if_eq(&&(*id, digest)).is_none() {
                     self.requeued.push_back((digest, false));
                 }
             }
@@ -148,7 +152,7 @@ impl Backlog {
     pub fn apply_position(&mut self, position: &Position, own_index: ValidatorIndex) {
         self.uncertified.retain(|round, _| *round >= position.floor);
         self.uncommitted.retain(|&round, digests| {
-            if round < position.floor && self.requeued.len() < MAX_REQUEUED_BATCHES {
+            if round < position.floor {
                 self.requeued.extend(digests.iter().map(|digest| (*digest, true)));
             }
             round >= position.floor && !position.is_committed(VertexId { round, author: own_index })
@@ -201,4 +205,48 @@ fn assert_batch_size(batch: &Batch) {
         length <= MAX_BATCH_BYTES,
         "an own batch must have at most {MAX_BATCH_BYTES} bytes, got {length}"
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_storage::memory::MemoryDisk;
+    use mojave_types::CommitteeSize;
+    use mojave_types::storage::LogPosition;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct DiscardedBatches(Vec<Digest>);
+
+    impl PayloadSource for DiscardedBatches {
+        fn has_payload(&self) -> bool {
+            false
+        }
+
+        fn take_batches(&mut self, _max_count: usize, _max_weight: usize) -> Vec<Batch> {
+            Vec::new()
+        }
+
+        fn discard_batch(&mut self, digest: &Digest) {
+            self.0.push(*digest);
+        }
+    }
+
+    #[test]
+    fn requeued_batches_that_have_left_the_log_or_exceed_the_queue_are_reported_as_discarded() {
+        let (size, author) = (CommitteeSize(4), ValidatorIndex(0));
+        let budget = PayloadBudget::new(size, author, <[u8]>::len);
+        let mut store = Store::new(size, author, budget, LogPosition(0));
+        let mut log = MemoryDisk::default().open().log;
+        let mut digests: Vec<_> =
+            (0..=MAX_REQUEUED_BATCHES).map(|index| Batch::new(index.to_le_bytes().into()).digest()).collect();
+        let requeued = digests.iter().map(|digest| (*digest, true)).collect();
+        let (mut backlog, mut source) =
+            (Backlog { requeued, ..Backlog::default() }, DiscardedBatches::default());
+        let id = VertexId { round: Round(1), author };
+        assert!(backlog.collect_batches(id, &mut source, &mut store, &mut log).is_empty());
+        digests.rotate_right(1);
+        assert_eq!(source.0, digests);
+        assert!(backlog.is_empty());
+    }
 }

@@ -237,8 +237,9 @@ impl Admission {
         self.proposed.push_back(ProposedBatch { digest, proposed_at: now, origins });
     }
 
-    /// Ends the pending state of the requests in an own batch. Returns when it was proposed, and their origins.
-    pub fn record_commit(&mut self, digest: &Digest) -> Option<(Micros, Vec<Origin>)> {
+    /// Ends the pending state of the requests in an own batch that was committed or discarded. Returns when it was
+    /// proposed, and their origins.
+    pub fn finish_batch(&mut self, digest: &Digest) -> Option<(Micros, Vec<Origin>)> {
         let index = self.proposed.iter().position(|batch| batch.digest == *digest)?;
         let batch = self.proposed.remove(index)?;
         batch.origins.iter().for_each(|origin| self.release(origin));

@@ -56,7 +56,7 @@ impl Validator {
     fn pull_commit(&mut self, now: Micros) -> bool {
         let Some(commit) = self.consensus.next_commit(&mut *self.log) else { return false };
         for (_, batch) in commit.batches.iter().filter(|(author, _)| *author == self.config.id.index) {
-            if let Some((proposed_at, origins)) = self.mempool.admission.record_commit(&batch.digest()) {
+            if let Some((proposed_at, origins)) = self.mempool.admission.finish_batch(&batch.digest()) {
                 self.commit_time.record(now.saturating_sub(proposed_at));
                 for origin in origins {
                     self.statistics.record_commit_latency(now.saturating_sub(origin.arrived_at));
