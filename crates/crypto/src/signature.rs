@@ -17,8 +17,10 @@ use crate::{Digest, Work};
 const MIN_BATCH_SIZE: usize = 6;
 /// For these sizes commonware builds 10 kB of tables per signature. Parts of `MAX_PART_SIZE` reuse one buffer, which
 /// stays in the L2 cache. Larger batches use another algorithm.
-const SPLIT_BATCH_SIZES: std::ops::Range<usize> = 36..192;
-const MAX_PART_SIZE: usize = 31;
+const SPLIT_BATCH_SIZES: std::ops::Range<usize> = MAX_PART_SIZE + 1..185;
+const MAX_PART_SIZE: usize = 40;
+/// commonware pads a batch to a multiple of this many signatures, and the padding costs as much as they do.
+const LANE_COUNT: usize = 8;
 
 /// What a signature is for, and on which network. A signature is valid in one domain only.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -199,10 +201,13 @@ impl VerificationBackend {
             claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
             return verifier.verify(rng).is_ok();
         }
-        if SPLIT_BATCH_SIZES.contains(&claims.len()) {
-            let part_size = claims.len().div_ceil(claims.len().div_ceil(MAX_PART_SIZE));
-            return claims.chunks(part_size).all(|part| self.verify_claims(part, rng));
-        }
+        let part_count =
+            if SPLIT_BATCH_SIZES.contains(&claims.len()) { claims.len().div_ceil(MAX_PART_SIZE) } else { 1 };
+        let part_size = claims.len().div_ceil(part_count).next_multiple_of(LANE_COUNT);
+        claims.chunks(part_size).all(|part| Self::verify_with_commonware(part, rng))
+    }
+
+    fn verify_with_commonware(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
         let decoded: Vec<_> = claims.iter().map(|claim| (claim, claim.decode_for_commonware())).collect();
         signing::VerifyingKey::verify_batch(
             rng,

@@ -147,3 +147,24 @@ fn response_plus_the_group_order_is_invalid() {
     };
     assert_eq!(count_valid_cases(&(0..32).map(create_case).collect::<Vec<_>>()), 0);
 }
+
+#[test]
+fn one_invalid_signature_fails_a_batch_that_is_verified_in_parts() {
+    let (domain, mut rng) = (Domain::new(TAG, &NETWORK_ID), ChaCha8Rng::seed_from_u64(9));
+    let cases: Vec<_> = (0..186).map(|_| create_valid_case(&mut rng)).collect();
+    for size in [40, 41, 81, 121, 161, 184, 185] {
+        // The index `size` is outside the batch, which is then valid.
+        for invalid_index in (0..size).step_by(8).chain([size - 1, size]) {
+            let mut batch = BatchVerifier::with_backend(VerificationBackend::Commonware);
+            for (index, (key, digest, signature)) in cases[..size].iter().enumerate() {
+                batch.push(
+                    key,
+                    &domain,
+                    if index == invalid_index { NETWORK_ID } else { *digest },
+                    signature,
+                );
+            }
+            assert_eq!(batch.verify_all(&mut rng), invalid_index == size, "index {invalid_index} of {size}");
+        }
+    }
+}
