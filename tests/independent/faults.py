@@ -30,6 +30,7 @@ BLOCKS_PER_STEP = 8
 MIN_STEP_DURATION_S = 1.5
 MIN_REPLY_PACKETS = 50
 BEHAVIORS = ["equivocate", "forge_items", "corrupt_snapshot", "withhold", "mutate_messages", "skip_signatures"]
+COMPOSING_BEHAVIORS = ["split_certificates", "compose_vertices", "vary_delivery", "omit_links"]
 
 
 def list_committee(shard: int) -> list[str]:
@@ -58,6 +59,7 @@ class FaultInjector:
             self.damage_volumes,
             self.start_archivers,
             self.run_byzantine_validators,
+            self.split_views,
             self.interrupt_large_moves,
         ):
             started_at = time.monotonic()
@@ -322,6 +324,18 @@ class FaultInjector:
             self._wait_for_progress()
         self._cluster.kill_processes(names)
         self._cluster.start_processes(names)
+
+    def split_views(self) -> None:
+        """Validators show their vertices and votes to only some peers, which may then sign different blocks."""
+        faulty = self._pick_one_per_committee()
+        for behavior in COMPOSING_BEHAVIORS:
+            self._cluster.kill_processes(faulty)
+            self._cluster.start_processes(faulty, "--behavior", behavior)
+            self._wait_for_progress()
+            self._pause_briefly(excluded=faulty)
+            self._wait_for_progress()
+        self._cluster.kill_processes(faulty)
+        self._cluster.start_processes(faulty)
 
     def _get_large_bucket_owner(self) -> int:
         arguments = ("account", "show", LARGE_BUCKET_ACCOUNT, "--json", "--timeout", str(HANG_TIMEOUT_S))

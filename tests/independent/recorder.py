@@ -69,7 +69,8 @@ class Recorder:
             ledger.close()
 
     def _register_submissions(self, submissions: list[Submission]) -> list[Submission]:
-        self.history.submissions.update((submission.signed.digest, submission) for submission in submissions)
+        """A body that reuses an id may equal the original by chance. It then keeps the original's time."""
+        submissions = [self.history.submissions.setdefault(item.signed.digest, item) for item in submissions]
         self._created += submissions
         return submissions
 
