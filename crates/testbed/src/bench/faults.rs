@@ -31,7 +31,8 @@ pub struct FaultRecord {
     pub ended_at: Option<Micros>,
     pub recovered_at: Option<Micros>,
     pub is_exercised: bool,
-    has_requested_move: bool,
+    /// The bucket that the operator was asked to move for this fault.
+    requested_bucket: Option<BucketId>,
     /// Those of `validators` that have not caught up since the end.
     recovering: Vec<ValidatorId>,
     /// The `injected_fault_count` of each of `validators` at the start.
@@ -68,6 +69,19 @@ impl FaultRecord {
     pub fn is_active(&self) -> bool {
         self.started_at.is_some() && self.ended_at.is_none()
     }
+
+    /// Returns whether this is a Byzantine source that has altered nothing yet, and its move has not ended.
+    fn awaits_export(&self, context: &FaultContext) -> bool {
+        if self.is_exercised || self.fault.shard != ShardSelector::MigrationSource {
+            return false;
+        }
+        let chain = context.follower.lock_chain();
+        let is_at_source =
+            |bucket| self.validators.iter().any(|id| id.shard == chain.ownership.get_owner(bucket));
+        self.fault.kind.is_byzantine()
+            && (self.requested_bucket.is_some_and(is_at_source)
+                || chain.list_moves().any(|observed| observed.is_active()))
+    }
 }
 
 /// Returns how many of the lowest indexes `fault` can reach, given the faults that may hold the very lowest.
@@ -96,7 +110,7 @@ impl FaultInjector {
             ended_at: None,
             recovered_at: None,
             is_exercised: false,
-            has_requested_move: false,
+            requested_bucket: None,
             recovering: Vec::new(),
             initial_injection_counts: Vec::new(),
         };
@@ -118,7 +132,7 @@ impl FaultInjector {
         let get_end = |fault: &Fault| load_started_at + to_micros(fault.at_s + fault.duration_s);
         // Ends come first, so that a fault can reuse the validators of one that ends at the same time.
         for record in self.records.iter_mut().filter(|record| record.is_active()) {
-            if is_drained || now >= get_end(&record.fault) {
+            if is_drained || (now >= get_end(&record.fault) && !record.awaits_export(context)) {
                 record.ended_at = Some(now);
                 record.recovering.clone_from(&record.validators);
             }
@@ -132,11 +146,12 @@ impl FaultInjector {
         }
         self.apply_conditions(context)?;
         for index in 0..self.records.len() {
-            let FaultRecord { fault, started_at, .. } = self.records[index];
+            let FaultRecord { fault, started_at, requested_bucket, .. } = self.records[index];
             let is_due = now >= load_started_at + to_micros(fault.at_s);
             let binds_late =
                 matches!(fault.shard, ShardSelector::MigrationSource | ShardSelector::MigrationDestination);
-            if started_at.is_none() && is_due && !is_drained && (!binds_late || now < get_end(&fault)) {
+            let is_missed = binds_late && now >= get_end(&fault) && requested_bucket.is_none();
+            if started_at.is_none() && is_due && !is_drained && !is_missed {
                 let shards = self.bind_shards(index, context, now);
                 if !shards.is_empty() {
                     self.start_fault(index, &shards, context, now)?;
@@ -150,7 +165,7 @@ impl FaultInjector {
 
     /// Returns no shard while the fault waits for a move.
     fn bind_shards(&mut self, index: usize, context: &mut FaultContext, now: Micros) -> Vec<ShardId> {
-        let Fault { at_s, shard: selector, .. } = self.records[index].fault;
+        let Fault { at_s, shard: selector, kind, .. } = self.records[index].fault;
         let network = context.local.get_network();
         match selector {
             ShardSelector::Number(shard) => vec![ShardId(shard as u16)],
@@ -167,8 +182,9 @@ impl FaultInjector {
             ShardSelector::MigrationSource | ShardSelector::MigrationDestination => {
                 let active = context.follower.lock_chain().list_moves().find(|observed| observed.is_active());
                 let has_waited = now >= self.load_started_at + to_micros(at_s) + MOVE_WAIT;
-                if active.is_none() && has_waited && !self.records[index].has_requested_move {
-                    context.operator.start_move(find_busiest_bucket(context.model, at_s));
+                if active.is_none() && has_waited && self.records[index].requested_bucket.is_none() {
+                    let bucket = find_busiest_bucket(context.model, at_s);
+                    context.operator.start_move(bucket);
                     // One move serves all faults that are waiting.
                     let is_waiting = |record: &&mut FaultRecord| {
                         self.load_started_at + to_micros(record.fault.at_s) <= now
@@ -176,9 +192,16 @@ impl FaultInjector {
                     self.records
                         .iter_mut()
                         .filter(is_waiting)
-                        .for_each(|record| record.has_requested_move = true);
+                        .for_each(|record| record.requested_bucket = Some(bucket));
                 }
                 let is_source = selector == ShardSelector::MigrationSource;
+                // A Byzantine source starts with the plan. Once the move is observed, its export may be over.
+                if let Some(bucket) = self.records[index].requested_bucket
+                    && is_source
+                    && kind.is_byzantine()
+                {
+                    return vec![context.follower.lock_chain().ownership.get_owner(bucket)];
+                }
                 let route = active.map(|observed| observed.route);
                 route
                     .map(|route| if is_source { route.source } else { route.destination })
@@ -196,6 +219,12 @@ impl FaultInjector {
         }
         if fault.kind == FaultKind::RestoreOldDisk {
             candidates.retain(|id| context.local.directory.get_backup_path(*id).exists());
+        }
+        if fault.kind == FaultKind::Byzantine(Behavior::CorruptSnapshot) {
+            // The first eligible validators export a bucket. A move may end without a request to any other.
+            let statuses = candidates.iter().map(|id| &context.monitor.views[id].status);
+            let eligible = statuses.max_by_key(|status| status.round).map(|status| status.eligible);
+            candidates.sort_by_key(|id| eligible.is_some_and(|eligible| !eligible.contains(id.index)));
         }
         // Faults share validators only if the committee has too few.
         candidates.sort_by_key(|id| {
@@ -302,6 +331,7 @@ impl FaultInjector {
         for record in self.records.iter_mut().filter(|record| record.recovered_at.is_none()) {
             if record.fault.kind.is_byzantine() && !record.is_exercised {
                 for (id, initial_count) in record.validators.iter().zip(&record.initial_injection_counts) {
+                    context.monitor.request_status(*id);
                     let count = context.monitor.views[id].status.injected_fault_count;
                     record.is_exercised |= count != 0 && count != *initial_count;
                 }
