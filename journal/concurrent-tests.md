@@ -26,3 +26,7 @@ The children of `bench` and `localnet` run at nice 13. Next to other work, the 1
 
 The independent check reported reads of the future once. The workload had reused an id for a random transfer that equalled the original,
 and the recorder had replaced the body's creation time with one 45 s later. With the first time, the same history is linearizable.
+
+Another run stalled a shard for good. One validator had sent mutated messages and was repaired, and later another one was faulty. A peer kept the
+highest round that each had ever claimed, so it saw f+1 false claims and never ended its catch-up. With two validators faulty in turn, 6 of 6 peers that had
+seen both stayed unready. A report of a much lower round now replaces the claim, and 0 of 6 did.

@@ -60,6 +60,7 @@ class FaultInjector:
             self.start_archivers,
             self.run_byzantine_validators,
             self.split_views,
+            self.rotate_faulty_validators,
             self.interrupt_large_moves,
         ):
             started_at = time.monotonic()
@@ -336,6 +337,16 @@ class FaultInjector:
             self._wait_for_progress()
         self._cluster.kill_processes(faulty)
         self._cluster.start_processes(faulty)
+
+    def rotate_faulty_validators(self) -> None:
+        """The false messages of a validator that was repaired since must not add to those of the next faulty one."""
+        first = self._pick_one_per_committee()
+        for names in (first, self._pick_one_per_committee(excluded=first)):
+            for options in (["--behavior", "mutate_messages"], []):
+                self._cluster.kill_processes(names)
+                self._cluster.start_processes(names, *options)
+                self._wait_for_progress()
+                self._wait_for_progress()
 
     def _get_large_bucket_owner(self) -> int:
         arguments = ("account", "show", LARGE_BUCKET_ACCOUNT, "--json", "--timeout", str(HANG_TIMEOUT_S))

@@ -32,16 +32,24 @@ impl Claims {
         let claimed = &mut self.claims[peer.index()].round;
         *claimed = round.max(*claimed);
         if round > self.committee_round {
-            let mut rounds: Vec<_> = self.claims.iter().map(|claim| claim.round).collect();
-            rounds.sort_unstable();
-            self.committee_round = rounds[self.size.0 - self.size.weak_quorum()];
+            self.update_committee_round();
         }
     }
 
+    /// A much lower round replaces the earlier claim. Otherwise the false claim of a peer that was repaired since would
+    /// count for good, and with those of f other peers it would keep this validator catching up.
     pub fn observe_progress(&mut self, peer: ValidatorIndex, progress: Progress) {
         let claim = &mut self.claims[peer.index()];
-        *claim = Progress { round: claim.round, ..progress };
-        self.observe_round(peer, progress.round);
+        let is_retracted = progress.round < claim.round.saturating_sub(MAX_LAG_ROUNDS);
+        let round = if is_retracted { progress.round } else { claim.round.max(progress.round) };
+        *claim = Progress { round, ..progress };
+        self.update_committee_round();
+    }
+
+    fn update_committee_round(&mut self) {
+        let mut rounds: Vec<_> = self.claims.iter().map(|claim| claim.round).collect();
+        rounds.sort_unstable();
+        self.committee_round = rounds[self.size.0 - self.size.weak_quorum()];
     }
 
     pub fn filter_peers(&self, predicate: impl Fn(&Progress) -> bool) -> ValidatorSet {
@@ -60,5 +68,24 @@ impl Claims {
     /// Returns the peers that keep up with the committee and have not deleted `round`.
     pub fn list_holders(&self, round: Round) -> ValidatorSet {
         self.filter_peers(|claim| claim.oldest_round <= round && !self.is_far_behind(claim.round))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn false_round_of_a_repaired_peer_does_not_add_to_that_of_a_faulty_one() {
+        let mut claims = Claims::new(CommitteeSize(4));
+        let (repaired, faulty) = (ValidatorIndex(1), ValidatorIndex(3));
+        claims.observe_round(repaired, Round(1 << 40));
+        claims.observe_round(faulty, Round(1 << 40));
+        assert!(claims.is_far_behind(Round(100)));
+        claims.observe_progress(repaired, Progress { round: Round(101), ..Progress::default() });
+        assert_eq!(claims.get_committee_round(), Round(101));
+        // A report that a proposal has overtaken lowers nothing.
+        claims.observe_progress(repaired, Progress { round: Round(99), ..Progress::default() });
+        assert_eq!(claims.get_committee_round(), Round(101));
     }
 }
