@@ -8,7 +8,7 @@ mod accounts;
 mod flows;
 mod report;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flows::Flows;
 use mojave_types::{Answer, BlockHeader, Height, MovePhase, Query, ShardId};
@@ -16,8 +16,9 @@ pub use report::{AccountSum, AuditReport, InFlightRequest, ShardBalance};
 
 use crate::{Client, ClientError};
 
-/// A cut is discarded if it is inconsistent or a bucket is between its owners.
-const MAX_ATTEMPTS: usize = 30;
+/// A cut is discarded if it is inconsistent or a bucket is between its owners. Further attempts follow until the client's
+/// timeout.
+const MIN_ATTEMPTS: usize = 30;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The blocks per shard that are read first. The count grows until the value in flight is itemized.
 const FIRST_BLOCK_COUNT: u64 = 64;
@@ -35,15 +36,16 @@ pub struct AuditOptions {
 pub enum AuditError {
     #[error(transparent)]
     Client(#[from] ClientError),
-    #[error("found no consistent cut without a moving bucket in {MAX_ATTEMPTS} attempts")]
+    #[error("found no consistent cut without a moving bucket before the timeout")]
     NoConsistentCut,
     #[error("shard {shard} certified or answered conflicting data at height {height}")]
     Conflict { shard: ShardId, height: Height },
 }
 
 pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, AuditError> {
+    let (started_at, timeout) = (Instant::now(), Duration::from_micros(client.get_timeout()));
     let mut unitemized_count = 0;
-    for _ in 0..MAX_ATTEMPTS {
+    for _ in (0..).take_while(|attempt| *attempt < MIN_ATTEMPTS || started_at.elapsed() < timeout) {
         if let Some(report) = audit_current_cut(client, options)? {
             unitemized_count += 1;
             if report.is_itemized() || unitemized_count == MAX_UNITEMIZED_ATTEMPTS {
