@@ -3,7 +3,7 @@
 ## Problem
 
 Every latency figure came from one machine with an emulated link, and no test had ever discarded unsynced writes on a
-real file system. We ran on 40 to 520 virtual machines; [scaling.md](../docs/scaling.md) has the hardware and the
+real file system. We ran on 40 to 520 virtual machines; [earlier-measurements.md](earlier-measurements.md) has the hardware and the
 current results. This file begins with the first series, on TCP alone, followed by [the second](#the-second-series) and [the third](#the-third-series).
 All runs took place within 50 minutes, often two at once on different machines, and most settings ran once. Three
 on-sale runs used a newer build than the rest.

@@ -49,7 +49,7 @@ many rounds is larger and took TCP, and a stalled round makes the next vertices 
 | Real 0.5% loss, 20 s, one run each on different machines | 280 / 731 | 142 / 921 |
 
 The builds also differ by a few unrelated commits. We did not find the cause of the worse p99 in the real run; its p90 was
-222 ms against 399. All figures in [scaling.md](../docs/scaling.md) were measured with 52 kB. Without loss, datagrams change
+222 ms against 399. All figures in [earlier-measurements.md](earlier-measurements.md) were measured with 52 kB. Without loss, datagrams change
 nothing: 155 / 272 and 146 / 259 with them, 154 / 262 and 149 / 256 without.
 
 ## Design choices

@@ -62,7 +62,7 @@ We suspected moves on a saturated source, a late planner, and the generator. The
 Sending votes before execution lowered the median time to a first certificate from 315 to 266 ms and from 311 to 269 ms, on two machines with two shards each. It and the
 prefault fix also help the fixed layout, so the rates rose and the ratio did not. Alternating on Zen 3, the interpolated rate with a p99 of 1 s went from 48,000,
 52,000 and 53,000 to 52,000, 60,000 and 58,000 with the planner. At 81,000/s two of the three old runs were better, 1,565 and 1,853 ms against 2,077 and 2,182; the
-new code uses 6 to 10% more CPU time per request. [The figures](../docs/performance.md#rebalancing) are a miss of the 2x target.
+new code uses 6 to 10% more CPU time per request. [The figures](earlier-measurements.md#rebalancing) are a miss of the 2x target.
 
 ## Cases that shaped the control state
 

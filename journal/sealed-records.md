@@ -73,7 +73,7 @@ watermark for a whole period. Late records are counted in a row of their bucket,
 ## Measurements
 
 In `aged-on-sale.toml` no move exceeded 252 KiB, and 16 wiped validators were back in 8 s. Over 25 minutes on separate machines the snapshot stayed under
-200 MiB. `docs/performance.md` and `docs/scaling.md` have both runs. We had not expected 510 moves: cheap moves pass the planner's cost test, so it kept
+200 MiB. [earlier-measurements.md](earlier-measurements.md) has both runs. We had not expected 510 moves: cheap moves pass the planner's cost test, so it kept
 refining the layout for 25 s.
 
 Eight validator processes, an emulated round trip of 50 ms, and a machine that other work overloaded; one run:

@@ -101,3 +101,26 @@ a destination's rounds are slow, all bundles of a source collect in one author's
 
 Segments shrank from 128 to 24 KiB so that one block's output can go to several authors, each of which sends it ahead of its vertex. With the datagram streams, the hot shard of
 `hot-shard-loss.toml` went from 5 to 14.4 rounds/s.
+
+## Tried and dropped
+
+| Change | Result |
+|---|---|
+| A shorter timeout before a gap in a channel is pulled | `shard_recovers_under_load_from_saturated_uplinks` failed in all three variants |
+| Executing small batches without waiting for their verdicts | A p99 of 480 and 486 ms against 494 in one run, which is within the variance |
+
+## The whole on-sale
+
+Alternating runs of `on-sale.toml` on the same 40 machines, with an archiver. Every check passed with nothing unresolved.
+
+| Commit | Worst-window p99, ms | Purchase p50 | Cores of one machine's 4 validators, first two runs |
+|---|---|---|---|
+| `0128b03` | 698, 738, 704 | 587, 606, 599 | 0.60, 0.60 |
+| `675f991` | 534, 569, 524 | 428, 434, 435 | 0.75, 0.73 |
+
+**On one machine the change is a loss.** In consecutive runs on 32 vCPUs, `0128b03` had a worst window of 811 ms at 346 µs per request, and `cd30b5b` 12,568 ms at 410 µs.
+Its median was lower, 384 against 447 ms. Another run, which shared the machine with tests for 100 s, had 4,103 ms.
+`one-committee-peak` settled at best 248,000/s before and 209,000/s after, in one run each. Both kept a p99 under 1 s up to 169,000/s.
+
+An aged shard fails as it did before. With 80,000 payments/s for 200 s and then a sale at 180,000/s, both commits timed out more than 1% of the requests of all six windows.
+During the payments their p99 was about 1,000 and 360 ms. Sealing by size instead of by age would shrink what a move must carry.

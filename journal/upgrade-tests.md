@@ -29,7 +29,7 @@ A kill cannot aim at the phase `caught_up`, which never outlasts a block. One ki
 
 ## Rolling
 
-Runs 1 to 4 in [docs/scaling.md](../docs/scaling.md#rolling-upgrade) used a separate build whose table of protocol versions ended at 1. CI would have to
+Runs 1 to 4 in [earlier-measurements.md](earlier-measurements.md#rolling-upgrade) used a separate build whose table of protocol versions ended at 1. CI would have to
 compile twice for that, so it uses `--max-protocol-version`. Neither tests two wire versions, since this release has only one.
 
 We expected an activation to need `--ignore` only for validators that are down. In two of three runs without it, some that withheld never recorded their support.
