@@ -40,6 +40,11 @@ fn write_workload(directory: &Path, duration_s: u32, faults: &[(f64, f64, &str, 
     std::fs::write(directory.join("workload.toml"), text).unwrap();
 }
 
+fn append_to_workload(directory: &Path, text: &str) {
+    let path = directory.join("workload.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + text).unwrap();
+}
+
 /// Returns the report of a run that passed with nothing unresolved and left only `report.json` behind.
 fn run_bench(directory: &Path, workload_path: &str) -> Value {
     let _machine = lock_machine();
@@ -156,6 +161,21 @@ fn bad_arguments_fail_before_the_network_starts() {
         "cannot write a/b.json",
     );
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn bots_are_checked_and_left_out_of_the_counts() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 3, &[]);
+    append_to_workload(
+        directory.path(),
+        "bot_rate = 1000\nbot_accounts = 5\nbot_bad_signature_fraction = 0.2\nbot_duplicate_fraction = 0.2",
+    );
+    let report = run_bench(directory.path(), "workload.toml");
+    let get_count = |name: &str| report["requests"][name].as_u64().unwrap();
+    assert!((2700..3300).contains(&get_count("bot_requests")), "{}", report["requests"]);
+    assert!((780..1100).contains(&get_count("offered")), "{}", report["requests"]);
+    assert!(report["check"]["requests_checked"].as_u64().unwrap() > 2700, "{}", report["check"]);
 }
 
 #[test]

@@ -27,11 +27,14 @@ use self::wallets::Wallets;
 use crate::background_file::BackgroundFile;
 use crate::local::host;
 use crate::lock;
+use crate::workload::CallerKind;
 
 /// A client gives up after this time.
 pub const CLIENT_TIMEOUT: Micros = 60_000_000;
 /// The rate per thread for which threads are provisioned. It leaves room for a machine that is busy.
 const RATE_PER_THREAD: f64 = 20_000.0;
+/// Bots verify few outcomes, so a thread can send more of their requests.
+const BOT_RATE_PER_THREAD: f64 = 60_000.0;
 /// A thread wakes at most this often, so that one write and one field inversion serve several requests.
 pub const DEFAULT_TURN_INTERVAL: Micros = 4000;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -129,10 +132,17 @@ impl Load {
         clock: Clock,
         options: &LoadOptions,
     ) -> Result<Self> {
-        let needed_count = (model.workload.get_peak_rate() * options.traffic_share / RATE_PER_THREAD).ceil();
-        let thread_count =
-            options.thread_count.unwrap_or((needed_count as usize).clamp(1, options.cpus.len()));
-        let thread_count = if options.traffic_share > 0.0 { thread_count } else { 0 };
+        let count_threads = |callers, rate_per_thread: f64| {
+            let needed_count =
+                model.workload.get_peak_rate(callers) * options.traffic_share / rate_per_thread;
+            (needed_count.ceil() as usize).min(options.cpus.len())
+        };
+        let fan_thread_count =
+            options.thread_count.unwrap_or(count_threads(CallerKind::Fans, RATE_PER_THREAD).max(1));
+        let thread_counts = [
+            (CallerKind::Fans, if options.traffic_share > 0.0 { fan_thread_count } else { 0 }),
+            (CallerKind::Bots, count_threads(CallerKind::Bots, BOT_RATE_PER_THREAD)),
+        ];
         let shared = Arc::new(SharedLoad {
             network: network.clone(),
             model: model.clone(),
@@ -150,8 +160,10 @@ impl Load {
         let config =
             ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
         let emulation = options.emulation;
-        let share = options.traffic_share / thread_count.max(1) as f64;
-        for thread_index in 0..thread_count {
+        let threads = thread_counts.into_iter().flat_map(|(callers, count)| {
+            std::iter::repeat_n((callers, options.traffic_share / count as f64), count)
+        });
+        for (thread_index, (callers, share)) in threads.enumerate() {
             let name = format!("{}-{thread_index}", options.part_index);
             let path = options.output_directory.join(format!("{name}.history"));
             let mut file = BackgroundFile::create(&path)?;
@@ -162,7 +174,7 @@ impl Load {
                 host::pin_thread(&cpus)?;
                 let mut driver = Driver::new(shared.network.clone(), config, emulation)?;
                 let started_at = shared.wait_for_start(&mut driver)?;
-                let result = Generator::new(&shared, driver, &mut file, seed, started_at).run(share);
+                let result = Generator::new(&shared, driver, &mut file, seed, started_at).run(callers, share);
                 file.close()?;
                 Ok(LoadResult { cpu_us: host::read_thread_cpu_time().as_micros() as u64, ..result? })
             };

@@ -73,6 +73,8 @@ pub struct LoadCounters {
     pub conflicting_pairs: u64,
     pub id_conflicts: u64,
     pub substitutions: u64,
+    /// All that bots sent. They are in no other count.
+    pub bot_requests: u64,
     pub client_resends: u64,
     pub client_refusals: u64,
     pub client_invalid_replies: u64,
@@ -108,6 +110,7 @@ impl LoadResult {
         total.conflicting_pairs += part.conflicting_pairs;
         total.id_conflicts += part.id_conflicts;
         total.substitutions += part.substitutions;
+        total.bot_requests += part.bot_requests;
         total.client_resends += part.client_resends;
         total.client_refusals += part.client_refusals;
         total.client_invalid_replies += part.client_invalid_replies;

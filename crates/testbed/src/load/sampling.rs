@@ -3,7 +3,7 @@
 use rand::{Rng, RngExt};
 use rand_distr::{Distribution, Exp1, Zipf};
 
-use crate::workload::Phase;
+use crate::workload::{CallerKind, Phase};
 
 /// A pseudorandom bijection on `0..size`: a Feistel network with cycle walking.
 ///
@@ -98,6 +98,7 @@ impl Arrival {
 /// A Poisson process whose rate ramps linearly within each phase.
 pub struct ArrivalProcess<'a> {
     phases: &'a [Phase],
+    callers: CallerKind,
     /// The fraction of the workload's rate that this process generates.
     share: f64,
     phase_index: usize,
@@ -106,16 +107,17 @@ pub struct ArrivalProcess<'a> {
 }
 
 impl<'a> ArrivalProcess<'a> {
-    pub fn new(phases: &'a [Phase], share: f64) -> Self {
-        Self { phases, share, phase_index: 0, phase_start_s: 0.0, offset_s: 0.0 }
+    pub fn new(phases: &'a [Phase], callers: CallerKind, share: f64) -> Self {
+        Self { phases, callers, share, phase_index: 0, phase_start_s: 0.0, offset_s: 0.0 }
     }
 
     /// Returns `None` after the last phase.
     pub fn draw_arrival(&mut self, rng: &mut impl Rng) -> Option<Arrival> {
         loop {
             let phase = self.phases.get(self.phase_index)?;
-            let slope = self.share * (phase.rate_end - phase.rate_start) / phase.duration_s;
-            let rate = self.share * phase.rate_start + slope * self.offset_s;
+            let (rate_start, rate_end) = phase.get_rates(self.callers);
+            let slope = self.share * (rate_end - rate_start) / phase.duration_s;
+            let rate = self.share * rate_start + slope * self.offset_s;
             // Solves rate * gap + slope * gap^2 / 2 = area. Without a solution, the comparison below is false.
             let area: f64 = Exp1.sample(rng);
             self.offset_s += 2.0 * area / (rate + (rate * rate + 2.0 * slope * area).sqrt());
@@ -178,7 +180,7 @@ mod tests {
             create_phase(2.0, 40_000.0, 0.0),
         ];
         let mut rng = ChaCha8Rng::seed_from_u64(3);
-        let mut process = ArrivalProcess::new(&phases, 0.5);
+        let mut process = ArrivalProcess::new(&phases, CallerKind::Fans, 0.5);
         let mut counts = [0.0_f64; 5];
         while let Some(arrival) = process.draw_arrival(&mut rng) {
             counts[arrival.time_s as usize] += 1.0;

@@ -11,6 +11,7 @@ use super::sampling::{Arrival, Permutation, RankSampler, draw_weighted};
 use crate::workload::{Phase, Promoter, Workload};
 
 const RESALE_PRICE: Amount = 6000;
+const MIN_BOT_SHARE: f64 = 1e-12;
 /// The draws from which the load per bucket is estimated.
 const LOAD_SAMPLE_COUNT: usize = 50_000;
 
@@ -21,6 +22,8 @@ pub enum Actor {
     Wallet(u32),
     /// An index of `Population::promoter_accounts`.
     Promoter(u32),
+    /// An index among the wallets of bots, which follow all others.
+    Bot(u32),
 }
 
 /// A ticket whose owner the generator knows from a settled request.
@@ -100,6 +103,7 @@ impl TrafficModel {
         match actor {
             Actor::Wallet(rank) => self.population.get_wallet_id(self.wallet_permutation.apply(rank)),
             Actor::Promoter(index) => self.population.get_promoter_id(index as usize),
+            Actor::Bot(index) => self.population.get_wallet_id(self.workload.population.wallets + index),
         }
     }
 
@@ -215,21 +219,7 @@ impl<'a> Traffic<'a> {
         let first_account = model.first_account_indexes[promoter_index];
         let account = Actor::Promoter(first_account + self.rng.random_range(0..promoter.accounts));
         match draw_weighted(&model.workload.phases[phase_index].promoter_mix.get_weights(), &mut self.rng) {
-            0 => (promoter.tickets > 0).then(|| {
-                let rank = model.promoter_phases[phase_index][promoter_index].1.draw_rank(&mut self.rng);
-                let ticket_index = model.ticket_permutations[promoter_index].apply(rank);
-                let holding = Holding {
-                    promoter_index: promoter_index as u32,
-                    issuer_index: first_account + ticket_index % promoter.accounts,
-                    seat: ticket_index / promoter.accounts,
-                    holder_rank: 0,
-                };
-                self.draw_purchase(
-                    holding,
-                    Actor::Promoter(holding.issuer_index),
-                    DERIVED_TICKET_TERMS.face_price,
-                )
-            }),
+            0 => (promoter.tickets > 0).then(|| self.draw_primary_purchase(phase_index, promoter_index)),
             1 => {
                 let amount = self.rng.random_range(100..=1500);
                 Some(create_transfer(self.draw_sender(), model.get_account(account), amount))
@@ -241,6 +231,33 @@ impl<'a> Traffic<'a> {
                 effect: TicketEffect::None,
             }),
         }
+    }
+
+    /// The promoter must have tickets.
+    fn draw_primary_purchase(&mut self, phase_index: usize, promoter_index: usize) -> Write {
+        let model = self.model;
+        let account_count = model.workload.promoters[promoter_index].accounts;
+        let rank = model.promoter_phases[phase_index][promoter_index].1.draw_rank(&mut self.rng);
+        let ticket_index = model.ticket_permutations[promoter_index].apply(rank);
+        let holding = Holding {
+            promoter_index: promoter_index as u32,
+            issuer_index: model.first_account_indexes[promoter_index] + ticket_index % account_count,
+            seat: ticket_index / account_count,
+            holder_rank: 0,
+        };
+        self.draw_purchase(holding, Actor::Promoter(holding.issuer_index), DERIVED_TICKET_TERMS.face_price)
+    }
+
+    /// Chooses among the promoters with tickets by their shares, or evenly if those are all 0.
+    pub fn draw_bot_purchase(&mut self, arrival: Arrival) -> Write {
+        let workload = &self.model.workload;
+        let weights: Vec<f64> = (self.model.list_shares(arrival).zip(&workload.promoters))
+            .map(|(share, promoter)| if promoter.tickets > 0 { share.max(MIN_BOT_SHARE) } else { 0.0 })
+            .collect();
+        let promoter_index = draw_weighted(&weights, &mut self.rng);
+        let sender = Actor::Bot(self.rng.random_range(0..workload.phases[arrival.phase_index].bot_accounts));
+        let operation = self.draw_primary_purchase(arrival.phase_index, promoter_index).operation;
+        Write { sender, operation, effect: TicketEffect::None }
     }
 
     fn draw_purchase(&mut self, holding: Holding, seller: Actor, max_total: Amount) -> Write {
@@ -290,9 +307,9 @@ impl<'a> Traffic<'a> {
             return [(); 2].map(|()| self.draw_ticket_transfer(holding));
         }
         // The wallets are uniform, because a busy one would soon be too poor for its ordinary traffic.
-        let population = &self.model.population;
+        let population = self.model.workload.population;
         let [sender, first, second] =
-            [(); 3].map(|()| Actor::Wallet(self.rng.random_range(0..population.wallet_count)));
+            [(); 3].map(|()| Actor::Wallet(self.rng.random_range(0..population.wallets)));
         let amount = population.initial_balance / 5 * 3;
         [(first, amount + 1), (second, amount + 2)]
             .map(|(to, amount)| create_transfer(sender, self.model.get_account(to), amount))

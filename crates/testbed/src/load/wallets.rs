@@ -14,6 +14,7 @@ pub struct Wallets {
     /// Indexed by rank.
     wallet_keys: Vec<ExpandedKey>,
     promoter_keys: Vec<ExpandedKey>,
+    bot_keys: Vec<ExpandedKey>,
 }
 
 impl Wallets {
@@ -27,16 +28,19 @@ impl Wallets {
             };
             (0..count.div_ceil(KEYS_PER_JOB)).into_par_iter().flat_map_iter(run_job).collect()
         };
-        let wallet_count = population.wallet_count.min(MAX_CACHED_KEYS).min((request_count / 2.0) as u32);
+        let wallet_count =
+            model.workload.population.wallets.min(MAX_CACHED_KEYS).min((request_count / 2.0) as u32);
         let wallet_keys = derive_keys(wallet_count, Actor::Wallet);
         let promoter_keys = derive_keys(population.promoter_accounts.len() as u32, Actor::Promoter);
-        Self { wallet_keys, promoter_keys }
+        let bot_keys = derive_keys(model.workload.count_bot_accounts().min(MAX_CACHED_KEYS), Actor::Bot);
+        Self { wallet_keys, promoter_keys, bot_keys }
     }
 
     fn find_key(&self, sender: Actor) -> Option<ExpandedKey> {
         match sender {
             Actor::Wallet(rank) => self.wallet_keys.get(rank as usize).copied(),
             Actor::Promoter(index) => self.promoter_keys.get(index as usize).copied(),
+            Actor::Bot(index) => self.bot_keys.get(index as usize).copied(),
         }
     }
 

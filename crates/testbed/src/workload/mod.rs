@@ -98,6 +98,14 @@ pub struct Phase {
     pub invalid_fraction: f64,
     #[serde(default)]
     pub old_request_fraction: f64,
+    #[serde(default)]
+    pub bot_rate: f64,
+    #[serde(default)]
+    pub bot_accounts: u32,
+    #[serde(default)]
+    pub bot_bad_signature_fraction: f64,
+    #[serde(default)]
+    pub bot_duplicate_fraction: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -264,7 +272,22 @@ impl PromoterMix {
     }
 }
 
+/// The callers that a generator thread stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallerKind {
+    Fans,
+    Bots,
+}
+
 impl Phase {
+    /// Returns the arrivals per second at the start and at the end of the phase.
+    pub fn get_rates(&self, callers: CallerKind) -> (f64, f64) {
+        match callers {
+            CallerKind::Fans => (self.rate_start, self.rate_end),
+            CallerKind::Bots => (self.bot_rate, self.bot_rate),
+        }
+    }
+
     /// Returns the share of `promoter` at the start and at the end of the phase.
     pub fn get_shares(&self, promoter: &str) -> (f64, f64) {
         let get_share = |shares: &BTreeMap<String, f64>| shares.get(promoter).copied().unwrap_or(0.0);
@@ -291,6 +314,7 @@ impl Workload {
         for phase in &mut self.phases {
             phase.rate_start *= factor;
             phase.rate_end *= factor;
+            phase.bot_rate *= factor;
         }
         self.validate()
     }
@@ -299,13 +323,19 @@ impl Workload {
         self.phases.iter().map(|phase| phase.duration_s).sum()
     }
 
-    pub fn get_peak_rate(&self) -> f64 {
-        self.phases.iter().map(|phase| phase.rate_start.max(phase.rate_end)).fold(0.0, f64::max)
+    pub fn get_peak_rate(&self, callers: CallerKind) -> f64 {
+        let rates = self.phases.iter().map(|phase| phase.get_rates(callers));
+        rates.fold(0.0, |peak, (start, end)| start.max(end).max(peak))
     }
 
-    /// Returns the expected number of scheduled arrivals.
+    /// Returns the expected number of scheduled arrivals, without those of bots.
     pub fn estimate_request_count(&self) -> f64 {
         self.phases.iter().map(|phase| phase.duration_s * (phase.rate_start + phase.rate_end) / 2.0).sum()
+    }
+
+    /// Returns the number of wallets that genesis has for bots, beyond `population.wallets`.
+    pub fn count_bot_accounts(&self) -> u32 {
+        self.phases.iter().map(|phase| phase.bot_accounts).max().unwrap_or(0)
     }
 
     pub fn get_emulation(&self) -> Option<LinkEmulation> {

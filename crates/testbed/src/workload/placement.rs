@@ -35,7 +35,7 @@ impl Workload {
         }
         Population {
             seed: self.seed,
-            wallet_count: self.population.wallets,
+            wallet_count: self.population.wallets + self.count_bot_accounts(),
             initial_balance: self.population.initial_balance,
             promoter_accounts,
         }

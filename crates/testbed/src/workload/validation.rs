@@ -96,8 +96,12 @@ impl Workload {
             "the total of extra_state_bytes must be at most {}",
             u64::from(u32::MAX) * WALLET_ROW_BYTES
         );
+        let wallet_count =
+            self.population.wallets.checked_add(self.count_bot_accounts()).with_context(|| {
+                format!("the sum of population.wallets and bot_accounts must be at most {}", u32::MAX)
+            })?;
         let account_count =
-            u128::from(self.population.wallets) + u128::from(promoter_account_count) + extra_wallet_count;
+            u128::from(wallet_count) + u128::from(promoter_account_count) + extra_wallet_count;
         let balance = self.population.initial_balance;
         ensure!(
             account_count * u128::from(balance) <= i64::MAX as u128,
@@ -116,6 +120,7 @@ impl Workload {
         require_range("double_spend_fraction", phase.double_spend_fraction, 1.0)?;
         require_range("old_request_fraction", phase.old_request_fraction, 1.0)?;
         require_range("invalid_fraction", phase.invalid_fraction, 1.0)?;
+        self.validate_bots(phase)?;
         let (mut has_background, mut has_promoters) = (false, false);
         for (key, shares) in [
             ("promoter_share_start", &phase.promoter_share_start),
@@ -133,6 +138,25 @@ impl Workload {
         let has_traffic = phase.rate_start + phase.rate_end > 0.0;
         require_weights("background_mix", phase.background_mix.get_weights(), has_traffic && has_background)?;
         require_weights("promoter_mix", phase.promoter_mix.get_weights(), has_traffic && has_promoters)
+    }
+
+    fn validate_bots(&self, phase: &Phase) -> Result<()> {
+        require_range("bot_rate", phase.bot_rate, MAX_RATE)?;
+        require_range("bot_bad_signature_fraction", phase.bot_bad_signature_fraction, 1.0)?;
+        require_range("bot_duplicate_fraction", phase.bot_duplicate_fraction, 1.0)?;
+        let total = phase.bot_bad_signature_fraction + phase.bot_duplicate_fraction;
+        ensure!(
+            total <= 1.0 + SHARE_TOLERANCE,
+            "the sum of bot_bad_signature_fraction and bot_duplicate_fraction must be at most 1, got {total}"
+        );
+        if phase.bot_rate > 0.0 {
+            ensure!(phase.bot_accounts > 0, "bot_accounts must be at least 1 if bot_rate is above 0, got 0");
+            ensure!(
+                self.promoters.iter().any(|promoter| promoter.tickets > 0),
+                "bot_rate needs a [[promoters]] table with tickets above 0"
+            );
+        }
+        Ok(())
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {

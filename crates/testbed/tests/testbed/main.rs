@@ -86,6 +86,16 @@ fn errors_name_the_key_and_the_value() {
             "validators = 8",
             "validators must be at most network.validators_per_shard (7), got 8",
         ),
+        (
+            "rate_start = 0",
+            "rate_start = 0\nbot_rate = 5",
+            "bot_accounts must be at least 1 if bot_rate is above 0",
+        ),
+        (
+            "rate_start = 0",
+            "rate_start = 0\nbot_accounts = 4294967295",
+            "population.wallets and bot_accounts",
+        ),
         ("wipe_disk", "melt", "unknown variant `melt`"),
         ("seed = 5", "seed = 5\nparameters = { fee = 1 }", "invalid [parameters]"),
     ];

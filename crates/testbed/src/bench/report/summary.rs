@@ -20,6 +20,9 @@ impl Report {
         ];
         let counts = counts.map(|(count, name)| format!("{} {name}", HumanCount(count)));
         writeln!(out, "requests    {}\n            {}", counts[..4].join(", "), counts[4..].join(", "))?;
+        if requests.counters.bot_requests > 0 {
+            writeln!(out, "            {} more from bots", HumanCount(requests.counters.bot_requests))?;
+        }
         for (reason, count) in self.reasons.iter().filter(|(reason, _)| reason.starts_with("unresolved")) {
             writeln!(out, "            {} {reason}", HumanCount(*count))?;
         }
@@ -75,7 +78,8 @@ impl Report {
         writeln!(
             out,
             "testbed     {:.0} us per request on {} generator threads, genesis in {:.1} s",
-            resources.generator_cpu_s * 1e6 / self.requests.offered.max(1) as f64,
+            resources.generator_cpu_s * 1e6
+                / (self.requests.offered + self.requests.counters.bot_requests).max(1) as f64,
             resources.generator_thread_count,
             resources.genesis_s
         )

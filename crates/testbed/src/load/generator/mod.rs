@@ -1,5 +1,6 @@
 //! One thread of the open-loop load generator: its state, and the loop that keeps the schedule of arrivals.
 
+mod bots;
 mod old_requests;
 mod outcomes;
 mod requests;
@@ -19,6 +20,7 @@ use super::sampling::{Arrival, ArrivalProcess};
 use super::traffic::{Actor, TicketEffect, Traffic};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
 use crate::background_file::BackgroundFile;
+use crate::workload::CallerKind;
 
 /// A thread that is behind handles replies after this many arrivals per millisecond of its turn interval.
 const MAX_ARRIVALS_PER_MS: Micros = 128;
@@ -31,6 +33,7 @@ enum Call {
     Write { sample_index: usize, scheduled_at: Micros, tag: RequestTag, effect: TicketEffect },
     Read { sample_index: usize, scheduled_at: Micros, started_at: Micros, account: AccountId },
     Duplicate { tag: RequestTag },
+    Bot { tag: RequestTag },
 }
 
 pub(super) struct Generator<'a> {
@@ -54,6 +57,7 @@ pub(super) struct Generator<'a> {
     deferred_duplicate_count: u64,
     /// Present if a phase has old requests.
     sent_requests: Option<RequestReservoir>,
+    last_bot_request: Option<SignedRequest>,
     rejection_counts: BTreeMap<RejectCode, u64>,
     live: LiveCounts,
     result: LoadResult,
@@ -84,30 +88,37 @@ impl<'a> Generator<'a> {
             sent_requests: (shared.model.workload.phases.iter())
                 .any(|phase| phase.old_request_fraction > 0.0)
                 .then(RequestReservoir::default),
+            last_bot_request: None,
             rejection_counts: BTreeMap::new(),
             live: LiveCounts::default(),
             result: LoadResult { thread_count: 1, ..LoadResult::default() },
         }
     }
 
-    /// Generates `share` of the workload's traffic, and returns when every call has ended.
-    pub fn run(mut self, share: f64) -> Result<LoadResult> {
-        let mut arrivals = ArrivalProcess::new(&self.shared.model.workload.phases, share);
+    /// Generates `share` of the traffic of `callers`, and returns when every call has ended.
+    pub fn run(mut self, callers: CallerKind, share: f64) -> Result<LoadResult> {
+        let mut arrivals = ArrivalProcess::new(&self.shared.model.workload.phases, callers, share);
         let mut next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
         let mut history_written_at = 0;
         let max_arrival_count = MAX_ARRIVALS_PER_MS * self.shared.turn_interval.div_ceil(1000);
         // Growing the vector would stall the thread for as long as copying it takes.
         let expected_count = self.shared.model.workload.estimate_request_count() * share;
         self.result.samples.reserve((expected_count * 1.05) as usize);
-        while next_arrival.is_some() || !self.calls.is_empty() || !self.delayed_duplicates.is_empty() {
+        while next_arrival.is_some() || (callers == CallerKind::Fans && self.has_unfinished_calls()) {
             self.shared.require_active()?;
             self.read_clocks();
             let turn_started_at = self.now;
+            if callers == CallerKind::Bots && self.now > self.get_end_time() {
+                break;
+            }
             let mut arrival_count = 0;
             while let Some(arrival) = next_arrival.filter(|arrival| self.is_due(*arrival))
                 && arrival_count < max_arrival_count
             {
-                self.handle_arrival(arrival)?;
+                match callers {
+                    CallerKind::Fans => self.handle_arrival(arrival)?,
+                    CallerKind::Bots => self.handle_bot_arrival(arrival),
+                }
                 next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
                 arrival_count += 1;
             }
@@ -129,7 +140,11 @@ impl<'a> Generator<'a> {
                 std::thread::sleep(Duration::from_micros(remaining));
             }
         }
-        self.finish()
+        self.finish(callers)
+    }
+
+    fn has_unfinished_calls(&self) -> bool {
+        !self.calls.is_empty() || !self.delayed_duplicates.is_empty()
     }
 
     fn read_clocks(&mut self) {
@@ -145,9 +160,10 @@ impl<'a> Generator<'a> {
         self.history.drain_to(self.history_file).context("cannot write the history")
     }
 
-    fn finish(mut self) -> Result<LoadResult> {
+    fn finish(mut self, callers: CallerKind) -> Result<LoadResult> {
         self.write_history()?;
-        let client = self.driver.core.get_counters();
+        let client =
+            if callers == CallerKind::Fans { self.driver.core.get_counters() } else { Default::default() };
         let mut result = self.result;
         result.counters.substitutions = self.traffic.substitution_count;
         result.counters.client_resends = client.resends;
@@ -158,6 +174,11 @@ impl<'a> Generator<'a> {
             result.reasons.insert(get_variant_name(code), count);
         }
         Ok(result)
+    }
+
+    /// Returns the end of the last phase.
+    fn get_end_time(&self) -> Micros {
+        self.started_at + (self.shared.model.workload.get_duration_s() * 1e6) as Micros
     }
 
     fn get_scheduled_time(&self, arrival: Arrival) -> Micros {

@@ -21,7 +21,7 @@ impl Generator<'_> {
                         self.result.samples[sample_index].saved_us = self.measure_latency(scheduled_at);
                         tag
                     }
-                    Some(&Call::Duplicate { tag }) => tag,
+                    Some(&(Call::Duplicate { tag } | Call::Bot { tag })) => tag,
                     Some(Call::Read { .. }) | None => return,
                 };
                 self.history.record_outcome(
@@ -41,6 +41,7 @@ impl Generator<'_> {
                     self.result.counters.unresolved_duplicates +=
                         u64::from(!self.record_result(tag, &result));
                 }
+                Some(Call::Bot { tag }) => drop(self.record_result(tag, &result)),
                 Some(Call::Read { .. }) | None => {}
             },
             ClientEvent::Read { call, result } => {

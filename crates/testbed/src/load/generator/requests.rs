@@ -24,6 +24,9 @@ pub(super) enum Purpose {
     /// The first submission of an old id.
     SubmitOld,
     Invalid(Defect),
+    Bot {
+        is_signature_valid: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,7 +96,7 @@ impl Generator<'_> {
         Ok(())
     }
 
-    fn create_request_id(&mut self) -> RequestId {
+    pub(super) fn create_request_id(&mut self) -> RequestId {
         self.driver.core.create_request_id(self.core_now)
     }
 
@@ -121,7 +124,13 @@ impl Generator<'_> {
         self.result.samples.len() - 1
     }
 
-    fn queue_write(&mut self, scheduled_at: Micros, write: Write, id: RequestId, purpose: Option<Purpose>) {
+    pub(super) fn queue_write(
+        &mut self,
+        scheduled_at: Micros,
+        write: Write,
+        id: RequestId,
+        purpose: Option<Purpose>,
+    ) {
         let key = RequestKey { account: self.shared.model.get_account(write.sender), id };
         self.unsigned.push((write.sender, Request { key, expires_at_ms: None, operation: write.operation }));
         self.purposes.push((scheduled_at, purpose.unwrap_or(Purpose::Submit(write.effect))));
@@ -140,6 +149,7 @@ impl Generator<'_> {
                     self.submit_write(scheduled_at, RequestKind::Old, request, tag, TicketEffect::None)?
                 }
                 Purpose::Invalid(defect) => self.send_invalid(scheduled_at, request, defect),
+                Purpose::Bot { is_signature_valid } => self.send_bot_request(request, is_signature_valid)?,
             }
         }
         Ok(())
@@ -201,8 +211,8 @@ impl Generator<'_> {
             return;
         }
         // The delay shrinks towards the end, so that duplicates prolong the run by the minimum delay only.
-        let ends_at = self.started_at + (self.shared.model.workload.get_duration_s() * 1e6) as Micros;
-        let max_delay = (ends_at.saturating_sub(self.now) + MIN_DUPLICATE_DELAY).min(MAX_DUPLICATE_DELAY);
+        let max_delay =
+            (self.get_end_time().saturating_sub(self.now) + MIN_DUPLICATE_DELAY).min(MAX_DUPLICATE_DELAY);
         let due_at = self.now + self.traffic.rng.random_range(MIN_DUPLICATE_DELAY..=max_delay);
         self.delayed_duplicates.insert((due_at, self.result.counters.duplicates), (request, tag));
     }
