@@ -30,6 +30,8 @@ pub(super) struct Request {
     last_asked_at: Micros,
     /// Whether `last_asked` had been asked in this rotation before.
     is_repetition: bool,
+    /// The holders that have had their turn among the repetitions.
+    repeated: ValidatorSet,
 }
 
 impl Request {
@@ -55,6 +57,14 @@ impl Request {
 
     pub fn has_asked_all(&self, peers: ValidatorSet) -> bool {
         peers.is_subset(self.asked)
+    }
+
+    /// Returns the `holders` that may get the next repetition. They take turns, since f of them may never reply.
+    fn list_next_holders(&mut self, holders: ValidatorSet) -> ValidatorSet {
+        if holders.is_subset(self.repeated) {
+            self.repeated = ValidatorSet::default();
+        }
+        ValidatorSet(holders.0 & !self.repeated.0)
     }
 
     /// Keeps the timer from firing within `timeout` of the last attempt.
@@ -144,9 +154,15 @@ impl Requester {
         let holders = ValidatorSet(preferred.0 & allowed.0);
         request.is_repetition =
             !request.is_repetition && !holders.is_empty() && holders.is_subset(request.asked);
-        let candidates =
-            if request.is_repetition { holders } else { ValidatorSet(allowed.0 & !request.asked.0) };
+        let candidates = if request.is_repetition {
+            request.list_next_holders(holders)
+        } else {
+            ValidatorSet(allowed.0 & !request.asked.0)
+        };
         let peer = self.choose_peer(candidates, preferred, context);
+        if request.is_repetition {
+            request.repeated.insert(peer);
+        }
         request.asked.insert(peer);
         (request.last_asked, request.last_asked_at) = (Some(peer), context.now);
         Some(peer)

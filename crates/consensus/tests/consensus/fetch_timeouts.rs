@@ -54,3 +54,36 @@ fn late_replies_of_one_honest_and_three_faulty_peers_cause_no_long_commit_gap_af
         "a commit gap of {gap_ms} ms, against {control_gaps_ms:?} ms if only the honest or only the faulty replies are late"
     );
 }
+
+/// Returns how long validator 3 of 4 takes to fetch a committed batch. Validator 0 votes for it and never replies, and the
+/// first three requests to honest validators are lost.
+fn measure_fetch_time_ms(seed: u64) -> u64 {
+    let mut cluster = Cluster::create(4, seed);
+    cluster.run_load(&[1, 2], STEP / 5, SECOND);
+    let (mut lost_digest, mut lost_request_count) = (None, 0);
+    let is_fetched = Rc::new(Cell::new(false));
+    let observed = is_fetched.clone();
+    cluster.interceptor = Box::new(move |from, to, message| match (from, to, message) {
+        (1, 3, Message::Batch(batch)) if *lost_digest.get_or_insert(batch.digest()) == batch.digest() => None,
+        (3, 0, Message::FetchBatches { .. }) => None,
+        (3, _, Message::FetchBatches { .. }) => {
+            lost_request_count += 1;
+            (lost_request_count > 3).then_some(0)
+        }
+        (_, _, message) => {
+            observed.set(observed.get() || matches!(message, Message::FetchedBatch { .. }));
+            Some(0)
+        }
+    });
+    let start = cluster.now;
+    while !is_fetched.get() && cluster.now - start < 10 * SECOND {
+        cluster.run_load(&[1, 2], STEP / 5, STEP);
+    }
+    (cluster.now - start) / MILLISECOND
+}
+
+#[test]
+fn silent_voter_and_three_lost_requests_delay_a_fetch_by_under_2_s() {
+    let times_ms: Vec<_> = (0..12).map(measure_fetch_time_ms).collect();
+    assert!(times_ms.iter().all(|time_ms| *time_ms < 2000), "{times_ms:?}");
+}
