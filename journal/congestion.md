@@ -48,6 +48,21 @@ its round, and so made the next validator repeat it: 1,525 kB of copies in 10 s,
 A repair is now trimmed when it is proposed. In the same run the copies fell to 35 kB, and the shard was back at 14 rounds per 2 s from
 second 24. Copies from backups, 500 kB in that run, are left as they are.
 
+## One gap per repair
+
+The trimming above kept only the first gap, and seed 26039 found the cost. While a correct destination validator was down, its partner among
+the relayers was faulty, so about every sixth segment was lost. The faulty one had shown those segments in batches that were never committed, which made
+each repair count as a copy. A gap then took the gap timeout, a turn and the execution timeout: 1.1 s for 6 segments, while the source sent 15 per second.
+Our first reading of that seed, that a correct author's vertices were never linked, was wrong.
+
+| Option | Result |
+|---|---|
+| Keep the whole answer | The copies above |
+| Keep everything up to the last gap | Not run: it copies the early window between the gaps, which is most of the bytes |
+| **Split the answer around the stored segments that are larger than a bundle's proof** | One repair fills all gaps, and is never larger than the answer. The tests of saturated links pass unchanged. |
+
+With every fourth segment lost in that way, a transfer was not settled after 3 s, and now is.
+
 ## Relay by too few validators
 
 With votes sent before execution, the test failed again, for another reason. The stall had left only f+1 validators eligible, for 45 rounds.
@@ -68,6 +83,10 @@ A validator that catches up through a slow downlink has a weaker form of the pro
 it asked the next peer after at most 1 s. Fetch timeouts now follow the reply times of f+1 peers. After 9 s of downtime, a
 validator with 800 kB/s is level 16 s later. We did not run that case without the change. With 500 kB/s, and the change
 applied to batches but not to rounds, it never caught up.
+
+Seed 33919 showed the other side of the backoff. A request for a batch that had become 8 rounds old switched to the bulk timer with all its attempts counted,
+so its timeout jumped from 155 ms to 1 s. Every second attempt also went to a random voter, four times to the faulty one. Three lost requests then
+took 3.3 s in 9 of 12 seeds. A request now keeps the timer that it started with, and voters take turns: under 2 s in all 12.
 
 ## Left as it is
 

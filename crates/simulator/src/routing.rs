@@ -73,7 +73,11 @@ impl Cluster {
         for index in to.iter() {
             for recipient in self.list_recipients(ValidatorId { shard, index }, sender) {
                 let is_open = self.links.is_open(sender, recipient);
-                for delay in self.links.draw_deliveries().filter(|_| is_open) {
+                let mut delays = self.links.draw_deliveries().filter(|_| is_open).peekable();
+                if delays.peek().is_none() {
+                    tracing::trace!(%from, %shard, %index, "lost");
+                }
+                for delay in delays {
                     let queue_delay = self.links.queue_frame(sender, recipient, frame.len(), self.agenda.now);
                     let input = Input::Peer(from, frame.clone());
                     self.agenda.schedule_after(

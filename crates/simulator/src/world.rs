@@ -194,6 +194,7 @@ impl World {
                 .filter(|index| filter(from, ValidatorId { shard, index: *index }, &message))
                 .collect();
         }
+        tracing::trace!(%from, %shard, to = %format_args!("{:b}", to.0), ?message, "sent");
         let frame = Rc::new(encode(&message));
         if frame.len() > MAX_PEER_FRAME_BYTES {
             return Err(format!("validator {from} sent a frame of {} bytes", frame.len()));

@@ -1,6 +1,7 @@
 //! Both channels with one peer: segments, the hash chain, acknowledgements and the window of early segments.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
@@ -189,13 +190,19 @@ impl Channel {
             next_missing: self.received_count + consecutive_count as u64,
             window_end: self.get_window_end(),
             has_gap: consecutive_count < self.early_sequences.len(),
-            gap_end: self
-                .early_sequences
-                .iter()
-                .nth(consecutive_count)
-                .copied()
-                .unwrap_or(self.get_window_end()),
         }
+    }
+
+    /// See `Executor::list_early_ranges`.
+    pub fn list_early_ranges(&self) -> Vec<Range<u64>> {
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        for &sequence in self.early_sequences.range(self.get_progress().next_missing..) {
+            match ranges.last_mut() {
+                Some(range) if range.end == sequence => range.end += 1,
+                _ => ranges.push(sequence..sequence + 1),
+            }
+        }
+        ranges
     }
 
     /// See `Executor::get_segments`.
@@ -244,6 +251,4 @@ pub struct ChannelProgress {
     pub window_end: u64,
     /// The early window holds a segment after `next_missing`.
     pub has_gap: bool,
-    /// The first such segment, or else `window_end`.
-    pub gap_end: u64,
 }

@@ -1,5 +1,7 @@
 //! What a validator asks of the executor between commits. Nothing here changes the replicated state.
 
+use std::ops::Range;
+
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
     AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolConfig,
@@ -79,6 +81,11 @@ impl Executor {
     /// Returns zeros if `peer` is not in genesis.
     pub fn get_channel_progress(&self, peer: ShardId) -> ChannelProgress {
         self.channels.as_slice().get(peer.index()).map(Channel::get_progress).unwrap_or_default()
+    }
+
+    /// Returns the ascending runs of segments from `peer` that wait in the early window, each after a gap.
+    pub fn list_early_ranges(&self, peer: ShardId) -> Vec<Range<u64>> {
+        self.channels.as_slice().get(peer.index()).map(Channel::list_early_ranges).unwrap_or_default()
     }
 
     /// Returns the unacknowledged segments from `first_sequence` that `state`, this shard's view at any height,

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use mojave_consensus::{MAX_BATCH_BYTES, Message};
+use mojave_consensus::{Batch, MAX_BATCH_BYTES, Message};
 use mojave_crypto::Digest;
-use mojave_simulator::Scenario;
-use mojave_types::{Bundle, ClientMessage};
+use mojave_simulator::{Fault, Scenario};
+use mojave_types::{Bundle, ClientMessage, Item, encode};
 use mojave_validator::{BundlePurpose, ChannelPull, PeerMessage};
 
 use crate::faulty_author::DELAY;
@@ -144,4 +144,50 @@ fn honest_relayers_do_not_propose_executed_segments_again() -> TestResult {
         "in 5 s the honest destination sent {padded} batch bytes instead of {control}"
     );
     Ok(())
+}
+
+/// Both relayers of every fourth segment are faulty. The one on the destination shows the segment in a batch that no vertex
+/// names, so each repair looks like a copy.
+#[test]
+fn repairs_keep_up_with_recurring_gaps_whose_segments_a_faulty_validator_seems_to_propose() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    script.inject_fault(Fault::SetStopped(4, true))?;
+    let (observed_bundles, withheld_bundles) = share(Vec::new());
+    script.set_filter(move |from, _, message| match message {
+        PeerMessage::Bundle { bundle, purpose }
+            if from.shard.0 == 0
+                && *purpose != BundlePurpose::Repair
+                && bundle.run.first_sequence % 4 == 1 =>
+        {
+            observed_bundles.borrow_mut().extend((*purpose == BundlePurpose::Backup).then(|| bundle.clone()));
+            false
+        }
+        _ => true,
+    });
+    let request = script.sign_transfer(0, 1, 1);
+    for step in 0..400 {
+        // The segments are larger than a certificate, so a repair is split between the gaps.
+        for _ in 0..10 {
+            let load = ClientMessage::Submit(script.sign_transfer(0, 1, 0));
+            script.send_raw(0, get_validator_id(0, step as u8 % 4), &load);
+        }
+        if step == 300 {
+            script.submit(request.clone());
+        }
+        script.run_for(30 * MILLISECOND)?;
+        for bundle in withheld_bundles.take() {
+            let batch = Message::Batch(Batch::new(encode(&vec![Item::Bundle(bundle)])));
+            let message = PeerMessage::Consensus(batch);
+            for index in 1..4 {
+                script.inject_peer_message(
+                    get_validator_id(1, 0),
+                    get_validator_id(1, index),
+                    &message,
+                    DELAY,
+                );
+            }
+        }
+    }
+    assert!(script.get_result(request.request.key).is_some(), "the transfer is not settled after 3 s");
+    script.finish()
 }

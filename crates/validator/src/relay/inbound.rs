@@ -14,6 +14,7 @@ use mojave_execution::{ChannelProgress, Executor};
 use mojave_types::{Bundle, Item, Micros, RateLimiters, SegmentRun, ShardId, ValidatorId, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
+use super::repairs::split_repair;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::message::BundlePurpose;
@@ -173,7 +174,8 @@ impl InboundRelay {
         if self.verified_bytes >= MAX_PROPOSED_BYTES {
             return Ok(());
         }
-        let size_bytes = self.trim_bundle(&mut bundle, BundlePurpose::Uncertified, executor, now);
+        self.trim_bundle(&mut bundle, BundlePurpose::Uncertified, executor, now);
+        let size_bytes = borsh::object_length(&bundle).unwrap_or(0);
         for item in self.config.get_item_verifier().verify_each(vec![Item::Bundle(bundle)], &mut self.rng) {
             let item = item?;
             if self.claim_proposal(&item, executor, now) {
@@ -258,15 +260,9 @@ impl InboundRelay {
     }
 
     /// Removes the segments that are executed or that this validator has just proposed, so that a sender cannot pad
-    /// its vertices. A repair that repeats a proposal keeps only the first gap: whole copies made their vertices too
-    /// slow to be committed. Returns the remaining size in bytes.
-    fn trim_bundle(
-        &self,
-        bundle: &mut Bundle,
-        purpose: BundlePurpose,
-        executor: &Executor,
-        now: Micros,
-    ) -> usize {
+    /// its vertices. A repair that repeats a proposal ends with the last gap, since later segments are probably in
+    /// vertices already: whole copies made their vertices too slow to be committed.
+    fn trim_bundle(&self, bundle: &mut Bundle, purpose: BundlePurpose, executor: &Executor, now: Micros) {
         let progress = executor.get_channel_progress(bundle.source());
         let own = &self.proposals[bundle.source().index()].own;
         let is_new =
@@ -277,7 +273,8 @@ impl InboundRelay {
             needed.find(|sequence| !is_new(sequence))
         } else {
             let is_repeated = self.is_proposed(bundle, purpose, executor);
-            (is_repeated && bundle.run.first_sequence < progress.gap_end).then_some(progress.gap_end)
+            let last_gap_end = executor.list_early_ranges(bundle.source()).last().map(|stored| stored.start);
+            last_gap_end.filter(|end| is_repeated && bundle.run.first_sequence < *end)
         };
         let Bundle { run, state, .. } = &mut *bundle;
         run.retain_segments(start..end.unwrap_or(progress.window_end));
@@ -288,7 +285,6 @@ impl InboundRelay {
                 ..SegmentRun::default()
             };
         }
-        borsh::object_length(bundle).unwrap_or(0)
     }
 
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
@@ -302,14 +298,23 @@ impl InboundRelay {
                 let index = held.iter().position(|held| held.deadline.has_passed(now, self.vertex_count))?;
                 Some((*sender, held.remove(index)?))
             });
-            let (senders, mut due): (Vec<_>, Vec<_>) = due.unzip();
+            let due: Vec<_> = due.collect();
             if due.is_empty() {
                 break;
             }
-            for held in &mut due {
-                size_bytes += self.trim_bundle(&mut held.bundle, held.purpose, executor, now);
+            let (mut senders, mut bundles) = (Vec::new(), Vec::new());
+            for (sender, HeldBundle { mut bundle, purpose, .. }) in due {
+                self.trim_bundle(&mut bundle, purpose, executor, now);
+                let pieces = match purpose {
+                    BundlePurpose::Repair => split_repair(bundle, &executor.list_early_ranges(sender.shard)),
+                    _ => vec![*bundle],
+                };
+                for piece in pieces {
+                    size_bytes += borsh::object_length(&piece).unwrap_or(0);
+                    senders.push(sender);
+                    bundles.push(Item::Bundle(Box::new(piece)));
+                }
             }
-            let bundles = due.into_iter().map(|held| Item::Bundle(held.bundle)).collect();
             let results = self.config.get_item_verifier().verify_each(bundles, &mut self.rng);
             for (sender, result) in senders.into_iter().zip(results) {
                 match result {

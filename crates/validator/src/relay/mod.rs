@@ -4,6 +4,7 @@ mod assembly;
 mod inbound;
 mod outbound;
 mod pulls;
+mod repairs;
 mod routes;
 #[cfg(test)]
 mod tests;
