@@ -1,11 +1,18 @@
 //! Times the check of a synthetic history of transfers with uneven traffic.
 //!
-//! `cargo run --release -p mojave-checker --example measure_check -- SHARD_COUNT WALLET_COUNT REQUEST_COUNT`
+//! `cargo run --release -p mojave-checker --example measure_check -- SHARD_COUNT WALLET_COUNT REQUEST_COUNT DIRECTORY`
+//!
+//! The first run writes the history to `DIRECTORY`, and each later one checks it with 1 GiB for sorting.
 
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use hashbrown::HashMap;
-use mojave_checker::{BlockLog, CheckOptions, History, RequestTag, check_history};
+use mojave_checker::{
+    CheckInput, CheckResources, Frames, History, Mesh, RequestTag, check_input, read_frames, write_frame,
+};
 use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_types::testing::{build_genesis, certify_header};
 use mojave_types::*;
@@ -37,7 +44,8 @@ struct Shard {
     balances: HashMap<AccountId, Amount>,
     entries: Vec<Entry>,
     history: History,
-    log: BlockLog,
+    /// The encoded blocks that have not been written.
+    blocks: Vec<Vec<u8>>,
 }
 
 impl Shard {
@@ -52,7 +60,7 @@ impl Shard {
             balances: HashMap::new(),
             entries: Vec::new(),
             history: History::default(),
-            log: BlockLog::default(),
+            blocks: Vec::new(),
         }
     }
 
@@ -75,15 +83,44 @@ impl Shard {
             self.history.record_outcome(now, tag, &self.header, index, entry);
         }
         let (certificate, hash) = (certify_header(network, self.header.clone()), self.header.compute_hash());
-        self.log.push(&CertifiedBlock { certificate, events: Vec::new(), entries });
+        self.blocks.push(encode(&CertifiedBlock { certificate, events: Vec::new(), entries }));
         (self.header.parent, self.header.height) = (hash, self.header.height + 1);
     }
 }
 
-fn build_input(network: &Network, population: &Population, request_count: u64) -> (History, BlockLog) {
+struct Files(PathBuf);
+
+impl Files {
+    fn open(&self, name: &str) -> Frames<'_> {
+        match File::open(self.0.join(name)) {
+            Ok(file) => read_frames(BufReader::new(file)),
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        }
+    }
+}
+
+impl CheckInput for Files {
+    fn open_blocks(&self) -> Frames<'_> {
+        self.open("blocks")
+    }
+
+    fn open_history(&self) -> Frames<'_> {
+        self.open("history")
+    }
+}
+
+fn write_input(
+    network: &Network,
+    population: &Population,
+    request_count: u64,
+    directory: &Path,
+) -> io::Result<()> {
+    std::fs::create_dir_all(directory)?;
+    let mut history_file = BufWriter::new(File::create(directory.join("history"))?);
+    let mut block_file = BufWriter::new(File::create(directory.join("blocks"))?);
     let mut shards: Vec<_> = network.shards().map(|shard| Shard::new(network, population, shard)).collect();
     let get_owner = |account: AccountId| account.bucket().index() % network.shard_count();
-    let (mut history, mut log) = (History::default(), BlockLog::default());
+    let mut history = History::default();
     for round in 0..=request_count.div_ceil(REQUESTS_PER_ROUND) {
         let numbers = round * REQUESTS_PER_ROUND..request_count.min((round + 1) * REQUESTS_PER_ROUND);
         let transfers: Vec<_> =
@@ -107,27 +144,34 @@ fn build_input(network: &Network, population: &Population, request_count: u64) -
         }
         shards.par_iter_mut().for_each(|shard| shard.commit_block(network, round));
         remote_credits.into_iter().for_each(|credit| shards[get_owner(credit.account)].entries.push(credit));
+        history.drain_to(&mut history_file)?;
+        for shard in &mut shards {
+            shard.history.drain_to(&mut history_file)?;
+            shard.blocks.drain(..).try_for_each(|block| write_frame(&block, &mut block_file))?;
+        }
     }
-    for shard in shards {
-        history.merge(shard.history);
-        log.merge(shard.log);
-    }
-    (history, log)
+    history_file.flush().and(block_file.flush())
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let arguments: Vec<u32> = std::env::args().skip(1).map(|text| text.parse()).collect::<Result<_, _>>()?;
-    let [shard_count, wallet_count, request_count] = arguments[..] else {
-        return Err("expected SHARD_COUNT WALLET_COUNT REQUEST_COUNT".into());
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [shard_count, wallet_count, request_count, directory] = &arguments[..] else {
+        return Err("expected SHARD_COUNT WALLET_COUNT REQUEST_COUNT DIRECTORY".into());
     };
+    let (wallet_count, files) = (wallet_count.parse()?, Files(directory.into()));
     let population =
         Population { seed: 1, wallet_count, initial_balance: INITIAL_BALANCE, promoter_accounts: Vec::new() };
-    let network = create_network(shard_count.try_into()?, population.clone())?;
-    let (history, log) = build_input(&network, &population, request_count.into());
-    let options =
-        CheckOptions { use_threads: u64::from(request_count) > REQUESTS_PER_ROUND, use_porcupine: false };
+    let network = create_network(shard_count.parse()?, population.clone())?;
+    if !files.0.join("blocks").exists() {
+        return Ok(write_input(&network, &population, request_count.parse()?, &files.0)?);
+    }
+    let resources = CheckResources {
+        memory_bytes: 1 << 30,
+        spill_directory: Some(files.0.clone()),
+        ..CheckResources::default()
+    };
     let start = Instant::now();
-    let report = check_history(&network, &history, &log, options);
+    let report = check_input(&network, &files, &Mesh::default(), &resources)?;
     println!("{report}\nchecked in {:.3?}", start.elapsed());
     if report.passed { Ok(()) } else { Err("the synthetic history is invalid".into()) }
 }

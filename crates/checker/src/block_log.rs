@@ -1,10 +1,6 @@
 //! The certified blocks that the checker replays.
 
-use std::io::{self, Read, Write};
-
 use mojave_types::{CertifiedBlock, encode};
-
-use crate::frames::{drain_frames, load_frames};
 
 /// Encoded blocks of all shards, in any order. Copies of one height, as from several validators, are compared.
 #[derive(Clone, Default)]
@@ -25,15 +21,5 @@ impl BlockLog {
 
     pub fn merge(&mut self, other: Self) {
         self.blocks.extend(other.blocks);
-    }
-
-    /// Appends the blocks to `writer` and frees them.
-    pub fn drain_to(&mut self, writer: &mut impl Write) -> io::Result<()> {
-        drain_frames(&mut self.blocks, writer)
-    }
-
-    /// Adds everything that [`Self::drain_to`] wrote.
-    pub fn load(&mut self, reader: impl Read) -> io::Result<()> {
-        load_frames(&mut self.blocks, reader)
     }
 }

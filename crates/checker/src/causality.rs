@@ -4,13 +4,14 @@
 //! activates. Only certified blocks are relayed, so a client that sees a block proves that all of its past was
 //! certified by then. A read that starts later must include that past on its shard.
 
+use std::io;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use mojave_types::{BlockHeader, Micros};
 
 use crate::Context;
 use crate::logs::{BlockIndex, Logs};
-use crate::observations::IndexedRead;
+use crate::mesh::Mesh;
 use crate::ownership::OwnershipLog;
 use crate::report::ViolationKind;
 
@@ -22,6 +23,27 @@ pub struct Causality {
     observed_at: Vec<AtomicU64>,
     /// Per block, the latest time at which one of its requests was first sent.
     last_sent_at: Vec<AtomicU64>,
+    /// Per block, the latest start of a linearizable read at its height.
+    last_read_at: Vec<AtomicU64>,
+}
+
+/// Most updates change nothing, and reading first keeps the cache line shared between threads.
+fn raise_time(cell: &AtomicU64, time: Micros) {
+    if cell.load(Relaxed) < time {
+        cell.fetch_max(time, Relaxed);
+    }
+}
+
+fn lower_time(cell: &AtomicU64, time: Micros) {
+    if cell.load(Relaxed) > time {
+        cell.fetch_min(time, Relaxed);
+    }
+}
+
+fn raise_height(cell: &AtomicU32, height: u32) {
+    if cell.load(Relaxed) < height {
+        cell.fetch_max(height, Relaxed);
+    }
 }
 
 impl Causality {
@@ -32,6 +54,7 @@ impl Causality {
             dependencies: (0..block_count * shard_count).map(|_| AtomicU32::new(0)).collect(),
             observed_at: (0..block_count).map(|_| AtomicU64::new(Micros::MAX)).collect(),
             last_sent_at: (0..block_count).map(|_| AtomicU64::new(0)).collect(),
+            last_read_at: (0..block_count).map(|_| AtomicU64::new(0)).collect(),
         };
         for (cut, activation) in
             ownership.list_switches().filter_map(|switch| switch.cut.zip(switch.activation))
@@ -42,15 +65,28 @@ impl Causality {
     }
 
     pub fn add_dependency(&self, block: BlockIndex, source: &BlockHeader) {
-        self.get_dependencies(block)[source.shard.index()].fetch_max(source.height.0 as u32, Relaxed);
+        raise_height(&self.get_dependencies(block)[source.shard.index()], source.height.0 as u32);
     }
 
     pub fn add_observation(&self, block: BlockIndex, time: Micros) {
-        self.observed_at[block as usize].fetch_min(time, Relaxed);
+        lower_time(&self.observed_at[block as usize], time);
     }
 
     pub fn add_request(&self, block: BlockIndex, first_sent_at: Micros) {
-        self.last_sent_at[block as usize].fetch_max(first_sent_at, Relaxed);
+        raise_time(&self.last_sent_at[block as usize], first_sent_at);
+    }
+
+    pub fn add_read(&self, block: BlockIndex, started_at: Micros) {
+        raise_time(&self.last_read_at[block as usize], started_at);
+    }
+
+    /// Gives machine 0 what all machines have added.
+    pub fn merge_on_first(&self, mesh: &Mesh) -> io::Result<()> {
+        let load_time = |cell: &AtomicU64| cell.load(Relaxed);
+        mesh.merge_cells(&self.dependencies, |cell| cell.load(Relaxed), raise_height)?;
+        mesh.merge_cells(&self.observed_at, load_time, lower_time)?;
+        mesh.merge_cells(&self.last_sent_at, load_time, raise_time)?;
+        mesh.merge_cells(&self.last_read_at, load_time, raise_time)
     }
 
     fn get_dependencies(&self, block: BlockIndex) -> &[AtomicU32] {
@@ -98,7 +134,7 @@ impl Causality {
     }
 }
 
-pub fn check_order(context: &Context, reads: &[IndexedRead]) {
+pub fn check_order(context: &Context) {
     let Context { causality, logs, findings, .. } = context;
     let report = |kind, block, problem: String| {
         findings.add(kind, format!("{}: {problem}", logs.get_block(block).describe()));
@@ -117,17 +153,16 @@ pub fn check_order(context: &Context, reads: &[IndexedRead]) {
             report(ViolationKind::RealTimeOrder, block, problem);
         }
     }
-    for read in reads {
-        let header = logs.get_header(read.block);
-        if let Some(started_at) = read.started_at
-            && let Some(next_block) = logs.find_block(header.shard, header.height + 1)
+    for (block, started_at) in (0..).zip(&causality.last_read_at) {
+        let (header, started_at) = (logs.get_header(block), started_at.load(Relaxed));
+        if let Some(next_block) = logs.find_block(header.shard, header.height + 1)
             && let observed_at = causality.observed_at[next_block as usize].load(Relaxed)
             && observed_at < started_at
         {
             let problem = format!(
                 "a read at this height started at {started_at} us, but the next block was certified by {observed_at} us"
             );
-            report(ViolationKind::StaleRead, read.block, problem);
+            report(ViolationKind::StaleRead, block, problem);
         }
     }
 }

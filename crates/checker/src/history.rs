@@ -1,16 +1,19 @@
 //! What clients sent and received, with times.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::{Digest, hash_parts};
+use mojave_crypto::{Digest, hash_leaf};
 use mojave_types::{
     Answer, BlockHeader, Entry, Height, Micros, Query, RequestKey, ShardId, SignedRequest, encode,
     encode_into,
 };
 
-use crate::frames::{drain_frames, load_frames};
+use crate::facts::hash_key;
+use crate::frames::write_frame;
+use crate::sorter::SortKey;
 
 /// A chunk takes no more events once it has this size. Chunks are the unit of parallel decoding.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -27,21 +30,26 @@ pub(crate) fn shorten_digest(digest: &Digest) -> u64 {
     digest.0[..8].iter().fold(0, |value, byte| value << 8 | u64::from(*byte))
 }
 
-pub(crate) fn hash_entry(encoded_entry: &[u8]) -> u64 {
-    shorten_digest(&hash_parts(&[encoded_entry]))
+/// What a client took an entry for.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutcomeClaim {
+    /// The start of the entry's leaf hash.
+    pub entry_hash: u64,
+    pub is_conflict: bool,
+    /// Whether the entry has the digest of the client's request.
+    pub is_same_body: bool,
+    pub is_final: bool,
 }
 
 /// An entry that a client accepted as the answer to one request body.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutcomeEvent {
     pub received_at: Micros,
-    pub key: RequestKey,
-    pub short_digest: u64,
-    pub is_conflict: bool,
     pub shard: ShardId,
     pub height: Height,
     pub entry_index: u32,
-    pub entry_hash: u64,
+    pub key_hash: SortKey,
+    pub claim: OutcomeClaim,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -55,17 +63,11 @@ pub(crate) struct ReadEvent {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Event {
-    Request { sent_at: Micros, request: SignedRequest },
+pub(crate) enum Event<'a> {
+    Request { sent_at: Micros, request: Cow<'a, SignedRequest> },
     Outcome(OutcomeEvent),
     Header { shard: ShardId, height: Height, hash: Digest },
     Read(ReadEvent),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct EventAddress {
-    pub chunk: u32,
-    pub offset: u32,
 }
 
 /// Encoded events in any order.
@@ -81,7 +83,7 @@ pub struct History {
 impl History {
     /// Records a signed request, valid or not, before it is first sent. Recording a resend is optional.
     pub fn record_request(&mut self, sent_at: Micros, request: &SignedRequest) -> RequestTag {
-        self.append_event(&Event::Request { sent_at, request: request.clone() });
+        self.append_event(&Event::Request { sent_at, request: Cow::Borrowed(request) });
         RequestTag { key: request.request.key, digest: request.request.compute_digest() }
     }
 
@@ -134,12 +136,7 @@ impl History {
 
     /// Appends the events to `writer` and frees them.
     pub fn drain_to(&mut self, writer: &mut impl Write) -> io::Result<()> {
-        drain_frames(&mut self.chunks, writer)
-    }
-
-    /// Adds everything that [`Self::drain_to`] wrote.
-    pub fn load(&mut self, reader: impl Read) -> io::Result<()> {
-        load_frames(&mut self.chunks, reader)
+        self.chunks.drain(..).try_for_each(|chunk| write_frame(&chunk, writer))
     }
 
     fn append_outcome(
@@ -157,13 +154,16 @@ impl History {
         }
         self.append_event(&Event::Outcome(OutcomeEvent {
             received_at,
-            key: tag.key,
-            short_digest: shorten_digest(&tag.digest),
-            is_conflict,
             shard,
             height,
             entry_index,
-            entry_hash: hash_entry(&encode(entry)),
+            key_hash: hash_key(&tag.key),
+            claim: OutcomeClaim {
+                entry_hash: shorten_digest(&hash_leaf(&encode(entry))),
+                is_conflict,
+                is_same_body: entry.digest == tag.digest,
+                is_final: entry.status.is_final(),
+            },
         }));
     }
 
@@ -176,25 +176,12 @@ impl History {
             }
         }
     }
+}
 
-    /// Visits the events of one chunk, up to the first that does not decode.
-    pub(crate) fn visit_chunk(
-        &self,
-        chunk: u32,
-        mut visit: impl FnMut(EventAddress, Event),
-    ) -> io::Result<()> {
-        let bytes = &self.chunks[chunk as usize];
-        let mut rest = bytes.as_slice();
-        while !rest.is_empty() {
-            let address = EventAddress { chunk, offset: (bytes.len() - rest.len()) as u32 };
-            visit(address, Event::deserialize(&mut rest)?);
-        }
-        Ok(())
+/// Visits the events of `chunk`, up to the first that does not decode.
+pub(crate) fn visit_events(mut chunk: &[u8], mut visit: impl FnMut(Event<'static>)) -> io::Result<()> {
+    while !chunk.is_empty() {
+        visit(Event::deserialize(&mut chunk)?);
     }
-
-    /// `address` comes from [`Self::visit_chunk`].
-    pub(crate) fn get_event(&self, address: EventAddress) -> Event {
-        Event::deserialize(&mut &self.chunks[address.chunk as usize][address.offset as usize..])
-            .expect("the event decoded when its address was taken")
-    }
+    Ok(())
 }

@@ -1,30 +1,18 @@
-//! Decodes the history once: compares the headers that clients saw, and indexes the other events.
+//! The scan of the history: compares the headers that clients saw, verifies their signatures, and turns events into facts.
 
-use mojave_types::{Answer, BucketId, Epoch, Height, Micros, Query};
+use std::borrow::Cow;
+use std::sync::atomic::Ordering::Relaxed;
+
+use mojave_crypto::BatchVerifier;
+use mojave_types::{Answer, Epoch, Height, Micros, Query, SignedRequest};
 
 use crate::Context;
-use crate::history::{Event, EventAddress, ReadEvent};
-use crate::logs::{BlockIndex, hash_key};
+use crate::facts::{BucketFact, KeyFact, Signer, hash_key};
+use crate::history::{Event, OutcomeEvent, ReadEvent, shorten_digest, visit_events};
+use crate::logs::{BlockIndex, Position, create_verification_rng};
 use crate::ownership::Activity;
 use crate::report::ViolationKind;
-use crate::requests::KeyedItem;
-
-/// A read of a block that is in the log.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct IndexedRead {
-    /// The bucket whose state must give the answer. Other reads are checked as they are indexed.
-    pub bucket: Option<BucketId>,
-    pub block: BlockIndex,
-    pub address: EventAddress,
-    pub started_at: Option<Micros>,
-}
-
-pub struct Observations {
-    /// The requests and outcomes.
-    pub keyed_events: Vec<Vec<KeyedItem>>,
-    /// Sorted by bucket and block.
-    pub reads: Vec<IndexedRead>,
-}
+use crate::sorter::SortWriter;
 
 /// Returns whether a read that needs no bucket has the right answer. Of the control state, only the ownership map
 /// and the system configuration are modelled.
@@ -46,18 +34,21 @@ fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> b
     }
 }
 
-fn index_read(context: &Context, address: EventAddress, read: &ReadEvent) -> Option<IndexedRead> {
-    let block = context.find_observed_block(read.shard, read.height)?;
+fn scan_read(context: &Context, read: ReadEvent, bucket_facts: &mut SortWriter<BucketFact>) {
+    let Some(block) = context.find_observed_block(read.shard, read.height) else { return };
+    if let Some((started_at, finished_at)) = read.interval {
+        context.causality.add_read(block, started_at);
+        context.causality.add_observation(block, finished_at);
+    }
     let report = |kind, problem: &str| {
         let location = context.logs.get_block(block).describe();
         context.findings.add(kind, format!("{location}: {:?} {problem}", read.query));
     };
-    let bucket = match read.query.get_bucket() {
+    match read.query.get_bucket() {
         None => {
-            if !check_shard_read(context, block, read) {
+            if !check_shard_read(context, block, &read) {
                 report(ViolationKind::WrongRead, "has an answer that differs from the log");
             }
-            None
         }
         Some(bucket) if context.ownership.get_activity(context.logs, bucket, block) == Activity::Inactive => {
             if !matches!(read.answer, Answer::Refused(_)) {
@@ -66,38 +57,79 @@ fn index_read(context: &Context, address: EventAddress, read: &ReadEvent) -> Opt
                     &format!("was answered, but bucket {bucket} is not active"),
                 );
             }
-            None
         }
-        bucket => bucket,
-    };
-    if let Some((_, finished_at)) = read.interval {
-        context.causality.add_observation(block, finished_at);
+        Some(bucket) => bucket_facts.push_read(bucket, block, read.query, read.answer),
     }
-    Some(IndexedRead { bucket, block, address, started_at: read.interval.map(|(started_at, _)| started_at) })
 }
 
-pub fn collect_observations(context: &Context) -> Observations {
-    let chunks: Vec<_> = (0..context.history.chunks.len() as u32).collect();
-    let parts = context.workers.map(&chunks, |&chunk| {
-        let (mut keyed_events, mut reads) = (Vec::new(), Vec::new());
-        let result = context.history.visit_chunk(chunk, |address, event| match event {
-            Event::Request { request, .. } => {
-                keyed_events.push(KeyedItem::for_event(hash_key(&request.request.key), address));
-            }
+fn scan_outcome(context: &Context, outcome: &OutcomeEvent, key_facts: &mut SortWriter<KeyFact>) {
+    let Some(block) = context.find_observed_block(outcome.shard, outcome.height) else { return };
+    context.causality.add_observation(block, outcome.received_at);
+    let position = Position { block, index: outcome.entry_index };
+    key_facts.push(outcome.key_hash, &KeyFact::Outcome { position, claim: outcome.claim });
+}
+
+/// Verifies the signatures of `requests`, and derives the keys of their senders, in one batch each.
+fn scan_requests(
+    context: &Context,
+    requests: &[(Micros, SignedRequest)],
+    key_facts: &mut SortWriter<KeyFact>,
+) {
+    let digests: Vec<_> = requests.iter().map(|(_, signed)| signed.request.compute_digest()).collect();
+    let mut verifier = BatchVerifier::default();
+    for ((_, signed), digest) in requests.iter().zip(&digests) {
+        verifier.push(&signed.public_key, &context.network.request_domain, *digest, &signed.signature);
+    }
+    let invalid_indexes = verifier.find_invalid(&mut create_verification_rng());
+    let population = context.network.genesis.population.as_ref();
+    let mut derived_senders: Vec<_> = (requests.iter().map(|(_, signed)| signed.request.key.account))
+        .filter(|sender| population.is_some_and(|population| population.contains(*sender)))
+        .collect();
+    derived_senders.sort_unstable();
+    derived_senders.dedup();
+    let derived_keys: Vec<_> = population
+        .into_iter()
+        .flat_map(|population| population.derive_public_keys(&derived_senders))
+        .collect();
+    for (index, ((sent_at, signed), digest)) in requests.iter().zip(&digests).enumerate() {
+        let sender_index = derived_senders.binary_search(&signed.request.key.account);
+        let is_derived = sender_index.is_ok_and(|index| derived_keys[index] == signed.public_key);
+        let signer = if is_derived { Signer::Derived } else { Signer::Other(signed.public_key) };
+        let signer = invalid_indexes.binary_search(&index).is_err().then_some(signer);
+        let fact = KeyFact::Request { sent_at: *sent_at, short_digest: shorten_digest(digest), signer };
+        key_facts.push(hash_key(&signed.request.key), &fact);
+    }
+}
+
+pub fn scan_history(
+    context: &Context,
+    chunks: &[(u32, Cow<[u8]>)],
+    key_facts: &mut SortWriter<KeyFact>,
+    bucket_facts: &mut SortWriter<BucketFact>,
+) {
+    let (mut requests, mut outcome_count, mut read_count) = (Vec::new(), 0, 0);
+    for (chunk_index, chunk) in chunks {
+        let result = visit_events(chunk, |event| match event {
+            Event::Request { sent_at, request } => requests.push((sent_at, request.into_owned())),
             Event::Outcome(outcome) => {
-                keyed_events.push(KeyedItem::for_event(hash_key(&outcome.key), address))
+                outcome_count += 1;
+                scan_outcome(context, &outcome, key_facts);
             }
             Event::Header { shard, height, hash } => {
                 context.logs.compare_header(shard, height, &hash, "a client", context.findings);
             }
-            Event::Read(read) => reads.extend(index_read(context, address, &read)),
+            Event::Read(read) => {
+                read_count += 1;
+                scan_read(context, read, bucket_facts);
+            }
         });
         if let Err(error) = result {
-            let message = format!("history chunk {chunk} does not decode: {error}");
+            let message = format!("history chunk {chunk_index} does not decode: {error}");
             context.findings.add(ViolationKind::MalformedInput, message);
         }
-        (keyed_events, reads)
-    });
-    let (keyed_events, reads) = parts.into_iter().unzip();
-    Observations { keyed_events, reads: context.workers.merge_sorted(reads) }
+    }
+    scan_requests(context, &requests, key_facts);
+    context.counts.requests.fetch_add(requests.len() as u64, Relaxed);
+    context.counts.outcomes.fetch_add(outcome_count, Relaxed);
+    context.counts.reads.fetch_add(read_count, Relaxed);
 }

@@ -37,7 +37,7 @@ pub struct OwnershipLog {
 type EpochMoves = [(MoveId, BucketMove)];
 
 /// Returns the moves of the epoch that `block` starts, if it starts one.
-fn find_epoch_moves<'a>(logs: &'a Logs, block: BlockIndex) -> Result<Option<&'a EpochMoves>, String> {
+fn find_epoch_moves(logs: &Logs, block: BlockIndex) -> Result<Option<&EpochMoves>, String> {
     let header = logs.get_header(block);
     let parent = header.height.checked_sub(1).and_then(|height| logs.find_block(header.shard, height));
     let expected_count =

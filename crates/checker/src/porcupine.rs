@@ -5,14 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{AccountId, Amount, Answer, Entry, Micros, Query, RequestKey, Step};
+use mojave_types::{AccountId, Amount, Answer, CertifiedBlock, Entry, Micros, Query, Step, decode};
 use porcupine_rs::{Model, Operation, check_operations};
 
-use crate::Context;
-use crate::history::{Event, ReadEvent};
-use crate::logs::Position;
+use crate::facts::hash_key;
+use crate::history::{Event, ReadEvent, visit_events};
 use crate::model::{Bucket, GenesisState};
 use crate::report::ViolationKind;
+use crate::sorter::SortKey;
+use crate::{BlockLog, Context, History};
 
 /// A read has equal `before` and `after`. Both are relative to the genesis balance.
 #[derive(Clone, Debug)]
@@ -58,22 +59,19 @@ type TimedSwap = (Micros, Micros, Amount, Amount);
 
 /// Returns the times of each key, and the reads of each account.
 fn collect_events(
-    context: &Context,
-) -> (BTreeMap<RequestKey, RequestTimes>, BTreeMap<AccountId, Vec<TimedSwap>>) {
+    history: &History,
+) -> (BTreeMap<SortKey, RequestTimes>, BTreeMap<AccountId, Vec<TimedSwap>>) {
     let mut requests = BTreeMap::<_, RequestTimes>::new();
     let mut reads = BTreeMap::<_, Vec<_>>::new();
-    let mut visit = |_, event| match event {
+    let mut visit = |event: Event| match event {
         Event::Request { sent_at, request } => {
-            let times = requests.entry(request.request.key).or_default();
+            let times = requests.entry(hash_key(&request.request.key)).or_default();
             times.sent_at = times.sent_at.min(sent_at);
         }
         Event::Outcome(outcome) => {
-            let block = context.logs.find_block(outcome.shard, outcome.height);
-            let entry = block
-                .and_then(|block| context.logs.find_entry(Position { block, index: outcome.entry_index }));
-            let times = requests.entry(outcome.key).or_default();
+            let times = requests.entry(outcome.key_hash).or_default();
             times.saved_at = times.saved_at.min(outcome.received_at);
-            if entry.is_some_and(|entry| entry.status.is_final()) {
+            if outcome.claim.is_final {
                 times.final_at = times.final_at.min(outcome.received_at);
             }
         }
@@ -88,9 +86,9 @@ fn collect_events(
         }
         Event::Read(_) | Event::Header { .. } => {}
     };
-    for chunk in 0..context.history.chunks.len() as u32 {
-        // A chunk that does not decode was reported when the history was indexed.
-        context.history.visit_chunk(chunk, &mut visit).ok();
+    for chunk in &history.chunks {
+        // A chunk that does not decode was reported when the history was scanned.
+        visit_events(chunk, &mut visit).ok();
     }
     (requests, reads)
 }
@@ -105,12 +103,23 @@ fn convert_entry(entry: &Entry, times: RequestTimes) -> TimedSwap {
     (times.sent_at.min(returned_at), returned_at, before, entry.balance)
 }
 
-pub fn check_accounts(context: &Context) {
-    let (requests, mut swaps) = collect_events(context);
-    for position in context.logs.map_entries(context.workers, |position, _| position).into_iter().flatten() {
-        let entry = context.logs.get_entry(position);
+pub fn check_accounts(context: &Context, history: &History, log: &BlockLog) {
+    let (requests, mut swaps) = collect_events(history);
+    let blocks = log.blocks.iter().filter_map(|bytes| decode::<CertifiedBlock>(bytes).ok());
+    let entries_by_block: BTreeMap<_, _> = blocks
+        .map(|block| {
+            (
+                context.logs.find_block(block.certificate.header.shard, block.certificate.header.height),
+                block.entries,
+            )
+        })
+        .collect();
+    for entry in entries_by_block.into_values().flatten() {
         if let Some(swaps) = swaps.get_mut(&entry.account).filter(|_| entry.balance_change != 0) {
-            swaps.push(convert_entry(&entry, requests.get(&entry.key).copied().unwrap_or_default()));
+            swaps.push(convert_entry(
+                &entry,
+                requests.get(&hash_key(&entry.key)).copied().unwrap_or_default(),
+            ));
         }
     }
     let genesis = GenesisState::new(context.network);

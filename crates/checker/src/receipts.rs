@@ -1,16 +1,15 @@
 //! Matches each receipt that the model emitted with the one entry that applied it.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, hash_parts};
 use mojave_types::{AccountId, ReceiptBody, RequestKey, encode};
 
 use crate::Context;
 use crate::logs::Position;
 use crate::report::ViolationKind;
-use crate::workers::split_between_groups;
+use crate::sorter::{SortKey, create_hash_key};
 
-const HOP_ENDS_PER_TASK: usize = 1 << 16;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum HopRole {
     /// `ordinal` counts the receipts that the same entry emitted before this one.
     Emitted {
@@ -20,33 +19,16 @@ pub enum HopRole {
     Applied,
 }
 
-/// The emission or the application of a receipt.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// The emission or the application of a receipt. Its sort key is [`hash_receipt`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct HopEnd {
-    receipt_hash: [u64; 2],
-    role: HopRole,
-    position: Position,
+    pub role: HopRole,
+    pub position: Position,
 }
 
-impl HopEnd {
-    pub fn new(
-        role: HopRole,
-        position: Position,
-        receipt: (&RequestKey, &Digest, &AccountId, &ReceiptBody),
-    ) -> Self {
-        let hash = hash_parts(&[&encode(&receipt)]);
-        let (words, _) = hash.0.as_chunks::<8>();
-        Self { receipt_hash: [words[0], words[1]].map(u64::from_le_bytes), role, position }
-    }
-
-    fn has_same_receipt(&self, other: &Self) -> bool {
-        self.receipt_hash == other.receipt_hash
-    }
-}
-
-fn report(context: &Context, kind: ViolationKind, position: Position, problem: &str) {
-    let (location, entry) = (context.logs.describe_entry(position), context.logs.get_entry(position));
-    context.findings.add(kind, format!("{location}: {problem}: {entry:?}"));
+pub fn hash_receipt(receipt: (&RequestKey, &Digest, &AccountId, &ReceiptBody)) -> SortKey {
+    let hash = hash_parts(&[&encode(&receipt)]);
+    create_hash_key(u128::from_le_bytes(hash.0.as_chunks().0[0]))
 }
 
 fn check_hop(context: &Context, emission: &HopEnd, applied: Position) {
@@ -63,37 +45,27 @@ fn check_hop(context: &Context, emission: &HopEnd, applied: Position) {
     };
     if !is_in_order {
         let problem = format!("its receipt was emitted at {}", context.logs.describe_entry(emitted));
-        report(context, ViolationKind::CausalOrder, applied, &problem);
+        context.report_entry(ViolationKind::CausalOrder, applied, &problem);
     } else if source.shard != destination.shard {
         context.causality.add_dependency(applied.block, source);
     }
 }
 
-pub fn match_receipts(context: &Context, parts: Vec<Vec<HopEnd>>) {
-    let ends = context.workers.merge_sorted(parts);
-    let tasks = split_between_groups(&ends, HOP_ENDS_PER_TASK, HopEnd::has_same_receipt);
-    context.workers.map(&tasks, |task| {
-        for group in task.chunk_by(HopEnd::has_same_receipt) {
-            let (emissions, applications) =
-                group.split_at(group.partition_point(|end| end.role != HopRole::Applied));
-            for (emission, application) in emissions.iter().zip(applications) {
-                check_hop(context, emission, application.position);
-            }
-            for emission in emissions.iter().skip(applications.len()) {
-                report(
-                    context,
-                    ViolationKind::LostReceipt,
-                    emission.position,
-                    "no entry applies its receipt",
-                );
-            }
-            for application in applications.iter().skip(emissions.len()) {
-                let (kind, problem) = match emissions {
-                    [] => (ViolationKind::ForgedReceipt, "no entry emits its receipt"),
-                    _ => (ViolationKind::DuplicateReceipt, "another entry applies the same receipt"),
-                };
-                report(context, kind, application.position, problem);
-            }
-        }
-    });
+/// `ends` are all those of one receipt.
+pub fn match_receipt(context: &Context, ends: &mut [HopEnd]) {
+    ends.sort_unstable();
+    let (emissions, applications) = ends.split_at(ends.partition_point(|end| end.role != HopRole::Applied));
+    for (emission, application) in emissions.iter().zip(applications) {
+        check_hop(context, emission, application.position);
+    }
+    for emission in emissions.iter().skip(applications.len()) {
+        context.report_entry(ViolationKind::LostReceipt, emission.position, "no entry applies its receipt");
+    }
+    for application in applications.iter().skip(emissions.len()) {
+        let (kind, problem) = match emissions {
+            [] => (ViolationKind::ForgedReceipt, "no entry emits its receipt"),
+            _ => (ViolationKind::DuplicateReceipt, "another entry applies the same receipt"),
+        };
+        context.report_entry(kind, application.position, problem);
+    }
 }

@@ -1,108 +1,96 @@
 //! Replays each bucket's entries through the model, across its owners, and checks its reads on the way.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::io;
 
 use mojave_types::{
     AccountId, Answer, BucketId, Entry, Epoch, EventId, Query, ReceiptBody, RejectCode, Status, Step, Value,
 };
 
 use crate::Context;
-use crate::history::Event;
+use crate::facts::{BucketFact, Signer, get_last_key, split_bucket_key};
 use crate::logs::{BlockIndex, Position};
-use crate::model::{Bucket, Conditions, Effect, GenesisState, Records, answer_query};
-use crate::observations::IndexedRead;
+use crate::model::{Bucket, Conditions, Effect, GenesisState, Neighbors, Records, answer_query};
 use crate::ownership::{Activity, Switch};
-use crate::receipts::{HopEnd, HopRole};
+use crate::receipts::{HopEnd, HopRole, hash_receipt};
 use crate::report::ViolationKind;
-use crate::requests::Signer;
+use crate::sorter::{PartitionReader, SortWriter, Sorter};
 use crate::totals::Books;
 
-#[derive(Clone, Copy, Default)]
-struct BucketInput<'a> {
-    entries: &'a [(BucketId, Position)],
-    reads: &'a [IndexedRead],
-    /// Where shards learn of cancellations by the bucket's issuers.
-    cancellations: &'a [(EventId, Position)],
-}
-
-struct Replay<'a> {
+struct Replay<'a, 'w> {
     context: &'a Context<'a>,
     books: &'a Books,
     id: BucketId,
     bucket: Bucket<'a>,
     records: Records,
-    /// The signers from the current entry on, of all buckets.
-    signers: &'a [Signer],
+    /// What the join by request key found about the next entry.
+    signers: Option<Vec<Signer>>,
+    is_congested: bool,
     /// The switches that the replay has not reached.
     switches: &'a [Switch],
     /// The bounds of the ledger time that previous owners reached. A cut lies between two blocks, and the handoff
     /// may carry the watermark of either.
     carried_time_ms: (u64, u64),
-    hops: Vec<HopEnd>,
+    hop_ends: &'a mut SortWriter<'w, HopEnd>,
 }
 
-/// Returns both ends of every hop.
-pub fn replay_buckets(
+/// Replays the buckets of `partition`, and writes both ends of every hop.
+pub fn replay_partition(
     context: &Context,
     genesis: &GenesisState,
-    signers: &[Signer],
-    reads: &[IndexedRead],
     books: &Books,
-) -> Vec<Vec<HopEnd>> {
-    let workers = context.workers;
-    let entries =
-        workers.merge_sorted(context.logs.map_entries(workers, |position, entry| (entry.bucket, position)));
-    let mut inputs: BTreeMap<_, _> = context
-        .ownership
-        .list_switches()
-        .map(|switch| (switch.route.bucket, BucketInput::default()))
-        .collect();
-    for group in entries.chunk_by(|a, b| a.0 == b.0) {
-        inputs.entry(group[0].0).or_default().entries = group;
-    }
-    for group in reads.chunk_by(|a, b| a.bucket == b.bucket) {
-        if let Some(bucket) = group[0].bucket {
-            inputs.entry(bucket).or_default().reads = group;
-        }
-    }
-    let mut cancellations: Vec<_> = context.system.list_cancellations().collect();
-    cancellations.sort_by_key(|(event, _)| event.issuer.bucket());
-    for group in cancellations.chunk_by(|a, b| a.0.issuer.bucket() == b.0.issuer.bucket()) {
-        inputs.entry(group[0].0.issuer.bucket()).or_default().cancellations = group;
-    }
-    workers.map(&Vec::from_iter(inputs), |&(id, input)| {
+    facts: &Sorter<BucketFact>,
+    partition: usize,
+    hop_ends: &mut SortWriter<HopEnd>,
+) -> io::Result<()> {
+    let mut reader = facts.take_partition(partition)?;
+    // These need a replay even if they have no facts.
+    let mut pending: BTreeSet<BucketId> =
+        (context.ownership.list_switches().map(|switch| switch.route.bucket))
+            .chain(context.system.list_cancellations().map(|(event, _)| event.issuer.bucket()))
+            .filter(|bucket| facts.get_partition(get_last_key(*bucket)) == partition)
+            .collect();
+    while let Some(id) = reader.peek_key().map(|key| split_bucket_key(key).0).or(pending.first().copied()) {
+        pending.remove(&id);
         let replay = Replay {
             context,
             books,
             id,
             bucket: Bucket::new(genesis, id),
             records: Records::default(),
-            signers,
+            signers: None,
+            is_congested: false,
             switches: context.ownership.get_switches(id),
             carried_time_ms: (0, 0),
-            hops: Vec::with_capacity(input.entries.len()),
+            hop_ends,
         };
-        replay.run(input)
-    })
+        replay.run(&mut reader)?;
+    }
+    Ok(())
 }
 
-impl<'a> Replay<'a> {
-    fn run(mut self, input: BucketInput) -> Vec<HopEnd> {
-        let mut reads = input.reads.iter().peekable();
-        for &(_, position) in input.entries {
-            while let Some(read) = reads.next_if(|read| read.block < position.block) {
-                self.check_read(read);
+impl Replay<'_, '_> {
+    fn run(mut self, reader: &mut PartitionReader<BucketFact>) -> io::Result<()> {
+        while let Some((key, fact)) = reader.read_up_to(get_last_key(self.id))? {
+            let (_, position) = split_bucket_key(key);
+            match fact {
+                BucketFact::RecordUse(key) => self.records.track_key(key),
+                BucketFact::Signers(signers) => self.signers = Some(signers),
+                BucketFact::Congestion => self.is_congested = true,
+                BucketFact::Entry(entry, neighbors) => {
+                    self.check_entry(position, &entry, &neighbors);
+                    (self.signers, self.is_congested) = (None, false);
+                }
+                BucketFact::Read(query, answer) => self.check_read(position.block, &query, &answer),
             }
-            self.check_entry(position);
         }
-        reads.for_each(|read| self.check_read(read));
         self.apply_switches(Epoch::MAX);
-        for &(event, position) in input.cancellations {
-            if !self.bucket.is_cancellation_announced(event) {
+        for (event, position) in self.context.system.list_cancellations() {
+            if event.issuer.bucket() == self.id && !self.bucket.is_cancellation_announced(event) {
                 self.report(ViolationKind::ForgedReceipt, position, format!("no request cancels {event:?}"));
             }
         }
-        self.hops
+        Ok(())
     }
 
     /// Calls `apply` with the conditions of the hop at `position`.
@@ -176,8 +164,7 @@ impl<'a> Replay<'a> {
         self.context.ownership.get_activity(self.context.logs, account.bucket(), block)
     }
 
-    fn check_entry(&mut self, position: Position) {
-        let entry = self.context.logs.get_entry(position);
+    fn check_entry(&mut self, position: Position, entry: &Entry, neighbors: &Neighbors) {
         let header = self.context.logs.get_header(position.block);
         self.apply_switches(header.epoch);
         if self.get_activity(entry.account, position.block) == Activity::Inactive {
@@ -186,9 +173,9 @@ impl<'a> Replay<'a> {
         }
         let previous_total = self.bucket.get_total();
         let effect = match &entry.step {
-            Step::Replay => return self.check_replay(position, &entry),
-            Step::Request { .. } => self.execute_request(position, &entry),
-            Step::Receipt(body) => self.apply_receipt(position, &entry, body),
+            Step::Replay => return self.check_replay(position, entry),
+            Step::Request { .. } => self.execute_request(position, entry),
+            Step::Receipt(body) => self.apply_receipt(position, entry, body),
         };
         let change = self.bucket.get_total().wrapping_sub(previous_total);
         let changes = self.books.get_changes(position.block);
@@ -207,20 +194,10 @@ impl<'a> Replay<'a> {
             let is_local = self.get_activity(*account, position.block) == Activity::Active
                 && !matches!(body, ReceiptBody::Cancellation { .. });
             let role = HopRole::Emitted { ordinal, is_local };
-            self.hops.push(HopEnd::new(role, position, (&entry.key, &entry.digest, account, body)));
+            self.hop_ends
+                .push(hash_receipt((&entry.key, &entry.digest, account, body)), &HopEnd { role, position });
         }
-        self.records.write(self.context, position, &entry);
-    }
-
-    /// Returns the signers of the request at `position`. It gallops, since they are usually near.
-    fn take_signers(&mut self, position: Position) -> &'a [Signer] {
-        let mut bound = 1;
-        while self.signers.get(bound).is_some_and(|signer| signer.position < position) {
-            bound *= 2;
-        }
-        let candidates = &self.signers[..bound.min(self.signers.len())];
-        self.signers = &self.signers[candidates.partition_point(|signer| signer.position < position)..];
-        &self.signers[..self.signers.iter().take_while(|signer| signer.position == position).count()]
+        self.records.write(self.context, position.block, entry, neighbors);
     }
 
     fn execute_request(&mut self, position: Position, entry: &Entry) -> Effect {
@@ -229,9 +206,12 @@ impl<'a> Replay<'a> {
         };
         let header = self.context.logs.get_header(position.block);
         let time_ms = header.ledger_time_ms;
-        let signers = self.take_signers(position);
-        let verdicts =
-            signers.iter().filter_map(|signer| self.bucket.authorize(entry.account, operation, &signer.key));
+        let signers = self.signers.as_deref().unwrap_or(&[Signer::Derived]);
+        let verdicts = signers.iter().filter_map(|signer| match signer {
+            Signer::Derived if entry.account != entry.key.account => None,
+            Signer::Derived => self.bucket.authorize_derived_key(entry.account, operation),
+            Signer::Other(key) => self.bucket.authorize(entry.account, operation, key),
+        });
         // Both keys of an account may have signed the body, and the entry does not say which copy was ordered.
         let was_denied = entry.status == Status::Rejected(RejectCode::NotAuthorized);
         let is_permitted = verdicts.max_by_key(|is_permitted| *is_permitted != was_denied);
@@ -260,14 +240,11 @@ impl<'a> Replay<'a> {
     }
 
     fn apply_receipt(&mut self, position: Position, entry: &Entry, body: &ReceiptBody) -> Effect {
-        self.hops.push(HopEnd::new(
-            HopRole::Applied,
-            position,
-            (&entry.key, &entry.digest, &entry.account, body),
-        ));
+        let receipt_hash = hash_receipt((&entry.key, &entry.digest, &entry.account, body));
+        self.hop_ends.push(receipt_hash, &HopEnd { role: HopRole::Applied, position });
         // Channels are not modelled, so the order's own return is the only evidence of congestion.
         if let ReceiptBody::Order { payment, .. } = *body
-            && self.context.logs.congested_keys.contains(&entry.key)
+            && self.is_congested
         {
             let body = ReceiptBody::Return { amount: payment, code: RejectCode::RouteCongested };
             return Effect::emit(entry.key.account, body);
@@ -281,8 +258,7 @@ impl<'a> Replay<'a> {
     }
 
     fn check_replay(&self, position: Position, entry: &Entry) {
-        let candidates =
-            self.records.list_candidates(self.context.logs, entry.key, self.get_watermarks(position.block));
+        let candidates = self.records.list_candidates(entry.key, self.get_watermarks(position.block));
         let is_valid = (entry.balance_change, entry.balance) == (0, 0)
             && candidates.iter().flatten().flatten().any(|record| {
                 (record.digest, record.status, &record.seats) == (entry.digest, entry.status, &entry.seats)
@@ -296,26 +272,24 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn check_read(&mut self, read: &IndexedRead) {
-        let Event::Read(event) = self.context.history.get_event(read.address) else { return };
-        self.apply_switches(self.context.logs.get_header(read.block).epoch);
-        let candidates = match event.query {
+    fn check_read(&mut self, block: BlockIndex, query: &Query, answer: &Answer) {
+        self.apply_switches(self.context.logs.get_header(block).epoch);
+        let candidates = match *query {
             Query::Record { key, .. } => {
-                let records =
-                    self.records.list_candidates(self.context.logs, key, self.get_watermarks(read.block));
+                let records = self.records.list_candidates(key, self.get_watermarks(block));
                 records
                     .into_iter()
                     .map(|record| record.map_or_else(Answer::Refused, Answer::Record))
                     .collect()
             }
-            _ => Vec::from_iter(answer_query(&mut self.bucket, &event.query)),
+            _ => Vec::from_iter(answer_query(&mut self.bucket, query)),
         };
-        if !candidates.contains(&event.answer) {
-            let location = self.context.logs.get_block(read.block).describe();
-            let difference = describe_difference(&event.answer, &candidates);
+        if !candidates.contains(answer) {
+            let location = self.context.logs.get_block(block).describe();
+            let difference = describe_difference(answer, &candidates);
             self.context
                 .findings
-                .add(ViolationKind::WrongRead, format!("{location}: {:?} {difference}", event.query));
+                .add(ViolationKind::WrongRead, format!("{location}: {query:?} {difference}"));
         }
     }
 }

@@ -2,15 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::{Mutex, PoisonError};
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::Entry;
 use serde::Serialize;
+
+use crate::logs::Position;
+use crate::mesh::Mesh;
+use crate::workers::lock;
 
 /// One fault tends to cause many violations of a kind, so the report keeps only this many messages of each.
 const MAX_MESSAGES_PER_KIND: usize = 5;
 
 /// In the order of the passes, so the first violation of a report is the closest to its cause.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
     /// A block or a history chunk does not decode.
@@ -114,37 +122,95 @@ impl fmt::Display for CheckReport {
     }
 }
 
+/// One machine's part of the counts in a [`CheckReport`].
 #[derive(Default)]
+pub(crate) struct Counts {
+    pub requests: AtomicU64,
+    pub outcomes: AtomicU64,
+    pub reads: AtomicU64,
+    pub unresolved_applied: AtomicU64,
+}
+
+impl Counts {
+    /// Adds the counts of all machines to `report`.
+    pub fn gather_into(&self, mesh: &Mesh, report: &mut CheckReport) -> io::Result<()> {
+        let counts = [&self.requests, &self.outcomes, &self.reads, &self.unresolved_applied];
+        for [requests, outcomes, reads, unresolved_applied] in
+            mesh.gather(counts.map(|count| count.load(Relaxed)))?
+        {
+            report.requests_checked += requests;
+            report.outcomes_checked += outcomes;
+            report.reads_checked += reads;
+            report.unresolved_applied_count += unresolved_applied;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct KindFindings {
     count: u64,
     /// The smallest messages, so that the report does not depend on the order of threads. Messages that start
     /// with a padded location sort by height, which keeps the earliest violations of a shard.
-    messages: BTreeSet<String>,
+    messages: BTreeSet<(String, Option<Position>)>,
 }
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Violations(BTreeMap<ViolationKind, KindFindings>);
 
 /// Collects violations from all threads.
 #[derive(Default)]
-pub(crate) struct Findings(Mutex<BTreeMap<ViolationKind, KindFindings>>);
+pub(crate) struct Findings(Mutex<Violations>);
 
 impl Findings {
     pub fn add(&self, kind: ViolationKind, message: String) {
-        let mut kinds = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let findings = kinds.entry(kind).or_default();
-        findings.count += 1;
-        findings.messages.insert(message);
-        if findings.messages.len() > MAX_MESSAGES_PER_KIND {
+        self.add_with_entry(kind, message, None);
+    }
+
+    pub fn add_with_entry(&self, kind: ViolationKind, message: String, position: Option<Position>) {
+        lock(&self.0).merge(kind, KindFindings { count: 1, messages: [(message, position)].into() });
+    }
+
+    /// Takes the violations of all machines.
+    pub fn gather(&self, mesh: &Mesh) -> io::Result<Violations> {
+        let (own, mut all) = (std::mem::take(&mut *lock(&self.0)), Violations::default());
+        for (kind, findings) in mesh.gather(own)?.into_iter().flat_map(|violations| violations.0) {
+            all.merge(kind, findings);
+        }
+        Ok(all)
+    }
+}
+
+impl Violations {
+    fn merge(&mut self, kind: ViolationKind, other: KindFindings) {
+        let findings = self.0.entry(kind).or_default();
+        findings.count += other.count;
+        findings.messages.extend(other.messages);
+        while findings.messages.len() > MAX_MESSAGES_PER_KIND {
             findings.messages.pop_last();
         }
     }
 
-    pub fn complete_report(self, mut report: CheckReport) -> CheckReport {
-        for (kind, findings) in self.0.into_inner().unwrap_or_else(PoisonError::into_inner) {
+    /// Returns the positions of the entries that the messages should show.
+    pub fn list_positions(&self) -> Vec<Position> {
+        self.0
+            .values()
+            .flat_map(|findings| &findings.messages)
+            .filter_map(|(_, position)| *position)
+            .collect()
+    }
+
+    pub fn build_report(self, entries: &[(Position, Entry)]) -> CheckReport {
+        let mut report = CheckReport { passed: self.0.is_empty(), ..CheckReport::default() };
+        for (kind, findings) in self.0 {
             report.violation_count += findings.count;
-            report
-                .violations
-                .extend(findings.messages.into_iter().map(|message| Violation { kind, message }));
+            for (mut message, position) in findings.messages {
+                if let Some((_, entry)) = entries.iter().find(|(found, _)| Some(*found) == position) {
+                    message = format!("{message}: {entry:?}");
+                }
+                report.violations.push(Violation { kind, message });
+            }
         }
-        report.passed = report.violation_count == 0;
         report
     }
 }

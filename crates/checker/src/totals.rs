@@ -1,11 +1,13 @@
 //! Compares every header's totals with the model's, and checks that money and tickets are conserved.
 
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use mojave_types::{Totals, Value};
 
 use crate::Context;
 use crate::logs::{BlockIndex, Logs};
+use crate::mesh::Mesh;
 use crate::model::GenesisState;
 use crate::report::ViolationKind;
 
@@ -18,8 +20,11 @@ pub struct SharedValue {
 
 impl SharedValue {
     pub fn add(&self, change: Value) {
-        self.money.fetch_add(change.money, Relaxed);
-        self.tickets.fetch_add(change.tickets, Relaxed);
+        for (sum, change) in [(&self.money, change.money), (&self.tickets, change.tickets)] {
+            if change != 0 {
+                sum.fetch_add(change, Relaxed);
+            }
+        }
     }
 
     fn load(&self) -> Value {
@@ -48,6 +53,20 @@ impl Books {
 
     pub fn get_changes(&self, block: BlockIndex) -> &BlockChanges {
         &self.changes[block as usize]
+    }
+
+    /// Gives machine 0 the sums over all machines.
+    pub fn merge_on_first(&self, mesh: &Mesh) -> io::Result<()> {
+        let merge_changes = |changes: &BlockChanges, (held, issued)| {
+            changes.held.add(held);
+            changes.issued.add(issued);
+        };
+        mesh.merge_cells(
+            &self.changes,
+            |changes| (changes.held.load(), changes.issued.load()),
+            merge_changes,
+        )?;
+        mesh.merge_cells(std::slice::from_ref(&self.in_transit), SharedValue::load, SharedValue::add)
     }
 
     pub fn check_headers(&self, context: &Context, genesis: &GenesisState) {

@@ -10,7 +10,9 @@ pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use bench::{Bench, BenchOptions, ClusterBench, LiveSecond, LoadPart, ObservedMove, Recording, report};
+pub use bench::{
+    Bench, BenchOptions, CheckPeers, ClusterBench, LiveSecond, LoadPart, ObservedMove, Recording, report,
+};
 pub use console::{Console, Interrupt, Progress};
 pub use load::LiveCounts;
 pub use local::host::raise_file_limit;

@@ -23,7 +23,7 @@ use events::EventState;
 pub use genesis::GenesisState;
 use payouts::Payouts;
 pub use queries::answer_query;
-pub use records::Records;
+pub use records::{Neighbors, Records};
 
 /// The result of one hop, apart from the change of the balance.
 pub struct Effect {

@@ -63,6 +63,16 @@ impl Bucket<'_> {
         })
     }
 
+    /// Like [`Self::authorize`], for the key that `sender`, a derived account, has in genesis.
+    pub fn authorize_derived_key(&mut self, sender: AccountId, operation: &Operation) -> Option<bool> {
+        let account = self.find_account(sender)?;
+        // An account that never had another key allows its key everything, so that key need not be derived.
+        if account.key.is_none() && account.recovery_key.is_none() {
+            return Some(true);
+        }
+        self.authorize(sender, operation, &self.genesis.derive_key(sender))
+    }
+
     /// `is_permitted` comes from [`Self::authorize`].
     pub fn execute_operation(
         &mut self,

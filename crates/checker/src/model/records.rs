@@ -1,19 +1,29 @@
-//! The request records of one bucket. A record is a function of the entry that last wrote it, and the replay checks
-//! that entry, so only its position is kept.
+//! The request records of one bucket. Only those that a replay or a read asks for are kept.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
-use mojave_types::{Entry, ReceiptBody, Record, Refusal, RequestKey, Step};
+use mojave_types::{Entry, Height, ReceiptBody, Record, Refusal, RequestKey, Step};
 
 use crate::Context;
-use crate::logs::{Logs, Position};
+use crate::logs::BlockIndex;
 use crate::ownership::Activity;
 
 #[derive(Default)]
 pub struct Records {
-    writers: HashMap<RequestKey, Position>,
+    records: HashMap<RequestKey, Option<Box<Record>>>,
     /// In the block that activates a bucket, a receipt that directly follows its request was either applied at once,
-    /// or parked just before the activation. `writers` assumes the former, and this has the records of the latter.
-    writers_if_parked: HashMap<RequestKey, Position>,
+    /// or parked just before the activation. `records` assumes the former, and this has the records of the latter.
+    records_if_parked: HashMap<RequestKey, Record>,
+}
+
+/// How the adjacent entries of its block, which may be in other buckets, affect the record that an entry writes.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Neighbors {
+    Unrelated,
+    /// The entry is a request, and the next one completes it.
+    LastHop(Box<Entry>),
+    /// The previous entry is the request of this one.
+    Request,
 }
 
 fn is_one_way(step: &Step) -> bool {
@@ -33,68 +43,79 @@ fn is_one_way(step: &Step) -> bool {
     }
 }
 
-/// Returns whether `receipt`, which directly follows its request in `position`'s block, may have been parked.
-fn may_be_parked(context: &Context, position: Position, receipt: &Entry) -> bool {
-    let bucket = receipt.account.bucket();
-    bucket != receipt.key.account.bucket()
-        && context.ownership.get_activity(context.logs, bucket, position.block) == Activity::Activating
+impl Neighbors {
+    /// Describes the neighbors of `entries[index]`.
+    pub fn new(entries: &[Entry], index: usize) -> Self {
+        let entry = &entries[index];
+        let find_neighbor = |index| entries.get(index).filter(|neighbor: &&Entry| neighbor.key == entry.key);
+        let is_request = |entry: &Entry| matches!(entry.step, Step::Request { .. });
+        if is_request(entry) {
+            let last_hop =
+                find_neighbor(index + 1).filter(|next| is_one_way(&next.step) && next.status.is_final());
+            last_hop.map_or(Self::Unrelated, |next| Self::LastHop(Box::new(next.clone())))
+        } else if index.checked_sub(1).and_then(find_neighbor).is_some_and(is_request) {
+            Self::Request
+        } else {
+            Self::Unrelated
+        }
+    }
 }
 
-fn build_record(logs: &Logs, position: Position) -> Record {
-    let entry = logs.get_entry(position);
+/// Returns whether `receipt`, which directly follows its request in `block`, may have been parked.
+fn may_be_parked(context: &Context, block: BlockIndex, receipt: &Entry) -> bool {
+    let bucket = receipt.account.bucket();
+    bucket != receipt.key.account.bucket()
+        && context.ownership.get_activity(context.logs, bucket, block) == Activity::Activating
+}
+
+fn build_record(height: Height, entry: &Entry) -> Record {
     let next_hop = match &entry.step {
         _ if entry.status.is_final() => None,
         Step::Request { operation, .. } => operation.get_counterparty().or(Some(entry.key.account)),
         Step::Receipt(_) | Step::Replay => Some(entry.key.account),
     };
-    let height = logs.get_header(position.block).height;
-    Record { digest: entry.digest, status: entry.status, height, next_hop, seats: entry.seats }
+    Record { digest: entry.digest, status: entry.status, height, next_hop, seats: entry.seats.clone() }
 }
 
 impl Records {
+    /// Keeps the record of `key` from now on.
+    pub fn track_key(&mut self, key: RequestKey) {
+        self.records.entry(key).or_default();
+    }
+
     /// Writes the record that `entry` writes in this bucket, if any.
-    pub fn write(&mut self, context: &Context, position: Position, entry: &Entry) {
-        let find_neighbor = |index: Option<u32>| {
-            let position = Position { index: index?, ..position };
-            Some((position, context.logs.find_entry(position).filter(|neighbor| neighbor.key == entry.key)?))
+    pub fn write(&mut self, context: &Context, block: BlockIndex, entry: &Entry, neighbors: &Neighbors) {
+        let Some(record) = self.records.get_mut(&entry.key) else { return };
+        let (writer, is_written_if_parked) = match (&entry.step, neighbors) {
+            (Step::Request { .. }, Neighbors::LastHop(next)) => {
+                (Some(&**next), may_be_parked(context, block, next))
+            }
+            (step, Neighbors::Request) if is_one_way(step) => (None, may_be_parked(context, block, entry)),
+            (Step::Request { .. }, _) => (Some(entry), false),
+            (step @ Step::Receipt(_), _) if is_one_way(step) || entry.status.is_final() => {
+                (Some(entry), false)
+            }
+            (Step::Receipt(_) | Step::Replay, _) => (None, false),
         };
-        match &entry.step {
-            Step::Request { .. } => {
-                let last_hop = find_neighbor(position.index.checked_add(1))
-                    .filter(|(_, next)| is_one_way(&next.step) && next.status.is_final());
-                self.writers.insert(entry.key, last_hop.as_ref().map_or(position, |(position, _)| *position));
-                if last_hop.is_some_and(|(_, next)| may_be_parked(context, position, &next)) {
-                    self.writers_if_parked.insert(entry.key, position);
-                }
-            }
-            step if is_one_way(step) => {
-                let previous = find_neighbor(position.index.checked_sub(1));
-                if !previous.is_some_and(|(_, previous)| matches!(previous.step, Step::Request { .. })) {
-                    self.writers.insert(entry.key, position);
-                } else if may_be_parked(context, position, entry) {
-                    self.writers_if_parked.insert(entry.key, position);
-                }
-            }
-            Step::Receipt(_) if entry.status.is_final() => {
-                self.writers.insert(entry.key, position);
-            }
-            Step::Receipt(_) | Step::Replay => {}
+        let height = context.logs.get_header(block).height;
+        if let Some(writer) = writer {
+            *record = Some(Box::new(build_record(height, writer)));
+        }
+        if is_written_if_parked {
+            self.records_if_parked.insert(entry.key, build_record(height, entry));
         }
     }
 
     /// Returns every result that a look-up of `key` may have, given the bounds of the watermark.
     pub fn list_candidates(
         &self,
-        logs: &Logs,
         key: RequestKey,
         watermarks: (u64, u64),
     ) -> Vec<Result<Option<Record>, Refusal>> {
         let mut candidates = Vec::new();
         if key.id.timestamp_ms() >= watermarks.0 {
-            candidates.push(Ok(self.writers.get(&key).map(|position| build_record(logs, *position))));
-            candidates.extend(
-                self.writers_if_parked.get(&key).map(|position| Ok(Some(build_record(logs, *position)))),
-            );
+            candidates.push(Ok(self.records.get(&key).and_then(|record| record.as_deref().cloned())));
+            candidates.extend(self.records_if_parked.get(&key).map(|record| Ok(Some(record.clone()))));
         }
         if key.id.timestamp_ms() < watermarks.1 {
             candidates.push(Err(Refusal::OutcomeUnknown));

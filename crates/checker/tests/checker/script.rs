@@ -299,6 +299,9 @@ impl Script {
             check_history(&self.network, &self.history, &self.build_log(), options)
         });
         assert_eq!(sequential, parallel);
+        let options = CheckOptions { use_threads: false, use_porcupine: false };
+        let expected = check_history(&self.network, &self.history, &self.build_log(), options);
+        crate::files::check_on_machines(self).iter().for_each(|report| assert_eq!(*report, expected));
         sequential
     }
 

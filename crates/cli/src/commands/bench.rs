@@ -110,7 +110,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     });
     let recording =
         bench.run(terminal.get_console(), &mut |second| terminal.show_detail(&second.to_string()))?;
-    let mut report = bench.finish(&recording, terminal.get_console())?;
+    let mut report = bench.finish(recording, terminal.get_console())?;
     report.directory = report.directory.or(kept_directory);
     terminal.clear();
     arguments.output.publish(&report)

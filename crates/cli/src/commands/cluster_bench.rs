@@ -2,15 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use mojave_network::LinkEmulation;
 use mojave_node::deployment::HostsFile;
-use mojave_testbed::{ClusterBench, LoadPart, Progress};
+use mojave_testbed::{CheckPeers, ClusterBench, LoadPart, Progress};
 
 use super::bench::{ReportArguments, WorkloadArguments};
 use crate::terminal::Terminal;
 
-/// Run a workload on several machines: prepare each, generate load from some, then check on one
+/// Run a workload on several machines: prepare each, generate load from some, then check on one or several
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -50,9 +50,18 @@ enum Step {
     Check {
         #[command(flatten)]
         common: CommonArguments,
-        /// The output directories of `load`
-        #[arg(long, value_name = "DIR", required = true, num_args = 1..)]
+        /// The output directories of `load` that are on this machine
+        #[arg(long, value_name = "DIR", required_unless_present = "peers", num_args = 1..)]
         parts: Vec<PathBuf>,
+        /// Share the check between these machines, each of which runs this command with the same list
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "peer_index")]
+        peers: Vec<String>,
+        /// This machine's index in --peers, from 0. Machine 0 prints and writes the report
+        #[arg(long, value_name = "INDEX", requires = "peers")]
+        peer_index: Option<u16>,
+        /// Where data that does not fit in memory is sorted [default: --directory]
+        #[arg(long, value_name = "DIR")]
+        spill_directory: Option<PathBuf>,
         #[command(flatten)]
         output: ReportArguments,
     },
@@ -60,13 +69,16 @@ enum Step {
 
 #[derive(clap::Args)]
 struct PartArguments {
-    /// This machine's part, from 0. Part 0 also copies all blocks and reads the final state
+    /// This machine's part, from 0
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     part: u16,
     /// The number of machines that generate load
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     part_count: u16,
-    /// Part 0 generates no load, so that its download of all blocks delays no request. Give it to every part
+    /// The first COUNT parts each copy the blocks and read the final state of some shards. Give it to every part
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    observer_count: u16,
+    /// The observers generate no load, so that their download of blocks delays no request. Give it to every part
     #[arg(long)]
     dedicated_observer: bool,
     /// When the load starts, the same on all machines
@@ -78,7 +90,7 @@ struct PartArguments {
     /// The most by which the clocks of two generators differ. The check allows for it
     #[arg(long, value_name = "MS", default_value_t = 100)]
     clock_error_ms: u32,
-    /// Load generator threads [default: one per 15,000 requests/s]
+    /// Load generator threads [default: one per 20,000 requests/s]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     generator_threads: Option<u16>,
     /// How often a thread sends its due requests, with one write per shard. A longer interval saves packets when there
@@ -95,6 +107,7 @@ impl From<PartArguments> for LoadPart {
         Self {
             index: arguments.part.into(),
             count: arguments.part_count.into(),
+            observer_count: arguments.observer_count.into(),
             has_dedicated_observer: arguments.dedicated_observer,
             start_at: u64::from(arguments.start_at) * 1_000_000,
             clock_error: u64::from(arguments.clock_error_ms) * 1000,
@@ -123,11 +136,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Step::Load { part, .. } => {
             bench.generate_load(part.into(), &mut |second| terminal.show_detail(&second.to_string()))
         }
-        Step::Check { parts, output, .. } => {
+        Step::Check { parts, peers, peer_index, spill_directory, output, .. } => {
             output.require_writable()?;
-            let report = bench.check_parts(&parts)?;
+            let peers = CheckPeers { addresses: peers, index: peer_index.unwrap_or(0).into() };
+            let report = bench.check_parts(&parts, &peers, spill_directory.as_ref().unwrap_or(&directory))?;
             terminal.clear();
-            output.publish(&report)
+            if peers.index == 0 {
+                return output.publish(&report);
+            }
+            println!("{}", report.check);
+            ensure!(report.check.passed, "the history check failed");
+            Ok(())
         }
     }
 }

@@ -133,7 +133,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let client = bench.local.connect_client()?;
     let audit =
         console.run_interruptibly(move || mojave_client::audit(&client, &Default::default()), || ())??;
-    let report = bench.finish(&recording, console)?;
+    let report = bench.finish(recording, console)?;
     terminal.clear();
     println!("\n{audit}\n\n{report}");
     ensure!(audit.is_balanced(), "the audit does not balance");

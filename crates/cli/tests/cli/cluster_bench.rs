@@ -52,25 +52,39 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
     let start_at = get_unix_time_s() + START_DELAY_S;
     let start_part = |index| {
         let command = format!(
-            "cluster-bench load w.toml --directory client --part {index} --part-count 3 --start-at {start_at} \
-             --dedicated-observer --output part{index}"
+            "cluster-bench load w.toml --directory client --part {index} --part-count 4 --start-at {start_at} \
+             --observer-count 2 --dedicated-observer --output part{index}"
         );
         Background::start(directory, &split_words(&command))
     };
-    for mut part in [0, 1, 2].map(start_part) {
+    for mut part in [0, 1, 2, 3].map(start_part) {
         let (has_succeeded, output) = part.wait();
         assert!(has_succeeded, "{output}");
     }
 
     let check = "cluster-bench check w.toml --directory client --report r.json --parts part0";
     expect_failure(directory, &split_words(check), "the directories hold parts [0]");
-    expect_success(directory, &split_words(&format!("{check} part1 part2")));
+    expect_success(directory, &split_words(&format!("{check} part1 part2 part3")));
     let report: serde_json::Value =
         serde_json::from_slice(&std::fs::read(directory.join("r.json")).unwrap()).unwrap();
     assert!((1400..1800).contains(&report["requests"]["offered"].as_u64().unwrap()));
     assert_eq!(report["requests"]["unresolved"], 0);
     assert_eq!(report["moves"].as_array().unwrap().len(), 1);
     assert!(report["validator_cpu_s"].is_null());
+
+    let subnet = create_random_subnet();
+    let peers = [1, 2, 3].map(|host| format!("{subnet}.{host}:7100")).join(",");
+    let start_peer = |(index, parts)| {
+        let command = format!(
+            "cluster-bench check w.toml --directory client --report split.json --peers {peers} --peer-index {index} {parts}"
+        );
+        Background::start(directory, &split_words(command.trim_end()))
+    };
+    for mut peer in [(0, "--parts part1 part2"), (1, ""), (2, "--parts part0 part3")].map(start_peer) {
+        let (has_succeeded, output) = peer.wait();
+        assert!(has_succeeded, "{output}");
+    }
+    assert_eq!(Shell(directory).read("split.json"), Shell(directory).read("r.json"));
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! The blocks of a local run, which the check reads from the network's archive.
 
+use std::io;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use mojave_archive::Archive;
-use mojave_checker::BlockLog;
+use mojave_checker::{Frame, Frames};
 use mojave_types::archive::ArchiveReader;
 use mojave_types::{Height, ShardId};
 
@@ -38,20 +39,25 @@ impl ArchivedBlocks {
         Ok(Self { archive, last_heights })
     }
 
+    /// Returns the blocks of one segment from `height` on, up to `last_height`.
+    fn read_segment(&self, shard: ShardId, height: Height, last_height: Height) -> io::Result<Vec<Vec<u8>>> {
+        let segment = self.archive.read_blocks(shard, height).map_err(io::Error::other)?;
+        let describe_gap = || io::Error::other(format!("the archive lacks block {height} of shard {shard}"));
+        let mut blocks = segment.ok_or_else(describe_gap)?.blocks;
+        blocks.truncate((last_height + 1 - height) as usize);
+        Ok(blocks)
+    }
+
     /// The checker verifies the blocks.
-    pub fn load_into(&self, log: &mut BlockLog) -> Result<()> {
-        for &(shard, last_height) in &self.last_heights {
-            let mut height = Height(1);
-            while height <= last_height {
-                let segment = self.archive.read_blocks(shard, height)?;
-                let segment =
-                    segment.with_context(|| format!("the archive lacks block {height} of shard {shard}"))?;
-                for block in segment.blocks.into_iter().take((last_height + 1 - height) as usize) {
-                    log.push_encoded(block);
-                    height += 1;
+    pub fn open_frames(&self) -> Frames<'_> {
+        Box::new(self.last_heights.iter().flat_map(move |&(shard, last_height)| {
+            let mut blocks = Vec::new().into_iter();
+            (1..=last_height.0).map(move |height| {
+                if blocks.len() == 0 {
+                    blocks = self.read_segment(shard, Height(height), last_height)?.into_iter();
                 }
-            }
-        }
-        Ok(())
+                Ok(Frame::Plain(blocks.next().unwrap_or_default().into()))
+            })
+        }))
     }
 }

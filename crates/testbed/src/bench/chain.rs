@@ -3,18 +3,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_checker::BlockPrefix;
 use mojave_types::{
-    BucketMove, Certificate, Height, Micros, MoveId, Ownership, PlanRejection, ShardEvent, ShardId, Totals,
-    Value,
+    BucketMove, Height, Micros, MoveId, Ownership, PlanRejection, ShardEvent, ShardId, Totals, Value,
 };
-
-/// The start of an encoded `CertifiedBlock`. The checker decodes and verifies the rest.
-#[derive(BorshDeserialize)]
-pub struct BlockPrefix {
-    pub certificate: Certificate,
-    pub events: Vec<ShardEvent>,
-    pub entry_count: u32,
-}
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ObservedBlock {
@@ -54,6 +46,14 @@ pub struct Chain {
     activations: BTreeMap<MoveId, (Micros, u64)>,
 }
 
+/// Returns whether the `totals` of all shards show value on a channel or parked.
+pub fn has_value_in_flight<'a>(totals: impl Iterator<Item = &'a Totals>) -> bool {
+    let add_in_flight = |sum: Value, totals: &Totals| {
+        sum.wrapping_add(totals.sent).wrapping_add(totals.parked).wrapping_sub(totals.received)
+    };
+    totals.fold(Value::default(), add_in_flight) != Value::default()
+}
+
 impl ShardChain {
     pub fn get_height(&self) -> Height {
         Height(self.blocks.len() as u64)
@@ -86,6 +86,17 @@ impl Chain {
             cuts: BTreeMap::new(),
             activations: BTreeMap::new(),
         }
+    }
+
+    /// Adds what another observer saw of other shards than the control shard.
+    pub fn merge(&mut self, other: Self) {
+        for (shard, other) in
+            self.shards.iter_mut().zip(other.shards).filter(|(_, other)| !other.blocks.is_empty())
+        {
+            *shard = other;
+        }
+        self.cuts.extend(other.cuts);
+        self.activations.extend(other.activations);
     }
 
     pub fn append_block(&mut self, shard: ShardId, block: BlockPrefix, now: Micros) {
@@ -151,10 +162,7 @@ impl Chain {
 
     /// Returns whether the newest headers show no value on a channel or parked, and no move is active.
     pub fn is_settled(&self) -> bool {
-        let add_in_flight = |sum: Value, ShardChain { totals, .. }: &ShardChain| {
-            sum.wrapping_add(totals.sent).wrapping_add(totals.parked).wrapping_sub(totals.received)
-        };
-        self.shards.iter().fold(Value::default(), add_in_flight) == Value::default()
+        !has_value_in_flight(self.shards.iter().map(|shard| &shard.totals))
             && !self.list_moves().any(|observed| observed.is_active())
     }
 }

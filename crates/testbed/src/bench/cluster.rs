@@ -1,18 +1,21 @@
-//! A workload on several machines, in three steps that each run on one machine and share only files.
+//! A workload on several machines, in three steps that each run on one machine and share files.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_checker::Mesh;
 use mojave_crypto::Digest;
 use mojave_network::LinkEmulation;
 use mojave_node::deployment::HostsFile;
 use mojave_types::{DOCUMENT_VERSION, Micros, Network, ValidatorId};
 
-use super::recording::{Recording, check_files, list_files, read_file};
+use super::peers::CheckPeers;
+use super::recorded_files::{RecordedFiles, list_files};
+use super::recording::Recording;
 use super::report::Report;
 use super::run::record_run;
 use super::run_options::RunOptions;
@@ -26,7 +29,9 @@ use crate::{Console, NetworkDirectory, NetworkSpec};
 pub struct LoadPart {
     pub index: usize,
     pub count: usize,
-    /// Part 0 only observes, so that its download of all blocks delays no request. The same on all machines.
+    /// The first parts each download the blocks of some shards. The same on all machines.
+    pub observer_count: usize,
+    /// Those parts only observe, so that their download delays no request. The same on all machines.
     pub has_dedicated_observer: bool,
     /// The same on all machines.
     pub start_at: Micros,
@@ -41,10 +46,16 @@ pub struct LoadPart {
 impl LoadPart {
     fn compute_traffic_share(&self) -> Result<f64> {
         ensure!(self.index < self.count, "the part index must be below {}, got {}", self.count, self.index);
-        let first_generator = usize::from(self.has_dedicated_observer);
+        ensure!(
+            (1..=self.count).contains(&self.observer_count),
+            "the observer count must be 1 to the part count ({}), got {}",
+            self.count,
+            self.observer_count
+        );
+        let first_generator = if self.has_dedicated_observer { self.observer_count } else { 0 };
         ensure!(
             first_generator < self.count,
-            "a dedicated observer needs at least 2 parts, got {}",
+            "dedicated observers need more than {first_generator} parts, got {}",
             self.count
         );
         Ok(if self.index < first_generator { 0.0 } else { 1.0 / (self.count - first_generator) as f64 })
@@ -60,6 +71,7 @@ struct PartHeader {
     /// It reveals another workload or rate scale.
     expected_request_count: u64,
     part_count: usize,
+    observer_count: usize,
     has_dedicated_observer: bool,
     part_index: usize,
 }
@@ -110,25 +122,6 @@ impl ClusterBench<'_> {
         Ok(network)
     }
 
-    fn create_header(
-        &self,
-        network: &Network,
-        start_at: Micros,
-        part_index: usize,
-        part_count: usize,
-        has_dedicated_observer: bool,
-    ) -> PartHeader {
-        PartHeader {
-            format_version: DOCUMENT_VERSION,
-            network_id: network.id,
-            start_at,
-            expected_request_count: self.workload.estimate_request_count() as u64,
-            part_count,
-            has_dedicated_observer,
-            part_index,
-        }
-    }
-
     /// Generates one part of the load against the running network, and writes what it recorded.
     pub fn generate_load(&self, part: LoadPart, on_second: &mut dyn FnMut(&LiveSecond)) -> Result<()> {
         let traffic_share = part.compute_traffic_share()?;
@@ -139,8 +132,16 @@ impl ClusterBench<'_> {
                 .progress
                 .show_warning("[[faults]] are not injected into a network on other machines");
         }
-        let header =
-            self.create_header(&network, part.start_at, part.index, part.count, part.has_dedicated_observer);
+        let header = PartHeader {
+            format_version: DOCUMENT_VERSION,
+            network_id: network.id,
+            start_at: part.start_at,
+            expected_request_count: self.workload.estimate_request_count() as u64,
+            part_count: part.count,
+            observer_count: part.observer_count,
+            has_dedicated_observer: part.has_dedicated_observer,
+            part_index: part.index,
+        };
         let path = part.output_directory.join(format!("{}.recording", part.index));
         let run = RunOptions {
             workload: self.workload,
@@ -157,6 +158,7 @@ impl ClusterBench<'_> {
                 clock_error: part.clock_error,
                 output_directory: part.output_directory,
             },
+            observer_count: part.observer_count,
             start_at: Some(part.start_at),
             console: self.console,
         };
@@ -169,40 +171,78 @@ impl ClusterBench<'_> {
         write().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Merges the output directories of all parts and checks them.
-    pub fn check_parts(&self, directories: &[PathBuf]) -> Result<Report> {
-        let network = self.load_network()?;
-        let mut parts: Vec<(PartHeader, Recording)> = Vec::new();
-        for path in list_files(directories, "recording")? {
-            let part: (PartHeader, Recording) =
-                read_file(&path, |mut reader| borsh::from_reader(&mut reader))?;
-            let first = parts.first().map_or(part.0, |first| first.0);
-            let expected = self.create_header(
+    /// Checks the output `directories` of all parts, together with those on the other `peers`. Only the report of
+    /// peer 0 counts all requests.
+    pub fn check_parts(
+        &self,
+        directories: &[PathBuf],
+        peers: &CheckPeers,
+        spill_directory: &Path,
+    ) -> Result<Report> {
+        let (workload, network) = (self.workload.clone(), self.load_network()?);
+        let (directories, peers, spill_directory) =
+            (directories.to_vec(), peers.clone(), spill_directory.to_owned());
+        ensure!(spill_directory.is_dir(), "{} is not a directory", spill_directory.display());
+        host::raise_file_limit();
+        self.console.progress.show_stage("Checking the history");
+        let check = move || {
+            let mesh = peers.connect(network.id)?;
+            let recording = merge_recordings(&workload, &network, &directories, &mesh)?;
+            RecordedFiles::new(&directories, None)?.build_report(
+                &workload,
                 &network,
-                first.start_at,
-                part.0.part_index,
-                first.part_count,
-                first.has_dedicated_observer,
-            );
-            ensure!(
-                part.0 == expected,
-                "{} is from another network, workload, rate scale or start time: expected {expected:?}, got {:?}",
-                path.display(),
-                part.0
-            );
-            parts.push(part);
-        }
-        parts.sort_by_key(|(header, _)| header.part_index);
-        let indexes: Vec<usize> = parts.iter().map(|(header, _)| header.part_index).collect();
-        let mut parts = parts.into_iter();
-        let (header, mut recording) = parts.next().context("the directories hold no .recording file")?;
-        ensure!(
-            indexes.iter().copied().eq(0..header.part_count),
-            "each of {} parts is needed once, but the directories hold parts {indexes:?}",
-            header.part_count
-        );
-        parts.for_each(|(_, part)| recording.load.merge(part.load));
-        let check = check_files(&network, directories, None, self.console)?;
-        Ok(Report::new(self.workload, &network, &recording, check))
+                &recording,
+                &mesh,
+                &spill_directory,
+            )
+        };
+        self.console.run_interruptibly(check, || ())?
     }
+}
+
+fn read_part(path: PathBuf) -> Result<(PartHeader, Recording)> {
+    fs::read(&path)
+        .and_then(|bytes| borsh::from_slice(&bytes))
+        .with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Returns the recording of the whole run, from the `directories` of all machines.
+fn merge_recordings(
+    workload: &Workload,
+    network: &Network,
+    directories: &[PathBuf],
+    mesh: &Mesh,
+) -> Result<Recording> {
+    let own_parts: Vec<_> =
+        list_files(directories, "recording")?.into_iter().map(read_part).collect::<Result<_>>()?;
+    let mut parts: Vec<_> = mesh.gather(own_parts)?.into_iter().flatten().collect();
+    parts.sort_by_key(|(header, _)| header.part_index);
+    let first = parts.first().context("the directories hold no .recording file")?.0;
+    for (header, _) in &parts {
+        let expected = PartHeader {
+            format_version: DOCUMENT_VERSION,
+            network_id: network.id,
+            expected_request_count: workload.estimate_request_count() as u64,
+            part_index: header.part_index,
+            ..first
+        };
+        ensure!(
+            *header == expected,
+            "part {} is from another network, workload, rate scale or start time: expected {expected:?}, got {header:?}",
+            header.part_index
+        );
+    }
+    let indexes: Vec<usize> = parts.iter().map(|(header, _)| header.part_index).collect();
+    ensure!(
+        indexes.iter().copied().eq(0..first.part_count),
+        "each of {} parts is needed once, but the directories hold parts {indexes:?}",
+        first.part_count
+    );
+    let (_, mut recording) = parts.remove(0);
+    for (_, part) in parts {
+        recording.load.merge(part.load);
+        recording.chain.merge(part.chain);
+        recording.error = recording.error.or(part.error);
+    }
+    Ok(recording)
 }

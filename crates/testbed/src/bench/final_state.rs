@@ -8,6 +8,7 @@ use mojave_client::{Client, Pending, ReadResult};
 use mojave_network::Clock;
 use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Height, MAX_PAGE_SIZE, Micros, Query};
 
+use super::follower::Follower;
 use crate::Console;
 use crate::load::{Actor, TrafficModel};
 
@@ -22,7 +23,7 @@ fn list_queries(model: &TrafficModel, ticket_holders: &[AccountId]) -> Vec<Query
     let mut queries: Vec<Query> = (0..BUCKET_COUNT as u16)
         .map(|bucket| Query::Accounts { bucket: BucketId(bucket), after: None, limit: ACCOUNTS_PER_BUCKET })
         .collect();
-    let busiest = (0..population.wallet_count).take(SAMPLE_SIZE);
+    let busiest = (0..model.workload.population.wallets).take(SAMPLE_SIZE);
     queries.extend(busiest.map(|rank| Query::Account(model.get_account(Actor::Wallet(rank)))));
     let holders = ticket_holders.iter().take(SAMPLE_SIZE);
     queries.extend(holders.map(|holder| Query::Tickets {
@@ -42,16 +43,24 @@ fn list_queries(model: &TrafficModel, ticket_holders: &[AccountId]) -> Vec<Query
     queries
 }
 
-/// Returns the reads as a history, and the highest height read on each shard.
+/// Reads the buckets of the shards that `follower` follows. Returns the reads as a history, and the highest height read
+/// on each shard.
 pub fn read_final_state(
     client: &Client,
     model: &TrafficModel,
     ticket_holders: &[AccountId],
+    follower: &Follower,
     clock: Clock,
     console: Console,
 ) -> Result<(History, Vec<Height>)> {
     console.progress.show_stage("Reading the final state");
-    let (client, queries) = (client.clone(), list_queries(model, ticket_holders));
+    let (client, mut queries) = (client.clone(), list_queries(model, ticket_holders));
+    if !client.network().shards().all(|shard| follower.is_following(shard)) {
+        let ownership = client.get_control_view().wait().context("cannot read the ownership map")?.ownership;
+        queries.retain(|query| {
+            query.get_bucket().is_some_and(|bucket| follower.is_following(ownership.get_owner(bucket)))
+        });
+    }
     console.run_interruptibly(move || read_all(&client, queries, clock), || ())?
 }
 

@@ -7,28 +7,29 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use borsh::BorshDeserialize;
-use mojave_checker::BlockLog;
+use mojave_checker::{BlockPrefix, write_frame};
 use mojave_network::{Clock, Endpoint, EndpointConfig, Event, Identity, Limits, Peer};
 use mojave_types::{
-    CertifiedBlock, ClientMessage, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId,
+    CertifiedBlock, ClientMessage, Height, Lane, Micros, Network, ServerMessage, ShardId, ValidatorId,
     ValidatorIndex, ValidatorSet, decode, encode,
 };
 use rayon::prelude::*;
 
-use super::chain::{BlockPrefix, Chain};
+use super::chain::Chain;
 use crate::background_file::BackgroundFile;
 use crate::local::host;
-use crate::lock;
+use crate::{Console, lock};
 
 /// Without a new block for this long, the follower also asks the next validator.
 const RETRY_TIMEOUT: Micros = 300_000;
 /// The same for validators on other machines. Replies queue on the follower's link, and asking twice lengthens
 /// that queue.
 const REMOTE_RETRY_TIMEOUT: Micros = 2_000_000;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_TIMEOUT: Duration = Duration::from_millis(20);
 const MIN_TURN_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -64,6 +65,7 @@ struct Shared {
     chain: Mutex<Chain>,
     /// Per shard, the validators that may be asked. No set is empty.
     sources: Mutex<Vec<ValidatorSet>>,
+    shards: Vec<ShardId>,
     should_verify: bool,
     should_stop: AtomicBool,
 }
@@ -77,6 +79,7 @@ impl Follower {
     /// `should_verify` is for a network whose Byzantine validators are unknown.
     pub fn start(
         network: &Arc<Network>,
+        shards: Vec<ShardId>,
         clock: Clock,
         copy_path: Option<&Path>,
         cpus: &[usize],
@@ -85,6 +88,7 @@ impl Follower {
         let shared = Arc::new(Shared {
             chain: Mutex::new(Chain::new(network.shard_count())),
             sources: Mutex::new(vec![network.committee_size.members(); network.shard_count()]),
+            shards,
             should_verify,
             should_stop: AtomicBool::new(false),
         });
@@ -105,6 +109,34 @@ impl Follower {
     /// `sources` must not be empty.
     pub fn set_sources(&self, shard: ShardId, sources: ValidatorSet) {
         lock(&self.shared.sources)[shard.index()] = sources;
+    }
+
+    pub fn is_following(&self, shard: ShardId) -> bool {
+        self.shared.shards.contains(&shard)
+    }
+
+    /// Waits until each followed shard has reached its entry in `heights`. It fails if one makes no progress.
+    pub fn wait_for_heights(&mut self, heights: &[Height], console: Console) -> Result<()> {
+        for shard in self.shared.shards.clone() {
+            let (mut followed_height, mut advanced_at) = (Height(0), Instant::now());
+            while followed_height < heights[shard.index()] {
+                let height = self.lock_chain().shards[shard.index()].get_height();
+                if height > followed_height {
+                    (followed_height, advanced_at) = (height, Instant::now());
+                    continue;
+                }
+                ensure!(
+                    advanced_at.elapsed() < CATCH_UP_TIMEOUT,
+                    "no validator of shard {shard} serves block {} of {}",
+                    height + 1,
+                    heights[shard.index()]
+                );
+                console.interrupt.require_unset()?;
+                self.require_running()?;
+                std::thread::sleep(POLL_TIMEOUT);
+            }
+        }
+        Ok(())
     }
 
     pub fn require_running(&mut self) -> Result<()> {
@@ -169,15 +201,11 @@ fn follow_blocks(
 ) -> Result<()> {
     let mut endpoint = open_observer_endpoint(network)?;
     let mut cursors = vec![Cursor::default(); network.shard_count()];
-    let mut log = BlockLog::default();
-    let should_copy = file.is_some();
-    let mut write_blocks = |log: &mut BlockLog| {
-        file.iter_mut().try_for_each(|file| log.drain_to(file)).context("cannot write the blocks")
-    };
     let retry_timeout = if shared.should_verify { REMOTE_RETRY_TIMEOUT } else { RETRY_TIMEOUT };
     while !shared.should_stop.load(Ordering::Relaxed) {
         let (now, sources) = (clock.now(), lock(&shared.sources).clone());
-        for ((shard, cursor), sources) in network.shards().zip(&mut cursors).zip(sources) {
+        for &shard in &shared.shards {
+            let (cursor, sources) = (&mut cursors[shard.index()], sources[shard.index()]);
             if !sources.contains(cursor.source)
                 || cursor.asked_at.is_some_and(|time| now - time > retry_timeout)
             {
@@ -196,24 +224,23 @@ fn follow_blocks(
                 cursor.asked_at = Some(now);
             }
         }
-        write_blocks(&mut log)?;
         for (from, blocks) in receive_blocks(&mut endpoint, network, shared.should_verify)? {
             if !lock(&shared.sources)[from.shard.index()].contains(from.index) {
                 continue;
             }
-            let mut chain = lock(&shared.chain);
+            let (mut chain, received_at) = (lock(&shared.chain), clock.now());
             for block in blocks {
                 let prefix = BlockPrefix::deserialize(&mut block.as_slice())
                     .with_context(|| format!("validator {from} sent a block that does not decode"))?;
                 if prefix.certificate.header.height == chain.shards[from.shard.index()].get_height() + 1 {
-                    chain.append_block(from.shard, prefix, clock.now());
-                    if should_copy {
-                        log.push_encoded(block);
+                    chain.append_block(from.shard, prefix, received_at);
+                    if let Some(file) = &mut file {
+                        write_frame(&block, file).context("cannot write the blocks")?;
                     }
                     cursors[from.shard.index()] = Cursor { source: from.index, asked_at: None };
                 }
             }
         }
     }
-    write_blocks(&mut log)
+    Ok(())
 }

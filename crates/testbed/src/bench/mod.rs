@@ -9,7 +9,10 @@ mod final_state;
 mod follower;
 mod monitor;
 mod operator;
+mod peers;
+mod recorded_files;
 mod recording;
+mod remote_drain;
 pub mod report;
 mod run;
 mod run_options;
@@ -20,12 +23,15 @@ use std::time::Instant;
 
 use anyhow::Result;
 use indicatif::HumanBytes;
+use mojave_checker::Mesh;
 use mojave_network::LinkEmulation;
 use mojave_types::Micros;
 
 use self::archived_blocks::ArchivedBlocks;
 pub use self::chain::ObservedMove;
 pub use self::cluster::{ClusterBench, LoadPart};
+pub use self::peers::CheckPeers;
+use self::recorded_files::RecordedFiles;
 pub use self::recording::Recording;
 use self::report::Report;
 use self::run::record_run;
@@ -152,6 +158,7 @@ impl Bench {
                 clock_error: 0,
                 output_directory: self.local.directory.get_recording_path(),
             },
+            observer_count: 1,
             start_at: None,
             console,
         };
@@ -165,15 +172,18 @@ impl Bench {
     }
 
     /// Stops the network and checks the recording. The directory is kept if the check fails.
-    pub fn finish(mut self, recording: &Recording, console: Console) -> Result<Report> {
+    pub fn finish(mut self, recording: Recording, console: Console) -> Result<Report> {
         let archived = ArchivedBlocks::wait_for_chain(&self.local, &recording.chain, console);
         self.local.stop();
-        let network = self.local.get_network().clone();
-        let directories = [self.local.directory.get_recording_path()];
-        let check = archived
-            .and_then(|archived| recording::check_files(&network, &directories, Some(archived), console));
-        let check = self.keep_logs_on_error(check, console)?;
-        let mut report = Report::new(&self.workload, &network, recording, check);
+        console.progress.show_stage("Checking the history");
+        let (workload, network) = (self.workload.clone(), self.local.get_network().clone());
+        let directory = self.local.directory.get_recording_path();
+        let check = move || {
+            let files = RecordedFiles::new(std::slice::from_ref(&directory), Some(archived?))?;
+            files.build_report(&workload, &network, &recording, &Mesh::default(), &directory)
+        };
+        let result = console.run_interruptibly(check, || ()).flatten();
+        let mut report = self.keep_logs_on_error(result, console)?;
         if !report.check.passed {
             self.local.directory.keep();
             report.directory = Some(self.local.directory.get_root().to_owned());

@@ -14,11 +14,12 @@ use super::chain::Chain;
 use super::follower::Follower;
 use super::operator::Operator;
 use super::recording::Recording;
+use super::remote_drain::wait_until_quiet;
 use super::run_options::RunOptions;
 use super::supervisor::{LiveSecond, Supervisor};
-use super::{faults, final_state};
+use super::{faults, final_state, to_micros};
 use crate::LocalNetwork;
-use crate::load::{Load, TrafficModel};
+use crate::load::{Load, LoadResult, TrafficModel};
 
 /// The time from the last connection to the first arrival, in which every thread learns the start.
 const START_DELAY: Micros = 200_000;
@@ -40,29 +41,47 @@ pub fn record_run(
         faults::back_up_disks(&workload.faults, local)?;
     }
     let mut load = Load::connect(network, &model, clock, &run.load)?;
-    if run.load.part_index > 0 {
+    let part_index = run.load.part_index;
+    if part_index >= run.observer_count {
         let started_at = start_load(run, &mut load, clock)?;
         wait_until(run, &mut load, |load| load.poll_finished())?;
         return Ok(Recording::new(started_at, load.take_result(), Chain::new(network.shard_count())));
     }
     // A local network has an archive, from which the check reads the blocks.
-    let copy_path = local.is_none().then(|| directory.join("0.blocks"));
-    let follower = Follower::start(network, clock, copy_path.as_deref(), &run.load.cpus, local.is_none())?;
+    let copy_path = local.is_none().then(|| directory.join(format!("{part_index}.blocks")));
+    let shards = network.shards().skip(part_index).step_by(run.observer_count).collect();
+    let mut follower =
+        Follower::start(network, shards, clock, copy_path.as_deref(), &run.load.cpus, local.is_none())?;
     let client = connect_client(network, run.load.emulation)?;
-    let operator = Operator::new(client.clone(), run.operator_key.clone());
     let started_at = start_load(run, &mut load, clock)?;
+    // The figures of a run whose end could not be observed still help to find the cause.
+    let record_final_state = |follower: &mut Follower, load: &LoadResult| {
+        let final_state =
+            final_state::read_final_state(&client, &model, &load.ticket_holders, follower, clock, *console);
+        let result = final_state.and_then(|(mut history, heights)| {
+            history.drain_to(&mut File::create(directory.join(format!("{part_index}-final.history")))?)?;
+            follower.wait_for_heights(&heights, *console)
+        });
+        console.interrupt.require_unset().map(|()| result.err().map(|error| format!("{error:#}")))
+    };
+    if part_index > 0 {
+        let ends_at = started_at + to_micros(workload.get_duration_s());
+        wait_until(run, &mut load, |load| Ok(load.poll_finished()? && clock.now() >= ends_at))?;
+        wait_until_quiet(&client, &mut follower, *console)?;
+        let load = load.take_result();
+        let error = record_final_state(&mut follower, &load)?;
+        follower.stop()?;
+        return Ok(Recording { error, ..Recording::new(started_at, load, follower.lock_chain().clone()) });
+    }
+    let operator = Operator::new(client.clone(), run.operator_key.clone());
     let mut supervisor = Supervisor::new(run, local, &model, follower, operator, clock, started_at)?;
     supervisor.run_load(&mut load, on_second)?;
-    supervisor.drain()?;
+    match run.observer_count {
+        1 => supervisor.drain()?,
+        _ => wait_until_quiet(&client, &mut supervisor.follower, *console)?,
+    }
     let load = load.take_result();
-    let final_state = final_state::read_final_state(&client, &model, &load.ticket_holders, clock, *console);
-    let result = final_state.and_then(|(mut history, heights)| {
-        history.drain_to(&mut File::create(directory.join("final.history"))?)?;
-        supervisor.finish_following(&heights)
-    });
-    console.interrupt.require_unset()?;
-    // The figures of a run whose end could not be observed still help to find the cause.
-    let error = result.err().map(|error| format!("{error:#}"));
+    let error = record_final_state(&mut supervisor.follower, &load)?;
     Ok(Recording { error, ..supervisor.into_recording(load)? })
 }
 

@@ -13,8 +13,10 @@ pub struct RunOptions<'a> {
     pub workload: &'a Workload,
     pub network: Arc<Network>,
     pub operator_key: SecretKey,
-    /// Part 0 also follows the blocks, makes the operator's moves and reads the final state.
+    /// Part 0 also polls the validators and makes the operator's moves.
     pub load: LoadOptions,
+    /// Each of the first parts follows the shards whose number, modulo this, is its index, and reads their final state.
+    pub observer_count: usize,
     /// The default is as soon as the clients are connected.
     pub start_at: Option<Micros>,
     pub console: Console<'a>,

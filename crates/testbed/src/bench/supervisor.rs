@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use mojave_network::Clock;
-use mojave_types::{Height, Micros};
+use mojave_types::Micros;
 
 use super::chain::ObservedMove;
 use super::faults::{FaultContext, FaultInjector};
@@ -27,9 +27,8 @@ const SECOND: Micros = 1_000_000;
 /// The network is drained once no block has had an entry for this long, and nothing is in flight.
 const QUIET_TIME: Micros = 500_000;
 /// The same when generators on other machines may still be retrying.
-const SHARED_QUIET_TIME: Micros = 5 * SECOND;
-const DRAIN_TIMEOUT: Micros = 120 * SECOND;
-const FOLLOW_TIMEOUT: Micros = 30 * SECOND;
+pub const SHARED_QUIET_TIME: Micros = 5 * SECOND;
+pub const DRAIN_TIMEOUT: Micros = 120 * SECOND;
 const DISK_SAMPLE_INTERVAL_S: usize = 5;
 /// A run stops before it fills the disk.
 const MIN_FREE_BYTES: u64 = 256 << 20;
@@ -84,7 +83,7 @@ pub struct Supervisor<'a> {
     /// The largest data directory at the newest sample.
     max_directory_bytes: u64,
     quiet_time: Micros,
-    follower: Follower,
+    pub follower: Follower,
     monitor: Monitor,
     injector: FaultInjector,
     usage: ResourceUsage,
@@ -310,26 +309,6 @@ impl<'a> Supervisor<'a> {
             self.tick(true)?;
         }
         self.measure_validators();
-        Ok(())
-    }
-
-    /// Waits until the blocks of each shard have been copied up to its entry in `heights`.
-    pub fn finish_following(&mut self, heights: &[Height]) -> Result<()> {
-        let started_at = self.clock.now();
-        for (shard, height) in heights.iter().enumerate() {
-            loop {
-                let followed_height = self.follower.lock_chain().shards[shard].get_height();
-                if followed_height >= *height {
-                    break;
-                }
-                ensure!(
-                    self.clock.now() - started_at < FOLLOW_TIMEOUT,
-                    "no validator of shard {shard} serves block {} of {height}",
-                    followed_height + 1
-                );
-                self.tick(true)?;
-            }
-        }
         Ok(())
     }
 }

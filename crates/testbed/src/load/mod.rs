@@ -1,6 +1,7 @@
 //! The open-loop load generator: several threads, each with a client and connections of its own.
 
 mod generator;
+mod output;
 mod sample;
 mod sampling;
 mod traffic;
@@ -18,13 +19,13 @@ use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
 
 use self::generator::Generator;
+use self::output::ThreadOutput;
 pub use self::sample::{
     INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample, get_variant_name,
 };
 pub use self::sampling::Arrival;
 pub use self::traffic::{Actor, TrafficModel};
 use self::wallets::Wallets;
-use crate::background_file::BackgroundFile;
 use crate::local::host;
 use crate::lock;
 use crate::workload::CallerKind;
@@ -62,7 +63,7 @@ pub struct LoadOptions {
     pub emulation: Option<LinkEmulation>,
     /// The history shows each call as starting this much earlier, to allow for the clocks of other machines.
     pub clock_error: Micros,
-    /// Each thread writes its history to a file in this directory.
+    /// Each thread writes its history and its samples to files in this directory.
     pub output_directory: PathBuf,
 }
 
@@ -165,8 +166,7 @@ impl Load {
         });
         for (thread_index, (callers, share)) in threads.enumerate() {
             let name = format!("{}-{thread_index}", options.part_index);
-            let path = options.output_directory.join(format!("{name}.history"));
-            let mut file = BackgroundFile::create(&path)?;
+            let mut output = ThreadOutput::create(&options.output_directory, &name)?;
             let seed =
                 model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
             let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
@@ -174,8 +174,9 @@ impl Load {
                 host::pin_thread(&cpus)?;
                 let mut driver = Driver::new(shared.network.clone(), config, emulation)?;
                 let started_at = shared.wait_for_start(&mut driver)?;
-                let result = Generator::new(&shared, driver, &mut file, seed, started_at).run(callers, share);
-                file.close()?;
+                let result =
+                    Generator::new(&shared, driver, &mut output, seed, started_at).run(callers, share);
+                output.close()?;
                 Ok(LoadResult { cpu_us: host::read_thread_cpu_time().as_micros() as u64, ..result? })
             };
             load.threads.push(std::thread::Builder::new().name(format!("load-{name}")).spawn(run)?);

@@ -48,6 +48,8 @@ pub struct Sample {
     pub buckets: [BucketId; 2],
     pub kind: RequestKind,
     pub resolution: Resolution,
+    /// Whether the generator sent it well behind its schedule.
+    pub is_late: bool,
 }
 
 impl Sample {
@@ -81,9 +83,8 @@ pub struct LoadCounters {
 }
 
 /// The result of one or more generator threads.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct LoadResult {
-    pub samples: Vec<Sample>,
     pub counters: LoadCounters,
     /// How often each reject code and client error occurred.
     pub reasons: std::collections::BTreeMap<String, u64>,
@@ -95,7 +96,6 @@ pub struct LoadResult {
 
 impl LoadResult {
     pub fn merge(&mut self, other: Self) {
-        self.samples.extend(other.samples);
         self.ticket_holders.extend(other.ticket_holders);
         self.thread_count += other.thread_count;
         self.cpu_us += other.cpu_us;

@@ -6,14 +6,15 @@ use std::ops::Range;
 use mojave_node::Behavior;
 use mojave_types::{BUCKET_COUNT, BucketId, Micros, Network, Ownership, ShardId, ValidatorId};
 
+use super::samples::TimeSet;
 use crate::bench::faults::FaultRecord;
 use crate::bench::recording::Recording;
 use crate::load::Sample;
 use crate::workload::FaultKind;
 
 pub struct Disruptions<'a> {
-    network: &'a Network,
-    recording: &'a Recording,
+    pub network: &'a Network,
+    pub recording: &'a Recording,
     initial_ownership: Ownership,
     /// Per bucket, the time of each cut and the new owner.
     cuts: Vec<Vec<(u32, ShardId)>>,
@@ -98,41 +99,32 @@ impl<'a> Disruptions<'a> {
 
     /// Returns, per shard, the longest time in which it had a quorum and requests without a first certificate,
     /// and no block arrived from it.
-    pub fn measure_commit_gaps_ms(&self, end_ms: u32) -> Vec<u32> {
+    pub fn measure_commit_gaps_ms(&self, waiting_times: &[TimeSet], end_ms: u32) -> Vec<u32> {
         let recording = self.recording;
-        // Per shard and millisecond, the latest time until which a request that arrived then was waiting.
-        let mut waiting_until = vec![vec![0_u32; end_ms as usize + 1]; self.network.shard_count()];
-        for sample in recording.load.samples.iter().filter(|sample| sample.is_write()) {
-            let shard = self.get_owner(sample.buckets[0], sample.scheduled_ms);
-            let waited_us = u64::from(sample.saved_us).min(crate::load::CLIENT_TIMEOUT);
-            let until = &mut waiting_until[shard.index()][sample.scheduled_ms.min(end_ms) as usize];
-            *until = (*until).max(sample.scheduled_ms + (waited_us / 1000) as u32);
-        }
         let changes: BTreeSet<Micros> = recording
             .faults
             .iter()
             .flat_map(|record| [record.started_at, record.ended_at])
             .flatten()
             .collect();
-        let measure_gap = |(shard, waiting_until): (ShardId, &Vec<u32>)| {
+        let measure_gap = |(shard, waiting_times): (ShardId, &TimeSet)| {
             let blocks = &recording.chain.shards[shard.index()].blocks;
             let mut block_times =
                 blocks.iter().map(|block| recording.get_elapsed_ms(block.received_at)).peekable();
             let mut changes = changes.iter().peekable();
-            let (mut has_quorum, mut busy_until, mut gap_ms, mut max_gap_ms) = (true, 0, 0, 0);
-            for (time_ms, until) in (0..).zip(waiting_until) {
+            let (mut has_quorum, mut gap_ms, mut max_gap_ms) = (true, 0, 0);
+            for time_ms in 0..=end_ms {
                 while let Some(time) = changes.next_if(|time| recording.get_elapsed_ms(**time) <= time_ms) {
                     has_quorum = self.has_quorum(shard, *time);
                 }
                 while block_times.next_if(|block_ms| *block_ms <= time_ms).is_some() {
                     gap_ms = 0;
                 }
-                busy_until = busy_until.max(*until);
-                gap_ms = if has_quorum && time_ms < busy_until { gap_ms + 1 } else { 0 };
+                gap_ms = if has_quorum && waiting_times.contains(time_ms) { gap_ms + 1 } else { 0 };
                 max_gap_ms = max_gap_ms.max(gap_ms);
             }
             max_gap_ms
         };
-        self.network.shards().zip(&waiting_until).map(measure_gap).collect()
+        self.network.shards().zip(waiting_times).map(measure_gap).collect()
     }
 }

@@ -140,6 +140,7 @@ pub struct Second {
     pub second: usize,
     pub offered: u64,
     pub settled: u64,
+    pub sent_late: u64,
     pub p50_ms: Latency,
     pub p99_ms: Latency,
     pub max_validator_rss_bytes: u64,

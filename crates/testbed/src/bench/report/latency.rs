@@ -1,11 +1,11 @@
-//! Exact percentiles, over a whole run and per window.
+//! Percentiles, over a whole run and per window.
 
 use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
 
-use crate::bench::monitor::WINDOW_S;
-use crate::load::{INFINITE_LATENCY_US, Sample};
+use super::histogram::Histogram;
+use crate::load::INFINITE_LATENCY_US;
 
 /// A latency. It is infinite for a request without an answer, and then serializes as `null`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,59 +65,30 @@ impl Percentiles {
         Self::compute(latencies_us.len() as u64, |index| *latencies_us.select_nth_unstable(index as usize).1)
     }
 
-    fn from_histogram(counts_by_ms: &BTreeMap<u32, u64>) -> Option<Self> {
-        Self::compute(counts_by_ms.values().sum(), |index| {
-            let mut total = 0;
-            let bin = counts_by_ms.iter().find(|(_, count)| {
-                total += **count;
-                total > index
-            });
-            bin.map_or(INFINITE_LATENCY_US, |(latency_ms, _)| latency_ms.saturating_mul(1000))
-        })
+    pub(super) fn from_histogram(histogram: &Histogram) -> Option<Self> {
+        Self::compute(histogram.count_values(), |index| histogram.get_value_us(index))
     }
-}
-
-/// Groups the latencies that `select` returns by scheduled time, in `group_count` groups of `group_ms`.
-pub fn group_latencies(
-    samples: &[Sample],
-    group_ms: usize,
-    group_count: usize,
-    select: impl Fn(&Sample) -> Option<u32>,
-) -> Vec<Vec<u32>> {
-    let mut groups = vec![Vec::new(); group_count];
-    for sample in samples {
-        groups[(sample.scheduled_ms as usize / group_ms).min(group_count - 1)].extend(select(sample));
-    }
-    groups
 }
 
 impl Distribution {
-    fn new(overall: Option<Percentiles>, windows: Vec<Option<Percentiles>>) -> Self {
-        Self { overall, worst_window_p99: windows.iter().flatten().map(|window| window.p99).max(), windows }
+    pub(super) fn from_windows<'a>(histograms: impl Iterator<Item = &'a Histogram>) -> Self {
+        let mut overall = Histogram::default();
+        let windows: Vec<_> = histograms
+            .inspect(|histogram| overall.merge(histogram))
+            .map(Percentiles::from_histogram)
+            .collect();
+        let worst_window_p99 = windows.iter().flatten().map(|window| window.p99).max();
+        Self { overall: Percentiles::from_histogram(&overall), worst_window_p99, windows }
     }
 
-    pub fn from_samples(
-        samples: &[Sample],
-        window_count: usize,
-        select: impl Fn(&Sample) -> Option<u32>,
-    ) -> Self {
-        let mut groups = group_latencies(samples, WINDOW_S * 1000, window_count, select);
-        let windows = groups.iter_mut().map(|group| Percentiles::from_values(group)).collect();
-        Self::new(Percentiles::from_values(&mut groups.concat()), windows)
-    }
-
-    /// Histograms after the last window, which come from the drain, are added to it.
+    /// `histograms` count by milliseconds. Those after the last window, which come from the drain, are added to it.
     pub fn from_histograms(histograms: &[BTreeMap<u32, u64>], window_count: usize) -> Self {
-        let (mut overall, mut windows) = (BTreeMap::new(), vec![BTreeMap::new(); window_count]);
+        let mut windows = vec![Histogram::default(); window_count];
         for (index, histogram) in histograms.iter().enumerate() {
             for (latency_ms, count) in histogram {
-                *overall.entry(*latency_ms).or_default() += count;
-                *windows[index.min(window_count - 1)].entry(*latency_ms).or_default() += count;
+                windows[index.min(window_count - 1)].add(latency_ms.saturating_mul(1000), *count as u32);
             }
         }
-        Self::new(
-            Percentiles::from_histogram(&overall),
-            windows.iter().map(Percentiles::from_histogram).collect(),
-        )
+        Self::from_windows(windows.iter())
     }
 }

@@ -2,23 +2,26 @@
 
 mod disruption;
 mod format;
+mod histogram;
 mod latency;
+mod samples;
 mod summary;
 
 use std::collections::BTreeMap;
 
 use mojave_checker::CheckReport;
 use mojave_types::{Micros, Network, ShardId};
-use rayon::prelude::*;
 
-use self::disruption::Disruptions;
+pub(crate) use self::disruption::Disruptions;
 pub use self::format::*;
 pub use self::latency::{Distribution, Latency, Percentiles};
+pub(crate) use self::samples::SampleSummary;
+use self::samples::{SecondSummary, Series};
 use crate::bench::chain::{ObservedMove, ShardChain};
 use crate::bench::faults::FaultRecord;
 use crate::bench::monitor::WINDOW_S;
 use crate::bench::recording::{Recording, ResourceUsage};
-use crate::load::{RequestKind, Resolution, Sample, get_variant_name};
+use crate::load::get_variant_name;
 use crate::workload::Workload;
 
 const TARGET_P99: Latency = Latency { us: 1_000_000 };
@@ -30,18 +33,18 @@ fn round_to_thousandths(value: f64) -> f64 {
 impl Report {
     pub(crate) fn new(
         workload: &Workload,
-        network: &Network,
-        recording: &Recording,
+        disruptions: &Disruptions,
+        samples: &SampleSummary,
         check: CheckReport,
     ) -> Self {
+        let Disruptions { network, recording, .. } = *disruptions;
         let (duration_s, usage) = (workload.get_duration_s(), recording.usage.as_ref());
-        let disruptions = Disruptions::new(network, recording);
-        let requests = count_requests(recording);
-        let timeline = build_timeline(recording, duration_s);
-        let latency_ms =
-            measure_latencies(recording, &disruptions, (duration_s / WINDOW_S as f64).ceil() as usize);
+        let requests = count_requests(recording, samples);
+        let timeline = build_timeline(recording, samples);
+        let latency_ms = measure_latencies(recording, samples);
         let windows = build_windows(&timeline, &latency_ms, duration_s);
-        let gaps_ms = disruptions.measure_commit_gaps_ms(timeline.len() as u32 * 1000);
+        let gaps_ms =
+            disruptions.measure_commit_gaps_ms(&samples.waiting_times, timeline.len() as u32 * 1000);
         let moves = list_moves(recording);
         let mut plans = BTreeMap::new();
         for (_, rejection) in &recording.chain.verdicts {
@@ -80,70 +83,48 @@ impl Report {
     }
 }
 
-fn count_requests(recording: &Recording) -> RequestCounts {
-    let mut counts = RequestCounts {
-        offered: recording.load.samples.len() as u64,
+fn count_requests(recording: &Recording, samples: &SampleSummary) -> RequestCounts {
+    RequestCounts {
+        offered: samples.seconds.iter().map(|row| row.offered).sum(),
+        settled: samples.seconds.iter().map(|row| row.settled).sum(),
+        rejected: samples.rejected_count,
+        unresolved: samples.unresolved_count,
+        invalid: samples.invalid_count,
+        reads: samples.read_count,
         counters: recording.load.counters,
         overloaded_refusals: recording.measurements.overloaded_refusal_count,
-        ..RequestCounts::default()
-    };
-    for sample in &recording.load.samples {
-        *match (sample.resolution, sample.kind) {
-            (Resolution::Unresolved, _) => &mut counts.unresolved,
-            (Resolution::Settled, _) => &mut counts.settled,
-            (Resolution::Rejected, _) => &mut counts.rejected,
-            (Resolution::Completed, RequestKind::Read) => &mut counts.reads,
-            (Resolution::Completed, _) => &mut counts.invalid,
-        } += 1;
     }
-    counts
 }
 
-fn select_write(sample: &Sample) -> Option<u32> {
-    sample.is_write().then_some(sample.final_us)
-}
-
-fn measure_latencies(recording: &Recording, disruptions: &Disruptions, window_count: usize) -> Latencies {
-    let measure = |select: &dyn Fn(&Sample) -> Option<u32>| {
-        Distribution::from_samples(&recording.load.samples, window_count, select)
-    };
-    let measure_kind = |kind| measure(&|sample| (sample.kind == kind).then_some(sample.final_us));
+fn measure_latencies(recording: &Recording, samples: &SampleSummary) -> Latencies {
+    let measure = |series| Distribution::from_windows(samples.list_windows(series));
     Latencies {
-        all: measure(&select_write),
-        commit: Distribution::from_histograms(&recording.measurements.commit_latencies, window_count),
-        saved: measure(&|sample| sample.is_write().then_some(sample.saved_us)),
-        transfer: measure_kind(RequestKind::Transfer),
-        purchase: measure_kind(RequestKind::Purchase),
-        read: measure_kind(RequestKind::Read),
-        old: measure_kind(RequestKind::Old),
-        unmoved: measure(&|sample| {
-            select_write(sample).filter(|_| !disruptions.touches_moved_bucket(sample))
-        }),
-        unfaulted: measure(&|sample| {
-            select_write(sample).filter(|_| !disruptions.touches_faulted_shard(sample))
-        }),
+        all: measure(Series::All),
+        commit: Distribution::from_histograms(
+            &recording.measurements.commit_latencies,
+            samples.count_windows(),
+        ),
+        saved: measure(Series::Saved),
+        transfer: measure(Series::Transfer),
+        purchase: measure(Series::Purchase),
+        read: measure(Series::Read),
+        old: measure(Series::Old),
+        unmoved: measure(Series::Unmoved),
+        unfaulted: measure(Series::Unfaulted),
     }
 }
 
-/// Returns a row for each second of the schedule, and further rows up to the last outcome.
-fn build_timeline(recording: &Recording, duration_s: f64) -> Vec<Second> {
-    let samples = &recording.load.samples;
-    let settled = || samples.iter().filter(|sample| sample.resolution == Resolution::Settled);
-    let last_second = settled().map(|sample| sample.get_finished_ms() as usize / 1000).max().unwrap_or(0);
-    let row_count = (last_second + 1).max(duration_s.ceil() as usize);
-    let mut rows = vec![Second::default(); row_count];
-    samples
-        .iter()
-        .for_each(|sample| rows[(sample.scheduled_ms as usize / 1000).min(row_count - 1)].offered += 1);
-    settled().for_each(|sample| rows[sample.get_finished_ms() as usize / 1000].settled += 1);
-    let latencies = latency::group_latencies(samples, 1000, row_count, select_write);
-    rows.par_iter_mut().zip(latencies).enumerate().for_each(|(second, (row, mut latencies_us))| {
-        let percentiles = Percentiles::from_values(&mut latencies_us).unwrap_or_default();
+fn build_timeline(recording: &Recording, samples: &SampleSummary) -> Vec<Second> {
+    let build_row = |(second, summary): (usize, &SecondSummary)| {
+        let percentiles = Percentiles::from_histogram(&summary.write_latencies).unwrap_or_default();
         let measured = recording.measurements.seconds.get(second).copied().unwrap_or_default();
         let start = recording.started_at + second as Micros * 1_000_000;
         let shards = recording.chain.shards.iter();
-        *row = Second {
+        Second {
             second,
+            offered: summary.offered,
+            settled: summary.settled,
+            sent_late: summary.sent_late,
             p50_ms: percentiles.p50,
             p99_ms: percentiles.p99,
             max_validator_rss_bytes: measured.max_rss_bytes,
@@ -155,10 +136,9 @@ fn build_timeline(recording: &Recording, duration_s: f64) -> Vec<Second> {
             validator_dirtied_bytes: measured.writes.dirtied_bytes,
             disk_written_bytes: measured.writes.device_bytes,
             entries_by_shard: shards.map(|shard| shard.count_entries(start, start + 1_000_000)).collect(),
-            ..*row
-        };
-    });
-    rows
+        }
+    };
+    samples.seconds.iter().enumerate().map(build_row).collect()
 }
 
 fn build_windows(timeline: &[Second], latencies: &Latencies, duration_s: f64) -> Vec<Window> {

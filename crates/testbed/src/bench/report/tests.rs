@@ -8,7 +8,7 @@ use super::*;
 use crate::NetworkSpec;
 use crate::bench::chain::{Chain, ObservedBlock};
 use crate::bench::faults::FaultInjector;
-use crate::load::{INFINITE_LATENCY_US, LoadResult};
+use crate::load::{INFINITE_LATENCY_US, LoadResult, RequestKind, Resolution, Sample};
 
 const STARTED_AT: Micros = 1_000_000_000;
 const WORKLOAD: &str = r#"
@@ -20,8 +20,13 @@ phases = [{ duration_s = 20, rate_start = 100, rate_end = 100, background_mix = 
 faults = [{ at_s = 5, duration_s = 3, shard = 0, validators = 2, kind = "partition" }]
 "#;
 
+struct Run {
+    recording: Recording,
+    samples: Vec<Sample>,
+}
+
 /// Returns 100 transfers per second on shard 0 that each take `latency_ms`, and a block every 50 ms.
-fn create_recording(latency_ms: u32) -> Recording {
+fn create_run(latency_ms: u32) -> Run {
     let create_sample = |index: u32| Sample {
         scheduled_ms: index * 10,
         saved_us: latency_ms * 1000,
@@ -29,16 +34,19 @@ fn create_recording(latency_ms: u32) -> Recording {
         buckets: [BucketId(0); 2],
         kind: RequestKind::Transfer,
         resolution: Resolution::Settled,
+        is_late: false,
     };
-    let load = LoadResult { samples: (0..2000).map(create_sample).collect(), ..LoadResult::default() };
     let mut chain = Chain::new(2);
     let create_block =
         |index: u64| ObservedBlock { received_at: STARTED_AT + index * 50_000, entry_count: 5 };
     chain.shards[0].blocks = (0..800).map(create_block).collect();
-    Recording::new(STARTED_AT, load, chain)
+    Run {
+        recording: Recording::new(STARTED_AT, LoadResult::default(), chain),
+        samples: (0..2000).map(create_sample).collect(),
+    }
 }
 
-fn build_report(recording: &Recording) -> Value {
+fn build_report(run: &Run) -> Value {
     let network = NetworkSpec::for_loopback("test", 2, 4).unwrap().derive_network().unwrap().0.network;
     let check = mojave_checker::check_history(
         &network,
@@ -46,17 +54,25 @@ fn build_report(recording: &Recording) -> Value {
         &BlockLog::default(),
         CheckOptions::default(),
     );
-    serde_json::to_value(Report::new(&Workload::parse(WORKLOAD).unwrap(), &network, recording, check))
-        .unwrap()
+    let (workload, disruptions) =
+        (Workload::parse(WORKLOAD).unwrap(), Disruptions::new(&network, &run.recording));
+    // Two machines summarize a part each.
+    let [mut samples, other] = [0, 1].map(|part| {
+        let mut summary = SampleSummary::new(&workload);
+        run.samples.iter().skip(part).step_by(2).for_each(|sample| summary.add_sample(sample, &disruptions));
+        summary
+    });
+    samples.merge(&other);
+    serde_json::to_value(Report::new(&workload, &disruptions, &samples, check)).unwrap()
 }
 
 #[test]
 fn unresolved_requests_are_infinite_in_their_window() {
-    let mut recording = create_recording(200);
-    for sample in &mut recording.load.samples[1500..1511] {
+    let mut run = create_run(200);
+    for sample in &mut run.samples[1500..1511] {
         (sample.resolution, sample.final_us) = (Resolution::Unresolved, INFINITE_LATENCY_US);
     }
-    let report = build_report(&recording);
+    let report = build_report(&run);
     assert_eq!(report["requests"]["unresolved"], 11);
     let all = &report["latency_ms"]["all"];
     assert_eq!((&all["p99"], all.get("worst_window_p99")), (&json!(200.0), Some(&Value::Null)));
@@ -69,10 +85,10 @@ fn unresolved_requests_are_infinite_in_their_window() {
 
 #[test]
 fn peak_throughput_counts_outcomes_when_they_arrive() {
-    let mut recording = create_recording(0);
+    let mut run = create_run(0);
     // The network settles half of the offered rate, and the rest after the schedule has ended.
-    recording.load.samples.iter_mut().for_each(|sample| sample.final_us = sample.scheduled_ms * 1000);
-    let report = build_report(&recording);
+    run.samples.iter_mut().for_each(|sample| sample.final_us = sample.scheduled_ms * 1000);
+    let report = build_report(&run);
     assert_eq!(report["peak_settled_per_s"], 50.0);
     assert_eq!(report["max_rate_with_p99_under_1s"], 0.0);
     assert_eq!(report["timeline"].as_array().unwrap().len(), 40);
@@ -80,9 +96,9 @@ fn peak_throughput_counts_outcomes_when_they_arrive() {
 
 #[test]
 fn commit_gaps_need_waiting_requests_and_a_quorum() {
-    let mut recording = create_recording(200);
-    recording.chain.shards[0].blocks.drain(101..170);
-    let report = build_report(&recording);
+    let mut run = create_run(200);
+    run.recording.chain.shards[0].blocks.drain(101..170);
+    let report = build_report(&run);
     assert_eq!(report["max_commit_gap_ms"], 3500);
     assert_eq!(report["shards"][1]["max_commit_gap_ms"], 0);
 
@@ -91,10 +107,10 @@ fn commit_gaps_need_waiting_requests_and_a_quorum() {
     record.validators =
         [2, 3].map(|index| ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) }).to_vec();
     (record.started_at, record.ended_at) = (Some(STARTED_AT + 5_000_000), Some(STARTED_AT + 8_000_000));
-    recording.faults = vec![record];
-    assert_eq!(build_report(&recording)["max_commit_gap_ms"], 500);
-    recording.faults[0].validators.pop();
-    assert_eq!(build_report(&recording)["max_commit_gap_ms"], 3500);
+    run.recording.faults = vec![record];
+    assert_eq!(build_report(&run)["max_commit_gap_ms"], 500);
+    run.recording.faults[0].validators.pop();
+    assert_eq!(build_report(&run)["max_commit_gap_ms"], 3500);
 }
 
 #[test]
@@ -109,7 +125,8 @@ fn commit_percentiles_use_the_nearest_rank() {
 
 #[test]
 fn an_incomplete_recording_fails_the_check() {
-    let recording = Recording { error: Some("no final state".into()), ..create_recording(200) };
-    assert_eq!(build_report(&create_recording(200))["check"]["passed"], true);
-    assert_eq!(build_report(&recording)["check"]["passed"], false);
+    let mut run = create_run(200);
+    run.recording.error = Some("no final state".into());
+    assert_eq!(build_report(&create_run(200))["check"]["passed"], true);
+    assert_eq!(build_report(&run)["check"]["passed"], false);
 }

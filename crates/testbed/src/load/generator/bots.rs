@@ -40,7 +40,7 @@ impl Generator<'_> {
         if !is_signature_valid {
             request.request.expires_at_ms = Some(u64::MAX);
         }
-        let tag = self.history.record_request(self.get_call_start(), &request);
+        let tag = self.output.history.record_request(self.get_call_start(), &request);
         if is_signature_valid && self.calls.len() < MAX_TRACKED_CALLS {
             let call = self.driver.core.submit(request.clone(), self.core_now)?;
             self.calls.insert(call, Call::Bot { tag });

@@ -8,30 +8,30 @@ mod requests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use mojave_checker::{History, RequestTag};
+use anyhow::Result;
+use mojave_checker::RequestTag;
 use mojave_client::{CallTable, Driver};
 use mojave_types::{AccountId, Micros, RejectCode, Request, SignedRequest};
 
 use self::old_requests::RequestReservoir;
 use self::requests::Purpose;
-use super::sample::{LoadResult, get_variant_name};
+use super::output::ThreadOutput;
+use super::sample::{LoadResult, Sample, get_variant_name};
 use super::sampling::{Arrival, ArrivalProcess};
 use super::traffic::{Actor, TicketEffect, Traffic};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
-use crate::background_file::BackgroundFile;
 use crate::workload::CallerKind;
 
 /// A thread that is behind handles replies after this many arrivals per millisecond of its turn interval.
 const MAX_ARRIVALS_PER_MS: Micros = 128;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
 const MAX_CALLS_IN_FLIGHT: usize = 400_000;
-const HISTORY_WRITE_INTERVAL: Micros = 100_000;
+const FLUSH_INTERVAL: Micros = 100_000;
 const MAX_REPORTED_HOLDERS: usize = 1000;
 
 enum Call {
-    Write { sample_index: usize, scheduled_at: Micros, tag: RequestTag, effect: TicketEffect },
-    Read { sample_index: usize, scheduled_at: Micros, started_at: Micros, account: AccountId },
+    Write { sample: Sample, scheduled_at: Micros, tag: RequestTag, effect: TicketEffect },
+    Read { sample: Sample, scheduled_at: Micros, started_at: Micros, account: AccountId },
     Duplicate { tag: RequestTag },
     Bot { tag: RequestTag },
 }
@@ -40,8 +40,7 @@ pub(super) struct Generator<'a> {
     shared: &'a SharedLoad,
     driver: Driver,
     traffic: Traffic<'a>,
-    history: History,
-    history_file: &'a mut BackgroundFile,
+    output: &'a mut ThreadOutput,
     started_at: Micros,
     /// The time of the current step on the clock that all threads share.
     now: Micros,
@@ -67,7 +66,7 @@ impl<'a> Generator<'a> {
     pub fn new(
         shared: &'a SharedLoad,
         driver: Driver,
-        history_file: &'a mut BackgroundFile,
+        output: &'a mut ThreadOutput,
         seed: u64,
         started_at: Micros,
     ) -> Self {
@@ -75,8 +74,7 @@ impl<'a> Generator<'a> {
             shared,
             driver,
             traffic: Traffic::new(&shared.model, seed),
-            history: History::default(),
-            history_file,
+            output,
             started_at,
             now: 0,
             core_now: 0,
@@ -99,11 +97,8 @@ impl<'a> Generator<'a> {
     pub fn run(mut self, callers: CallerKind, share: f64) -> Result<LoadResult> {
         let mut arrivals = ArrivalProcess::new(&self.shared.model.workload.phases, callers, share);
         let mut next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
-        let mut history_written_at = 0;
+        let mut flushed_at = 0;
         let max_arrival_count = MAX_ARRIVALS_PER_MS * self.shared.turn_interval.div_ceil(1000);
-        // Growing the vector would stall the thread for as long as copying it takes.
-        let expected_count = self.shared.model.workload.estimate_request_count() * share;
-        self.result.samples.reserve((expected_count * 1.05) as usize);
         while next_arrival.is_some() || (callers == CallerKind::Fans && self.has_unfinished_calls()) {
             self.shared.require_active()?;
             self.read_clocks();
@@ -130,9 +125,9 @@ impl<'a> Generator<'a> {
                 self.handle_event(event);
             }
             self.shared.add_live_counts(&mut self.live);
-            if self.now - history_written_at > HISTORY_WRITE_INTERVAL {
-                self.write_history()?;
-                history_written_at = self.now;
+            if self.now - flushed_at > FLUSH_INTERVAL {
+                self.output.flush()?;
+                flushed_at = self.now;
             }
             if arrival_count < max_arrival_count {
                 let remaining =
@@ -140,7 +135,7 @@ impl<'a> Generator<'a> {
                 std::thread::sleep(Duration::from_micros(remaining));
             }
         }
-        self.finish(callers)
+        Ok(self.finish(callers))
     }
 
     fn has_unfinished_calls(&self) -> bool {
@@ -156,12 +151,7 @@ impl<'a> Generator<'a> {
         self.now.saturating_sub(self.shared.clock_error)
     }
 
-    fn write_history(&mut self) -> Result<()> {
-        self.history.drain_to(self.history_file).context("cannot write the history")
-    }
-
-    fn finish(mut self, callers: CallerKind) -> Result<LoadResult> {
-        self.write_history()?;
+    fn finish(self, callers: CallerKind) -> LoadResult {
         let client =
             if callers == CallerKind::Fans { self.driver.core.get_counters() } else { Default::default() };
         let mut result = self.result;
@@ -173,7 +163,7 @@ impl<'a> Generator<'a> {
         for (code, count) in self.rejection_counts {
             result.reasons.insert(get_variant_name(code), count);
         }
-        Ok(result)
+        result
     }
 
     /// Returns the end of the last phase.

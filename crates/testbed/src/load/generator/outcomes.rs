@@ -5,26 +5,26 @@ use mojave_client::{ClientError, ClientEvent, Outcome, ReadResult};
 use mojave_types::{Micros, Query, Status};
 
 use super::{Call, Generator};
-use crate::load::sample::{INFINITE_LATENCY_US, Resolution};
+use crate::load::sample::{INFINITE_LATENCY_US, Resolution, Sample};
 use crate::load::traffic::TicketEffect;
 
-impl Generator<'_> {
-    fn measure_latency(&self, scheduled_at: Micros) -> u32 {
-        (self.now - scheduled_at).try_into().unwrap_or(INFINITE_LATENCY_US)
-    }
+fn measure_latency(scheduled_at: Micros, now: Micros) -> u32 {
+    (now - scheduled_at).try_into().unwrap_or(INFINITE_LATENCY_US)
+}
 
+impl Generator<'_> {
     pub(super) fn handle_event(&mut self, event: ClientEvent) {
         match event {
             ClientEvent::Saved { call, outcome } => {
-                let tag = match self.calls.get(call) {
-                    Some(&Call::Write { sample_index, scheduled_at, tag, .. }) => {
-                        self.result.samples[sample_index].saved_us = self.measure_latency(scheduled_at);
-                        tag
+                let tag = match self.calls.get_mut(call) {
+                    Some(Call::Write { sample, scheduled_at, tag, .. }) => {
+                        sample.saved_us = measure_latency(*scheduled_at, self.now);
+                        *tag
                     }
-                    Some(&(Call::Duplicate { tag } | Call::Bot { tag })) => tag,
+                    Some(Call::Duplicate { tag } | Call::Bot { tag }) => *tag,
                     Some(Call::Read { .. }) | None => return,
                 };
-                self.history.record_outcome(
+                self.output.history.record_outcome(
                     self.now,
                     tag,
                     outcome.header(),
@@ -33,9 +33,9 @@ impl Generator<'_> {
                 );
             }
             ClientEvent::Finished { call, result } => match self.calls.remove(call) {
-                Some(Call::Write { sample_index, scheduled_at, tag, effect }) => {
+                Some(Call::Write { sample, scheduled_at, tag, effect }) => {
                     self.record_result(tag, &result);
-                    self.finish_write(sample_index, scheduled_at, effect, result);
+                    self.finish_write(sample, scheduled_at, effect, result);
                 }
                 Some(Call::Duplicate { tag }) => {
                     self.result.counters.unresolved_duplicates +=
@@ -45,16 +45,18 @@ impl Generator<'_> {
                 Some(Call::Read { .. }) | None => {}
             },
             ClientEvent::Read { call, result } => {
-                if let Some(Call::Read { sample_index, scheduled_at, started_at, account }) =
+                if let Some(Call::Read { sample, scheduled_at, started_at, account }) =
                     self.calls.remove(call)
                 {
                     match result {
                         Ok(ReadResult { shard, height, answer }) => {
                             let query = Query::Account(account);
-                            self.history.record_read(started_at, self.now, shard, height, query, answer);
-                            self.resolve_sample(sample_index, scheduled_at, Resolution::Completed);
+                            self.output
+                                .history
+                                .record_read(started_at, self.now, shard, height, query, answer);
+                            self.resolve_sample(sample, scheduled_at, Resolution::Completed);
                         }
-                        Err(error) => self.count_failure(&error),
+                        Err(error) => self.count_failure(sample, &error),
                     }
                 }
             }
@@ -65,7 +67,7 @@ impl Generator<'_> {
     /// Returns whether `result` is a certified outcome.
     fn record_result(&mut self, tag: RequestTag, result: &Result<Outcome, ClientError>) -> bool {
         match result {
-            Ok(outcome) => self.history.record_outcome(
+            Ok(outcome) => self.output.history.record_outcome(
                 self.now,
                 tag,
                 outcome.header(),
@@ -73,7 +75,7 @@ impl Generator<'_> {
                 outcome.entry(),
             ),
             Err(ClientError::IdConflict(outcome)) => {
-                self.history.record_conflict(
+                self.output.history.record_conflict(
                     self.now,
                     tag,
                     outcome.header(),
@@ -88,7 +90,7 @@ impl Generator<'_> {
 
     fn finish_write(
         &mut self,
-        sample_index: usize,
+        sample: Sample,
         scheduled_at: Micros,
         effect: TicketEffect,
         result: Result<Outcome, ClientError>,
@@ -99,25 +101,25 @@ impl Generator<'_> {
             Ok(_) => {
                 self.traffic.apply_effect(effect);
                 self.live.settled += 1;
-                return self.resolve_sample(sample_index, scheduled_at, Resolution::Settled);
+                return self.resolve_sample(sample, scheduled_at, Resolution::Settled);
             }
-            Err(error) => return self.count_failure(&error),
+            Err(error) => return self.count_failure(sample, &error),
         }
         self.live.rejected += 1;
-        self.resolve_sample(sample_index, scheduled_at, Resolution::Rejected);
+        self.resolve_sample(sample, scheduled_at, Resolution::Rejected);
     }
 
-    fn resolve_sample(&mut self, sample_index: usize, scheduled_at: Micros, resolution: Resolution) {
-        let latency_us = self.measure_latency(scheduled_at);
-        let sample = &mut self.result.samples[sample_index];
+    fn resolve_sample(&mut self, mut sample: Sample, scheduled_at: Micros, resolution: Resolution) {
+        let latency_us = measure_latency(scheduled_at, self.now);
         (sample.resolution, sample.final_us) = (resolution, latency_us);
         sample.saved_us = sample.saved_us.min(latency_us);
         if sample.is_write() {
             self.live.latencies_us.push(latency_us);
         }
+        self.output.samples.push(sample);
     }
 
-    fn count_failure(&mut self, error: &ClientError) {
+    fn count_failure(&mut self, sample: Sample, error: &ClientError) {
         let reason = match error {
             // The text of these varies with the retry hint.
             ClientError::Timeout { last_refusal: Some(_) } => "timeout after a refusal".to_owned(),
@@ -125,5 +127,6 @@ impl Generator<'_> {
         };
         *self.result.reasons.entry(format!("unresolved: {reason}")).or_default() += 1;
         self.live.unresolved += 1;
+        self.output.samples.push(sample);
     }
 }

@@ -43,7 +43,8 @@ impl Generator<'_> {
         if self.now - scheduled_at > CLIENT_TIMEOUT {
             self.result.counters.never_sent += 1;
             let account = self.shared.model.get_account(self.traffic.draw_transfer().sender);
-            self.add_sample(scheduled_at, RequestKind::Transfer, account, None);
+            let sample = self.create_sample(scheduled_at, RequestKind::Transfer, account, None);
+            self.output.samples.push(sample);
             self.live.unresolved += 1;
             return Ok(());
         }
@@ -70,12 +71,12 @@ impl Generator<'_> {
                 Ok(())
             }
             Action::Read(account) => {
-                let sample_index = self.add_sample(scheduled_at, RequestKind::Read, account, None);
+                let sample = self.create_sample(scheduled_at, RequestKind::Read, account, None);
                 let call = self.driver.core.read(Query::Account(account), self.core_now)?;
                 // The history needs the real start: a read that was sent late must reflect more.
                 self.calls.insert(
                     call,
-                    Call::Read { sample_index, scheduled_at, started_at: self.get_call_start(), account },
+                    Call::Read { sample, scheduled_at, started_at: self.get_call_start(), account },
                 );
                 Ok(())
             }
@@ -100,16 +101,17 @@ impl Generator<'_> {
         self.driver.core.create_request_id(self.core_now)
     }
 
-    fn add_sample(
+    fn create_sample(
         &mut self,
         scheduled_at: Micros,
         kind: RequestKind,
         sender: AccountId,
         counterparty: Option<AccountId>,
-    ) -> usize {
-        self.result.counters.sent_late += u64::from(self.now - scheduled_at > LATE_THRESHOLD);
+    ) -> Sample {
+        let is_late = self.now - scheduled_at > LATE_THRESHOLD;
+        self.result.counters.sent_late += u64::from(is_late);
         self.live.offered += 1;
-        self.result.samples.push(Sample {
+        Sample {
             scheduled_ms: ((scheduled_at - self.started_at) / 1000) as u32,
             saved_us: INFINITE_LATENCY_US,
             final_us: INFINITE_LATENCY_US,
@@ -120,8 +122,8 @@ impl Generator<'_> {
             } else {
                 Resolution::Unresolved
             },
-        });
-        self.result.samples.len() - 1
+            is_late,
+        }
     }
 
     pub(super) fn queue_write(
@@ -145,7 +147,7 @@ impl Generator<'_> {
             match purpose {
                 Purpose::Submit(effect) => self.send_write(scheduled_at, request, effect)?,
                 Purpose::SubmitOld => {
-                    let tag = self.history.record_request(self.get_call_start(), &request);
+                    let tag = self.output.history.record_request(self.get_call_start(), &request);
                     self.submit_write(scheduled_at, RequestKind::Old, request, tag, TicketEffect::None)?
                 }
                 Purpose::Invalid(defect) => self.send_invalid(scheduled_at, request, defect),
@@ -176,7 +178,7 @@ impl Generator<'_> {
             | Operation::FreezeAccount
             | Operation::UnfreezeAccount => RequestKind::TicketOperation,
         };
-        let tag = self.history.record_request(self.get_call_start(), &request);
+        let tag = self.output.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());
         if let Some(reservoir) = &mut self.sent_requests {
             reservoir.offer_request(&request, tag, &mut self.traffic.rng);
@@ -197,9 +199,9 @@ impl Generator<'_> {
         effect: TicketEffect,
     ) -> Result<()> {
         let counterparty = request.request.operation.get_counterparty();
-        let sample_index = self.add_sample(scheduled_at, kind, request.request.key.account, counterparty);
+        let sample = self.create_sample(scheduled_at, kind, request.request.key.account, counterparty);
         let call = self.driver.core.submit(request, self.core_now)?;
-        self.calls.insert(call, Call::Write { sample_index, scheduled_at, tag, effect });
+        self.calls.insert(call, Call::Write { sample, scheduled_at, tag, effect });
         Ok(())
     }
 
@@ -248,13 +250,14 @@ impl Generator<'_> {
             request.request.expires_at_ms = Some(u64::MAX);
         }
         if defect != Defect::Truncated {
-            self.history.record_request(self.get_call_start(), &request);
+            self.output.history.record_request(self.get_call_start(), &request);
         }
         let mut frame = encode(&ClientMessage::Submit(request));
         if defect == Defect::Truncated {
             frame.truncate(frame.len() / 2);
         }
-        self.add_sample(scheduled_at, RequestKind::Invalid, account, None);
+        let sample = self.create_sample(scheduled_at, RequestKind::Invalid, account, None);
+        self.output.samples.push(sample);
         let validator = self.driver.core.choose_validator(account, self.core_now);
         self.driver.core.send_raw(validator, &frame);
     }
