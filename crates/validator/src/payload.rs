@@ -143,7 +143,7 @@ impl PayloadSource for Payload<'_> {
     }
 
     fn discard_batch(&mut self, digest: &Digest) {
-        self.mempool.admission.finish_batch(digest);
+        self.mempool.admission.discard_batch(digest);
     }
 
     fn list_item_times(&self, batch: &Batch) -> Vec<ItemTime> {

@@ -4,13 +4,16 @@ use mojave_types::{AccountId, ClientId, Item, Micros, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
 use crate::config::Config;
+use crate::mempool::Slot;
 
 /// Who sent a pending request, and when.
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
     pub client: ClientId,
     pub account: AccountId,
+    /// When it passed the throttle.
     pub arrived_at: Micros,
+    pub slot: Slot,
 }
 
 /// Each request with its origin. An error is a request with a bad signature.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mojave_types::{
-    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, ShardId, ValidatorId,
-    ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
+    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, SenderRanks, ShardId,
+    ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -16,7 +16,7 @@ use super::latency::LatencyEstimate;
 use super::liveness::{Liveness, PING_ID, PingStatus};
 use super::round_trips::{NOMINAL_ROUND_TRIP, RoundTrips, scale_timeout};
 use super::routing::Routes;
-use super::send_queue::SendQueue;
+use super::send_queues::SendQueues;
 use super::timers::{Timer, Timers};
 use crate::{ClientConfig, ClientCounters, ClientError, ClientEvent};
 
@@ -50,7 +50,7 @@ pub struct ShardState {
     pub read_latency: LatencyEstimate,
     pub round_trips: RoundTrips,
     pub stalled_resends: RateLimiter,
-    pub send_queue: SendQueue,
+    pub send_queues: SendQueues,
     pub backup_watches: BackupWatches,
 }
 
@@ -68,6 +68,7 @@ pub struct Context {
     pub now: Micros,
     pub shards: Vec<ShardState>,
     pub routes: Routes,
+    pub sender_ranks: SenderRanks,
     pub timers: Timers,
     pub counters: ClientCounters,
     pub invalid_reply_counts: BTreeMap<ValidatorId, u64>,
@@ -100,12 +101,13 @@ impl Context {
             read_latency: LatencyEstimate::default(),
             round_trips: RoundTrips::new(size),
             stalled_resends: RateLimiter::new(STALLED_RESENDS_PER_S, STALLED_RESEND_BURST),
-            send_queue: SendQueue::new(config.backlog_drain_time),
+            send_queues: SendQueues::new(config.backlog_drain_time),
             backup_watches: BackupWatches::default(),
         });
         Self {
             shards: shards.collect(),
             routes: Routes::new(network.shard_count()),
+            sender_ranks: SenderRanks::new(rng.random()),
             network,
             config,
             rng,

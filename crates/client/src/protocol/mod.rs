@@ -16,6 +16,7 @@ mod reply;
 mod round_trips;
 mod routing;
 mod send_queue;
+mod send_queues;
 mod submissions;
 mod tentative_replies;
 mod timers;

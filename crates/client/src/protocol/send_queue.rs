@@ -30,6 +30,34 @@ const BASE_DRIFT_DIVISOR: Micros = 4000;
 const DRAINING_LATENCY_PERCENT: Micros = 150;
 const YIELDING_LATENCY_PERCENT: Micros = 110;
 
+/// What the queues of one shard have in common.
+#[derive(Default)]
+pub struct LatencyTarget {
+    /// The lowest mean latency, and when it was measured.
+    base_latency: Option<(Micros, Micros)>,
+    /// Until this time there are new submissions, for whose sake an overdue backlog keeps the target.
+    protected_until: Micros,
+}
+
+impl LatencyTarget {
+    fn get_base_latency(&self, now: Micros) -> Micros {
+        self.base_latency
+            .map_or(Micros::MAX, |(base, time)| base + now.saturating_sub(time) / BASE_DRIFT_DIVISOR)
+    }
+
+    pub fn record_mean(&mut self, mean_latency: Micros, now: Micros) {
+        if mean_latency < self.get_base_latency(now) {
+            self.base_latency = Some((mean_latency, now));
+        }
+    }
+
+    pub fn record_submission(&mut self, started_at: Micros, now: Micros) {
+        if now.saturating_sub(started_at) <= MAX_NEW_AGE {
+            self.protected_until = now.saturating_add(MAX_NEW_AGE);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct SendQueue {
     /// The start time of each call.
@@ -40,12 +68,8 @@ pub struct SendQueue {
     unpaid_probe_count: i64,
     /// The time of the first probe since the last answer.
     unanswered_since: Option<Micros>,
-    /// The lowest mean latency, and when it was measured.
-    base_latency: Option<(Micros, Micros)>,
     /// The new submissions that have passed the backlog, less the backlog's releases, within `MAX_BORROWED_COUNT`.
     owed_count: i64,
-    /// Until this time there are new submissions, for whose sake an overdue backlog keeps the latency target.
-    protected_until: Micros,
     /// Whether the oldest call has waited for a quarter of its timeout.
     is_overdue: bool,
     /// `ClientConfig::backlog_drain_time`.
@@ -62,6 +86,11 @@ impl SendQueue {
 
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
+    }
+
+    /// Returns whether it is empty, and no outage has lengthened its probe interval.
+    pub fn is_idle(&self) -> bool {
+        self.is_empty() && self.unanswered_since.is_none()
     }
 
     pub fn push(&mut self, call: CallId, started_at: Micros, now: Micros) {
@@ -85,7 +114,6 @@ impl SendQueue {
         if now.saturating_sub(started_at) > MAX_NEW_AGE {
             return false;
         }
-        self.protected_until = now.saturating_add(MAX_NEW_AGE);
         let can_borrow = self.can_borrow();
         if can_borrow {
             self.charge_release(true);
@@ -113,23 +141,21 @@ impl SendQueue {
         now.saturating_add((outage / OUTAGE_DIVISOR).clamp(PROBE_INTERVAL, MAX_PROBE_INTERVAL))
     }
 
-    fn get_base_latency(&self, now: Micros) -> Micros {
-        self.base_latency
-            .map_or(Micros::MAX, |(base, time)| base + now.saturating_sub(time) / BASE_DRIFT_DIVISOR)
-    }
-
     /// Notes that the shard has saved a submission after `latency`, which makes the moving average `mean_latency`.
-    pub fn record_answer(&mut self, latency: Micros, mean_latency: Micros, now: Micros) {
+    pub fn record_answer(
+        &mut self,
+        target: &LatencyTarget,
+        latency: Micros,
+        mean_latency: Micros,
+        now: Micros,
+    ) {
         self.unanswered_since = None;
-        if mean_latency < self.get_base_latency(now) {
-            self.base_latency = Some((mean_latency, now));
-        }
         if !self.is_empty() {
             let percent =
                 if self.is_yielding(now) { YIELDING_LATENCY_PERCENT } else { DRAINING_LATENCY_PERCENT };
             // Without a target only refusals limit the rate. Large batches then give the most goodput.
-            let has_target = self.owed_count <= 0 && (now < self.protected_until || !self.is_overdue);
-            let is_slow = latency > self.get_base_latency(now) * percent / 100;
+            let has_target = self.owed_count <= 0 && (now < target.protected_until || !self.is_overdue);
+            let is_slow = latency > target.get_base_latency(now).saturating_mul(percent) / 100;
             self.credit += RELEASE_COST + if has_target && is_slow { -1 } else { 1 };
             if is_slow {
                 self.next_probe_at = now.saturating_add(mean_latency);
@@ -186,17 +212,18 @@ mod tests {
     const NORMAL_LATENCY: Micros = 200_000;
     const DRAIN_TIME: Micros = 5_000_000;
     const NOW: Micros = 10_000_000;
+    const TARGET: LatencyTarget =
+        LatencyTarget { base_latency: Some((NORMAL_LATENCY, 0)), protected_until: 0 };
 
     /// Returns a queue whose calls 0 to 9,999 are old.
     fn create_backlog() -> SendQueue {
         let mut queue = SendQueue::new(DRAIN_TIME);
-        queue.record_answer(NORMAL_LATENCY, NORMAL_LATENCY, 0);
         (0..10_000).for_each(|call| queue.push(CallId(call), 0, NOW));
         queue
     }
 
     fn release_after_answers(queue: &mut SendQueue, answer_count: usize, latency: Micros) -> Vec<u64> {
-        (0..answer_count).for_each(|_| queue.record_answer(latency, latency, NOW));
+        (0..answer_count).for_each(|_| queue.record_answer(&TARGET, latency, latency, NOW));
         std::iter::from_fn(|| queue.release(NOW)).map(|call| call.0).collect()
     }
 
@@ -239,7 +266,7 @@ mod tests {
             release_after_answers(&mut queue, drained_count, NORMAL_LATENCY);
             let (latency, now) = (NORMAL_LATENCY * 5 / 4, NOW + DRAIN_TIME);
             queue.next_probe_at = Micros::MAX;
-            (0..80).for_each(|_| queue.record_answer(latency, latency, now));
+            (0..80).for_each(|_| queue.record_answer(&TARGET, latency, latency, now));
             assert_eq!(std::iter::from_fn(|| queue.release(now)).count(), expected_count);
         }
     }
@@ -276,7 +303,7 @@ mod tests {
         }
         assert!(probe_count < 4000, "{probe_count} probes in 60 s");
         assert_eq!(queue.compute_probe_time(now), now + MAX_PROBE_INTERVAL);
-        queue.record_answer(NORMAL_LATENCY, NORMAL_LATENCY, now);
+        queue.record_answer(&TARGET, NORMAL_LATENCY, NORMAL_LATENCY, now);
         assert_eq!(queue.compute_probe_time(now), now + PROBE_INTERVAL);
     }
 }

@@ -7,18 +7,22 @@
 //! The order of jobs depends only on the calls. Each operation takes amortized constant time per level of nesting, if
 //! a job costs no more than a few quanta. A class without jobs takes memory for as many rounds as it owes quanta.
 
+mod latency_window;
 mod length_index;
 mod node;
 mod paced;
+mod sender_ranks;
 #[cfg(test)]
 mod tests;
 
 use std::collections::HashMap;
 use std::hash::Hash;
 
+pub use self::latency_window::LatencyWindow;
 use self::length_index::LengthIndex;
 use self::node::{Node, QueuedJob};
 pub use self::paced::{Capacity, PacedQueue};
+pub use self::sender_ranks::{SenderRank, SenderRanks};
 use crate::{ClientId, ValidatorId, ValidatorIndex};
 
 /// Identifies who is charged for a job.

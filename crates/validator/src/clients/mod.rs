@@ -7,6 +7,7 @@ mod job_pool;
 mod occupancy;
 mod queries;
 mod query_queue;
+mod submissions;
 mod subscription;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use mojave_execution::{ExecutedBlock, RefusedItem};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
-    Query, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, SignedRequest, ValidatorStatus,
+    Query, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus,
 };
 use rand_chacha::ChaCha20Rng;
 
@@ -36,6 +37,7 @@ use self::watches::{Watch, Watches};
 use crate::chain::RecentBlock;
 use crate::config::Config;
 use crate::cost::{self, Cost};
+use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 
 /// Every validator of the shard executes an ordered proof.
@@ -87,13 +89,7 @@ impl ClientService {
     ) {
         let now = context.now;
         match message {
-            ClientMessage::Submit(request) => {
-                let key = request.request.key;
-                if let Err(refusal) = self.submit_request(client, request, context) {
-                    self.overloaded_refusal_count += u64::from(matches!(refusal, Refusal::Overloaded { .. }));
-                    context.outbox.refuse(client, key, key.account, refusal);
-                }
-            }
+            ClientMessage::Submit(request) => self.submit_request(client, request, context),
             ClientMessage::Watch { key, account } => {
                 if !context.readiness.is_ready {
                     return context.outbox.refuse(client, key, account, OverloadCause::NotReady.into());
@@ -156,40 +152,6 @@ impl ClientService {
         self.queries.remove_client(client);
         self.archive_queries.remove_client(client);
         self.watches.remove_client(client);
-    }
-
-    fn submit_request(
-        &mut self,
-        client: ClientId,
-        request: SignedRequest,
-        context: &mut ClientContext<'_>,
-    ) -> Result<(), Refusal> {
-        if !request.request.operation.is_well_formed() {
-            return Err(Refusal::Malformed);
-        }
-        if !context.readiness.admits_requests() {
-            return Err(OverloadCause::NotReady.into());
-        }
-        if !self.watches.has_capacity(client) {
-            return Err(OverloadCause::ConnectionLimit.into());
-        }
-        // It would settle at the held time, although it may have expired.
-        if request.request.expires_at_ms.is_some_and(|time_ms| context.unconfirmed_times.contains(&time_ms)) {
-            return Err(OverloadCause::NotReady.into());
-        }
-        context.executor.check_admission(&request)?;
-        let (key, awaits_final) = (request.request.key, request.request.operation.is_round_trip());
-        let signature = Some(request.signature);
-        context.mempool.admission.submit(client, request, context.now)?;
-        let watch = Watch {
-            client,
-            account: key.account,
-            awaits_final,
-            signature,
-            created_at: context.get_chain_time(),
-        };
-        self.watches.insert(key, watch);
-        Ok(())
     }
 
     fn is_authorized(&self, signed: &SignedPlan) -> bool {
@@ -257,10 +219,20 @@ impl ClientService {
     }
 
     /// Sends the entries of a newly certified block, and the refusals of its execution, to those who watch them.
-    pub fn notify_watchers(&mut self, block: &RecentBlock, refusals: Vec<RefusedItem>, outbox: &mut Outbox) {
-        self.watches.notify(block, outbox);
+    pub fn notify_watchers(
+        &mut self,
+        block: &RecentBlock,
+        refusals: Vec<RefusedItem>,
+        mempool: &mut Mempool,
+        outbox: &mut Outbox,
+    ) {
+        let mut record_result =
+            |client, is_wasted| mempool.admission.throttle.ranks.record_result(client, is_wasted);
+        self.watches.notify(block, &mut record_result, outbox);
         let height = block.certificate.header.height;
-        refusals.into_iter().for_each(|refused| self.watches.refuse(refused, height, outbox));
+        refusals
+            .into_iter()
+            .for_each(|refused| self.watches.refuse(refused, height, &mut record_result, outbox));
     }
 
     pub fn notify_watchers_tentatively(
@@ -302,6 +274,7 @@ impl ClientService {
     /// validator.
     pub fn poll(&mut self, context: &mut ClientContext<'_>) -> Vec<StatusRequest> {
         self.watches.sweep(context.get_chain_time());
+        self.admit_throttled_requests(context);
         for (client, reply) in self.archive_queries.replies.drain(..) {
             self.queries.charge(client, cost::estimate_reply(&reply), context.now);
             context.outbox.reply(client, reply);

@@ -6,7 +6,8 @@ use hashbrown::HashMap;
 use mojave_crypto::Signature;
 use mojave_execution::{ExecutedBlock, RefusedItem};
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, RequestKey, ServerMessage, Step, TentativeEntries,
+    AccountId, BucketId, ClientId, Entry, Height, Micros, Refusal, RequestKey, ServerMessage, Step,
+    TentativeEntries,
 };
 
 use super::occupancy::Occupancy;
@@ -129,8 +130,14 @@ impl Watches {
         });
     }
 
-    /// Sends each watcher a final entry of its request if `block` has one, and otherwise the last on its account.
-    pub fn notify(&mut self, block: &RecentBlock, outbox: &mut Outbox) {
+    /// Sends each watcher a final entry of its request if `block` has one, and otherwise the last on its account. It
+    /// passes each submitter to `record_result` once, with whether its request was only a replay.
+    pub fn notify(
+        &mut self,
+        block: &RecentBlock,
+        mut record_result: impl FnMut(ClientId, bool),
+        outbox: &mut Outbox,
+    ) {
         let height = block.certificate.header.height;
         let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
         for index in (0..block.entries.len()).rev() {
@@ -145,7 +152,9 @@ impl Watches {
                 if !is_final && (watch.account != entry.account || *notified_height == height) {
                     return true;
                 }
-                *notified_height = height;
+                if std::mem::replace(notified_height, height) == Height(0) && watch.signature.is_some() {
+                    record_result(watch.client, entry.step == Step::Replay);
+                }
                 replies.entry(watch.client).or_default().push(index as u32);
                 !is_final && watch.awaits_final
             });
@@ -189,13 +198,25 @@ impl Watches {
 
     /// Passes on a refusal by execution. Anyone can have a request refused under another's key, so only those who
     /// sent the very same request hear of it, once per block.
-    pub fn refuse(&mut self, refused: RefusedItem, height: Height, outbox: &mut Outbox) {
+    pub fn refuse(
+        &mut self,
+        refused: RefusedItem,
+        height: Height,
+        mut record_result: impl FnMut(ClientId, bool),
+        outbox: &mut Outbox,
+    ) {
         let RefusedItem { key, account, signature, refusal } = refused;
         for RegisteredWatch { watch, refused_height, .. } in self.by_key.get_mut(&key).into_iter().flatten() {
             if watch.account == account
                 && watch.signature == signature
                 && std::mem::replace(refused_height, height) != height
             {
+                if matches!(
+                    refusal,
+                    Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown | Refusal::Expired
+                ) {
+                    record_result(watch.client, true);
+                }
                 outbox.reply(watch.client, ServerMessage::Refused { key, account, signature, refusal });
             }
         }

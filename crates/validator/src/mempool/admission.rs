@@ -6,15 +6,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hashbrown::HashMap;
 use mojave_crypto::Digest;
 
 use mojave_types::{
     AccountId, ClientId, Item, Micros, OverloadCause, RateLimiters, Refusal, SignedRequest, VerifiedItem,
 };
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use super::count_table::CountTable;
+use super::throttle::{Seller, Slot, Throttle};
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
@@ -24,7 +25,7 @@ const MAX_PENDING_REQUESTS: usize = 32_768;
 /// Fewer pending requests are never a sign of overload, however long they wait.
 const MIN_CONGESTED_REQUESTS: usize = 1024;
 /// A client with fewer pending requests is admitted even under congestion.
-const LIGHT_CLIENT_REQUESTS: u32 = 16;
+const LIGHT_CLIENT_REQUESTS: usize = 16;
 /// Under congestion, one account may have this fraction of the pending requests.
 const ACCOUNT_SHARE_DIVISOR: usize = 8;
 /// Per client.
@@ -41,18 +42,10 @@ struct ProposedBatch {
     origins: Vec<Origin>,
 }
 
-fn decrement<K: Eq + std::hash::Hash>(counts: &mut HashMap<K, u32>, key: K) {
-    if let hashbrown::hash_map::Entry::Occupied(mut count) = counts.entry(key) {
-        *count.get_mut() -= 1;
-        if *count.get() == 0 {
-            count.remove();
-        }
-    }
-}
-
 pub(crate) struct Admission {
     config: Arc<Config>,
     rng: ChaCha20Rng,
+    pub throttle: Throttle,
     unverified: VecDeque<(Origin, Item)>,
     /// The arrival time of the oldest request in the job in flight.
     job_started_with: Option<Micros>,
@@ -62,14 +55,15 @@ pub(crate) struct Admission {
     proposed: VecDeque<ProposedBatch>,
     is_expedited_next: bool,
     pending_count: usize,
-    client_counts: HashMap<ClientId, u32>,
-    account_counts: HashMap<AccountId, u32>,
+    client_counts: CountTable<ClientId>,
+    account_counts: CountTable<AccountId>,
     bad_signatures: RateLimiters<ClientId>,
 }
 
 impl Admission {
-    pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
+    pub fn new(config: Arc<Config>, mut rng: ChaCha20Rng) -> Self {
         Self {
+            throttle: Throttle::new(&config, rng.random()),
             config,
             rng,
             unverified: VecDeque::new(),
@@ -79,8 +73,8 @@ impl Admission {
             proposed: VecDeque::new(),
             is_expedited_next: false,
             pending_count: 0,
-            client_counts: HashMap::new(),
-            account_counts: HashMap::new(),
+            client_counts: CountTable::default(),
+            account_counts: CountTable::default(),
             bad_signatures: RateLimiters::new(MAX_BAD_SIGNATURES_PER_S, BAD_SIGNATURE_BURST),
         }
     }
@@ -103,12 +97,12 @@ impl Admission {
     fn has_signature_credit(&self, client: ClientId, now: Micros) -> bool {
         let debt = self.bad_signatures.get_limiter(&client).get_debt(now);
         let spent_count = (debt * MAX_BAD_SIGNATURES_PER_S).div_ceil(1_000_000);
-        let count_pending = || self.client_counts.get(&client).map_or(0, |count| u64::from(*count));
+        let count_pending = || self.client_counts.get_count(&client) as u64;
         spent_count <= BAD_SIGNATURE_BURST / 2 || spent_count + count_pending() <= BAD_SIGNATURE_BURST
     }
 
     fn is_client_heavy(&self, client: ClientId) -> bool {
-        self.client_counts.get(&client).is_some_and(|count| *count >= LIGHT_CLIENT_REQUESTS)
+        self.client_counts.get_count(&client) >= LIGHT_CLIENT_REQUESTS
     }
 
     fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
@@ -120,35 +114,57 @@ impl Admission {
             delay > self.config.tuning.congestion_delay / 4 * numerator
                 || self.pending_count as u64 > MAX_PENDING_REQUESTS as u64 / 5 * numerator
         };
-        let is_account_dominant = || {
-            self.account_counts
-                .get(&account)
-                .is_some_and(|count| *count as usize > self.pending_count / ACCOUNT_SHARE_DIVISOR)
-        };
+        let is_account_dominant =
+            || self.account_counts.get_count(&account) > self.pending_count / ACCOUNT_SHARE_DIVISOR;
         !(self.pending_count >= MAX_PENDING_REQUESTS
             || exceeds(3) && is_account_dominant()
             || exceeds(4) && self.is_client_heavy(client))
     }
 
-    pub fn submit(&mut self, client: ClientId, request: SignedRequest, now: Micros) -> Result<(), Refusal> {
-        let account = request.request.key.account;
+    /// Returns `request` if [`Self::admit`] may take it now, or `None` if the throttle has it.
+    pub fn throttle_request(
+        &mut self,
+        client: ClientId,
+        request: SignedRequest,
+        seller: Option<Seller>,
+        now: Micros,
+    ) -> Result<Option<(SignedRequest, Slot)>, OverloadCause> {
         if !self.has_signature_credit(client, now) {
-            return Err(OverloadCause::ConnectionLimit.into());
+            return Err(OverloadCause::ConnectionLimit);
         }
+        self.throttle.push_request(client, request, seller, now)
+    }
+
+    pub fn admit(
+        &mut self,
+        client: ClientId,
+        request: SignedRequest,
+        slot: Slot,
+        now: Micros,
+    ) -> Result<(), Refusal> {
+        let account = request.request.key.account;
         if !self.has_capacity(client, account, now) {
             return Err(OverloadCause::PendingRequests.into());
         }
         self.pending_count += 1;
-        *self.client_counts.entry(client).or_default() += 1;
-        *self.account_counts.entry(account).or_default() += 1;
-        self.unverified.push_back((Origin { client, account, arrived_at: now }, Item::Request(request)));
+        self.client_counts.increment(client);
+        self.account_counts.increment(account);
+        self.throttle.occupy_slot(slot);
+        self.unverified
+            .push_back((Origin { client, account, arrived_at: now, slot }, Item::Request(request)));
         Ok(())
     }
 
-    fn release(&mut self, origin: &Origin) {
+    fn end_pending(&mut self, origin: &Origin) {
         self.pending_count -= 1;
-        decrement(&mut self.client_counts, origin.client);
-        decrement(&mut self.account_counts, origin.account);
+        self.client_counts.decrement(origin.client);
+        self.account_counts.decrement(origin.account);
+    }
+
+    /// Forgets a request whose commit this validator will not see.
+    fn release(&mut self, origin: &Origin) {
+        self.end_pending(origin);
+        self.throttle.free_slot(origin.slot);
     }
 
     fn has_enough_for_job(&self) -> bool {
@@ -197,6 +213,12 @@ impl Admission {
                     self.release(&origin);
                     self.bad_signatures.spend(origin.client, 1, now);
                     if let Item::Request(signed) = *item {
+                        self.throttle.ranks.forget_request(
+                            origin.client.get_credential(),
+                            origin.client,
+                            &signed,
+                        );
+                        self.throttle.ranks.record_result(origin.client, true);
                         outbox.refuse(
                             origin.client,
                             signed.request.key,
@@ -237,13 +259,27 @@ impl Admission {
         self.proposed.push_back(ProposedBatch { digest, proposed_at: now, origins });
     }
 
-    /// Ends the pending state of the requests in an own batch that was committed or discarded. Returns when it was
-    /// proposed, and their origins.
-    pub fn finish_batch(&mut self, digest: &Digest) -> Option<(Micros, Vec<Origin>)> {
-        let index = self.proposed.iter().position(|batch| batch.digest == *digest)?;
-        let batch = self.proposed.remove(index)?;
-        batch.origins.iter().for_each(|origin| self.release(origin));
+    fn take_batch(&mut self, digest: &Digest) -> Option<ProposedBatch> {
+        self.proposed.remove(self.proposed.iter().position(|batch| batch.digest == *digest)?)
+    }
+
+    /// Ends the pending state of the requests in an own batch that was committed. Returns when it was proposed, and
+    /// their origins.
+    pub fn commit_batch(&mut self, digest: &Digest, now: Micros) -> Option<(Micros, Vec<Origin>)> {
+        let batch = self.take_batch(digest)?;
+        for origin in &batch.origins {
+            self.end_pending(origin);
+            let is_account_pending = self.account_counts.get_count(&origin.account) > 0;
+            self.throttle.record_commit(origin.slot, origin.arrived_at, is_account_pending, now);
+        }
         Some((batch.proposed_at, batch.origins))
+    }
+
+    pub fn discard_batch(&mut self, digest: &Digest) {
+        self.take_batch(digest)
+            .iter()
+            .flat_map(|batch| &batch.origins)
+            .for_each(|origin| self.release(origin));
     }
 
     /// Forgets all proposed batches, whose commits a state sync may have skipped.

@@ -1,7 +1,10 @@
 //! The items that wait for this validator's next proposal, other than bundles.
 
 mod admission;
+mod count_table;
+mod lane;
 mod protocol_queue;
+mod throttle;
 
 use std::sync::Arc;
 
@@ -11,6 +14,7 @@ use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
 use self::protocol_queue::ProtocolQueue;
+pub(crate) use self::throttle::Slot;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::outbox::Outbox;
@@ -39,7 +43,8 @@ impl Mempool {
         }
     }
 
-    pub fn follow_execution(&mut self, executor: &Executor) {
+    pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
+        self.admission.throttle.follow_execution(executor, now);
         let reported = executor.get_reported_version(self.config.id.index);
         self.unreported_version =
             Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);

@@ -56,7 +56,7 @@ impl Validator {
     fn pull_commit(&mut self, now: Micros) -> bool {
         let Some(commit) = self.consensus.next_commit(&mut *self.log) else { return false };
         for (_, batch) in commit.batches.iter().filter(|(author, _)| *author == self.config.id.index) {
-            if let Some((proposed_at, origins)) = self.mempool.admission.finish_batch(&batch.digest()) {
+            if let Some((proposed_at, origins)) = self.mempool.admission.commit_batch(&batch.digest(), now) {
                 self.commit_time.record(now.saturating_sub(proposed_at));
                 for origin in origins {
                     self.statistics.record_commit_latency(now.saturating_sub(origin.arrived_at));
@@ -122,7 +122,7 @@ impl Validator {
             self.system_config = (executor.get_header().epoch, executor.get_system_config().clone());
         }
         self.relay.follow_execution(executor, &mut self.outbox, now);
-        self.mempool.follow_execution(executor);
+        self.mempool.follow_execution(executor, now);
         let sealed = executor.borrow_sealed();
         self.sealed.volumes.set_tasks(sealed.get_pending_seal(), sealed.get_volumes());
         self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
@@ -168,7 +168,7 @@ impl Validator {
             pending.block;
         let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
-        self.clients.notify_watchers(&block, refusals, &mut self.outbox);
+        self.clients.notify_watchers(&block, refusals, &mut self.mempool, &mut self.outbox);
         self.pipeline.chain.append(tip, block, &events);
         self.sealed
             .replays

@@ -245,8 +245,8 @@ impl Submissions {
         }
         let timeout = context.get_timeout();
         for shard_index in 0..context.shards.len() {
-            context.shards[shard_index].send_queue.check_deadlines(timeout, context.now);
-            while let Some(call) = context.shards[shard_index].send_queue.release(context.now) {
+            context.shards[shard_index].send_queues.check_deadlines(timeout, context.now);
+            while let Some(call) = context.shards[shard_index].send_queues.release(context.now) {
                 self.calls.get_mut(call).into_iter().for_each(|submission| submission.release(context));
             }
         }
@@ -268,7 +268,7 @@ impl Submissions {
         ];
         let expire_at =
             start_times.into_iter().flatten().min().map(|started_at| context.get_deadline(started_at));
-        let release_at = context.shards.iter().filter_map(|shard| shard.send_queue.next_deadline()).min();
+        let release_at = context.shards.iter().filter_map(|shard| shard.send_queues.next_deadline()).min();
         [verify_at, expire_at, release_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
     }
 }

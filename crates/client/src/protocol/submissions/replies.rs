@@ -57,7 +57,7 @@ impl Submission {
         // After f+1 refusals an honest validator is overloaded. A congested channel concerns this request only.
         let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { cause, .. } if cause != OverloadCause::ChannelBacklog)
             && (usize::from(earlier_count) >= context.network.committee_size.max_faulty()
-                || !context.shards[from.shard.index()].send_queue.is_empty());
+                || context.shards[from.shard.index()].send_queues.has_backlog(self.class));
         if is_shard_overloaded && self.is_submit(role) {
             self.enqueue(from.shard, context);
         } else {
@@ -128,7 +128,12 @@ impl Submission {
             _ => {}
         }
         if self.is_submit(role) {
-            state.send_queue.record_answer(age, state.save_latency.get_mean().unwrap_or(age), now);
+            state.send_queues.record_answer(
+                self.class,
+                age,
+                state.save_latency.get_mean().unwrap_or(age),
+                now,
+            );
         }
         // The previous validator refused what this one served, or had the watched entry and kept it.
         let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;
@@ -149,7 +154,7 @@ impl Submission {
         let sender_state = &context.shards[self.get_sender_validator().shard.index()];
         let expires_at = context.add_to_now(sender_state.estimate_block_interval(&context.config));
         let state = &mut context.shards[shard.index()];
-        if context.config.sends_backup_watches && state.send_queue.is_empty() {
+        if context.config.sends_backup_watches && !state.send_queues.has_backlog(self.class) {
             let watch = BackupWatch { key: self.key, account: leg.account, primary, expires_at };
             state.backup_watches.push(watch, context.now);
         }

@@ -10,6 +10,7 @@ use super::leg::{Leg, LegState, ROLES, Role, increment};
 use crate::CallId;
 use crate::protocol::context::Context;
 use crate::protocol::latency::{LatencyEstimate, MAX_RETRY_TIMEOUT};
+use crate::protocol::send_queues::SendClass;
 use crate::protocol::timers::Timer;
 
 /// From a `Submit` to its first entry, and from there to the last entry of any operation.
@@ -33,6 +34,7 @@ pub struct Submission {
     pub(super) saved_at: Micros,
     pub(super) has_recipient: bool,
     pub(super) is_round_trip: bool,
+    pub(super) class: SendClass,
     /// Indexed by role. The recipient's leg is used only if `has_recipient`.
     pub(super) legs: [Leg; 2],
     /// The distinct permanent refusals so far.
@@ -60,6 +62,7 @@ impl Submission {
             saved_at: 0,
             has_recipient: counterparty != key.account,
             is_round_trip: false,
+            class: SendClass::default(),
             legs: [Leg::new(key.account), Leg::new(counterparty)],
             permanent_refusals: Vec::new(),
             timer_at: Micros::MAX,
@@ -74,6 +77,9 @@ impl Submission {
         submission.started_at = started_at;
         submission.is_round_trip = body.operation.is_round_trip();
         submission.has_recipient &= !submission.is_round_trip;
+        let seller_shard = submission.is_round_trip.then(|| submission.get_counterparty_shard(context));
+        submission.class =
+            SendClass::new(context.sender_ranks.record_request((), (), &request), seller_shard);
         submission.request = Some(request);
         submission.send(Role::Sender, context);
         let sender_shard = submission.get_sender_validator().shard;
@@ -151,7 +157,7 @@ impl Submission {
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
-        context.shards[shard.index()].send_queue.push(self.call, self.started_at, context.now);
+        context.shards[shard.index()].send_queues.push(self.class, self.call, self.started_at, context.now);
     }
 
     /// Sends the `Submit` if it is still queued.
@@ -165,8 +171,11 @@ impl Submission {
         let is_submit = self.is_submit(role);
         let leg = &mut self.legs[role as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
-        let queue = &mut context.shards[shard.index()].send_queue;
-        if is_submit && leg.state != LegState::Queued && !queue.try_bypass(self.started_at, context.now) {
+        let queues = &mut context.shards[shard.index()].send_queues;
+        if is_submit
+            && leg.state != LegState::Queued
+            && !queues.try_bypass(self.class, self.started_at, context.now)
+        {
             return self.enqueue(shard, context);
         }
         let validator = if leg.is_waiting() && leg.current.validator.shard == shard {

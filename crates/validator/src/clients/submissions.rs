@@ -1,0 +1,102 @@
+//! Passes a submitted request through the throttle to admission, and subscribes its client.
+
+use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
+
+use super::watches::Watch;
+use super::{ClientContext, ClientService};
+use crate::mempool::Slot;
+use crate::outbox::Outbox;
+
+impl ClientService {
+    pub(super) fn submit_request(
+        &mut self,
+        client: ClientId,
+        request: SignedRequest,
+        context: &mut ClientContext<'_>,
+    ) {
+        let (key, operation) = (request.request.key, &request.request.operation);
+        let seller = operation.get_counterparty().filter(|_| operation.is_round_trip());
+        let seller = seller.map(|account| (context.executor.get_owner(account), account));
+        let result = self.check_request(client, &request, context).and_then(|()| {
+            match context.mempool.admission.throttle_request(client, request, seller, context.now)? {
+                Some((request, slot)) => self.admit_request(client, request, slot, context),
+                None => Ok(()),
+            }
+        });
+        if let Err(refusal) = result {
+            self.refuse_request(client, key, refusal, context.outbox);
+        }
+    }
+
+    /// Admits the queued requests for which the throttle has slots now, and refuses those that it has dropped.
+    pub(super) fn admit_throttled_requests(&mut self, context: &mut ClientContext<'_>) {
+        while let Some((client, request, slot)) = context.mempool.admission.throttle.pop_request(context.now)
+        {
+            let key = request.request.key;
+            // Its bucket may have moved meanwhile, for example.
+            match self
+                .check_request(client, &request, context)
+                .and_then(|()| self.admit_request(client, request, slot, context))
+            {
+                // Verification has had its part of this turn.
+                Ok(()) => context.outbox.schedule_poll(Some(context.now)),
+                Err(refusal) => self.refuse_request(client, key, refusal, context.outbox),
+            }
+        }
+        for (client, request) in context.mempool.admission.throttle.take_dropped() {
+            self.refuse_request(
+                client,
+                request.request.key,
+                OverloadCause::PendingRequests.into(),
+                context.outbox,
+            );
+        }
+    }
+
+    fn refuse_request(&mut self, client: ClientId, key: RequestKey, refusal: Refusal, outbox: &mut Outbox) {
+        self.overloaded_refusal_count += u64::from(matches!(refusal, Refusal::Overloaded { .. }));
+        outbox.refuse(client, key, key.account, refusal);
+    }
+
+    fn check_request(
+        &self,
+        client: ClientId,
+        request: &SignedRequest,
+        context: &ClientContext<'_>,
+    ) -> Result<(), Refusal> {
+        if !request.request.operation.is_well_formed() {
+            return Err(Refusal::Malformed);
+        }
+        if !context.readiness.admits_requests() {
+            return Err(OverloadCause::NotReady.into());
+        }
+        if !self.watches.has_capacity(client) {
+            return Err(OverloadCause::ConnectionLimit.into());
+        }
+        // It would settle at the held time, although it may have expired.
+        if request.request.expires_at_ms.is_some_and(|time_ms| context.unconfirmed_times.contains(&time_ms)) {
+            return Err(OverloadCause::NotReady.into());
+        }
+        context.executor.check_admission(request)
+    }
+
+    fn admit_request(
+        &mut self,
+        client: ClientId,
+        request: SignedRequest,
+        slot: Slot,
+        context: &mut ClientContext<'_>,
+    ) -> Result<(), Refusal> {
+        let key = request.request.key;
+        let watch = Watch {
+            client,
+            account: key.account,
+            awaits_final: request.request.operation.is_round_trip(),
+            signature: Some(request.signature),
+            created_at: context.get_chain_time(),
+        };
+        context.mempool.admission.admit(client, request, slot, context.now)?;
+        self.watches.insert(key, watch);
+        Ok(())
+    }
+}

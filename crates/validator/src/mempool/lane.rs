@@ -1,0 +1,156 @@
+//! The requests that share one window of the throttle: those in flight, and those that wait for a slot.
+
+use std::collections::VecDeque;
+
+use mojave_types::{
+    AccountId, ClientId, FairClass, FairQueue, LatencyWindow, Micros, SenderRank, SignedRequest,
+};
+
+use super::count_table::CountTable;
+use super::throttle::{Seller, Slot};
+
+/// The size of a queued request is this divided by the queue's capacity, which follows the window.
+const QUEUE_SIZE: usize = 1 << 24;
+const MIN_QUEUE_CAPACITY: usize = 32;
+/// The weight of one block in the mean number of light requests in flight.
+const MEAN_WEIGHT: f64 = 1.0 / 16.0;
+/// Without a flood, busy senders have this many slots per light request in flight, whatever the latency.
+const ORDINARY_BUSY_FACTOR: usize = 3;
+/// A shard is not congested by fewer unacknowledged orders than this many initial windows, however late they are.
+const MIN_CONGESTED_WINDOW_COUNT: usize = 4;
+/// Nor is a seller with fewer than this part of them a cause.
+const SELLER_SHARE_DIVISOR: usize = 16;
+
+/// A rank, or a credential or a connection within it. The ranks have equal shares, so one with few requests does not
+/// wait, whichever the bots have. The senders within a rank have equal rates within a factor of two.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct RankedClient(pub SenderRank, pub Option<ClientId>);
+
+impl FairClass for RankedClient {
+    fn get_parent(&self) -> Option<Self> {
+        self.1.map(|client| Self(self.0, client.get_parent()))
+    }
+}
+
+struct CommittedRequest {
+    slot: Slot,
+    admitted_at: Micros,
+    /// The length of the channel to the seller's shard after the commit, once that is executed.
+    sent_count: Option<u64>,
+}
+
+pub(super) struct Lane {
+    pub window: LatencyWindow,
+    /// How many commits a request takes until its slot is free.
+    hop_count: usize,
+    initial_size: usize,
+    busy_count: usize,
+    light_count: usize,
+    /// Busy senders may have this many requests in flight beyond the window. The busy ones among ordinary users thus
+    /// keep enough slots beside a flood, at any rate.
+    mean_light_count: f64,
+    queue: FairQueue<RankedClient, (SignedRequest, Option<Seller>)>,
+    committed: VecDeque<CommittedRequest>,
+    /// Of `committed`.
+    seller_counts: CountTable<AccountId>,
+}
+
+impl Lane {
+    pub fn new(initial_size: usize, hop_count: usize) -> Self {
+        Self {
+            window: LatencyWindow::new(initial_size),
+            hop_count,
+            initial_size,
+            busy_count: 0,
+            light_count: 0,
+            mean_light_count: 0.0,
+            queue: FairQueue::new(1, QUEUE_SIZE),
+            committed: VecDeque::new(),
+            seller_counts: CountTable::default(),
+        }
+    }
+
+    fn get_slot_count(&self) -> usize {
+        let light_count = self.mean_light_count as usize;
+        if self.window.is_flooded() {
+            self.window.get_size() + light_count
+        } else {
+            self.initial_size + ORDINARY_BUSY_FACTOR * light_count
+        }
+    }
+
+    pub fn has_free_slot(&self) -> bool {
+        self.busy_count < self.get_slot_count()
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Returns whether the shard of `seller` is `congestion_delay` late with many orders, and a large part is for it.
+    pub fn is_seller_congested(&self, seller: AccountId, congestion_delay: Micros, now: Micros) -> bool {
+        let max_age = self.window.get_base_latency().unwrap_or(0).saturating_add(congestion_delay);
+        self.committed.len() >= MIN_CONGESTED_WINDOW_COUNT * self.initial_size
+            && self.committed.front().is_some_and(|oldest| now.saturating_sub(oldest.admitted_at) > max_age)
+            && self.seller_counts.get_count(&seller) > self.committed.len() / SELLER_SHARE_DIVISOR
+    }
+
+    /// Returns the dropped requests. The queue holds what half a commit frees, since a client resends a request that
+    /// takes much longer than usual.
+    pub fn push_request(
+        &mut self,
+        class: RankedClient,
+        request: SignedRequest,
+        seller: Option<Seller>,
+    ) -> impl Iterator<Item = (ClientId, SignedRequest)> + use<> {
+        let capacity = (self.get_slot_count() / (2 * self.hop_count)).max(MIN_QUEUE_CAPACITY);
+        let dropped = self.queue.push(class, (request, seller), QUEUE_SIZE / capacity, 1);
+        dropped.into_iter().filter_map(|(class, (request, _))| Some((class.1?, request)))
+    }
+
+    pub fn pop_request(&mut self) -> Option<(ClientId, SignedRequest, Slot)> {
+        let (class, (request, seller)) = self.queue.pop()?;
+        Some((class.1?, request, Slot { seller, is_light: false }))
+    }
+
+    pub fn occupy_slot(&mut self, slot: Slot) {
+        *if slot.is_light { &mut self.light_count } else { &mut self.busy_count } += 1;
+    }
+
+    pub fn free_slot(&mut self, slot: Slot) {
+        *if slot.is_light { &mut self.light_count } else { &mut self.busy_count } -= 1;
+    }
+
+    pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros) {
+        slot.seller.into_iter().for_each(|(_, seller)| self.seller_counts.increment(seller));
+        self.committed.push_back(CommittedRequest { slot, admitted_at, sent_count: None });
+    }
+
+    pub fn has_committed_requests(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
+    /// Frees the slots of the requests up to whose commit the channel is acknowledged. Every order has a reply, which
+    /// carries the acknowledgement, so that takes as long as a purchase. Both counts are 0 without a channel.
+    pub fn follow_channel(&mut self, sent_count: u64, acknowledged_count: u64, now: Micros) {
+        for request in self.committed.iter_mut().rev().take_while(|request| request.sent_count.is_none()) {
+            request.sent_count = Some(sent_count);
+        }
+        // At the start of a flood, the first request of each bot is light too.
+        let light_count =
+            (self.light_count as f64).min(2.0 * self.mean_light_count + MIN_QUEUE_CAPACITY as f64);
+        self.mean_light_count += MEAN_WEIGHT * (light_count - self.mean_light_count);
+        let demand = (self.busy_count + self.queue.len()).saturating_sub(self.mean_light_count as usize);
+        while let Some(CommittedRequest { slot, admitted_at, .. }) =
+            self.committed.pop_front_if(|request| request.sent_count <= Some(acknowledged_count))
+        {
+            self.free_slot(slot);
+            slot.seller.into_iter().for_each(|(_, seller)| self.seller_counts.decrement(seller));
+            let latency = now.saturating_sub(admitted_at);
+            self.window.record_latency(latency, now);
+            if !slot.is_light {
+                self.window.adjust_size(latency, demand);
+            }
+        }
+    }
+}

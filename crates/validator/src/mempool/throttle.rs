@@ -1,0 +1,128 @@
+//! Holds back the requests of busy senders before their signatures are verified, so that those of others stay fast.
+//!
+//! Requests of light senders always pass. Those of busy ones share a window that follows their latency, and wait for it
+//! in a short fair queue whose overflow is refused. Orders have a window per seller's shard, and keep their slot until
+//! that shard has acknowledged them, so a hot seller slows down no other request (`journal/bots.md`).
+
+use std::collections::BTreeMap;
+
+use mojave_execution::Executor;
+use mojave_types::{AccountId, ClientId, Micros, OverloadCause, SenderRanks, ShardId, SignedRequest};
+
+use super::lane::{Lane, RankedClient};
+use crate::config::Config;
+
+/// The first window for the requests that end at their commit. The lanes of orders to one shard have as much together.
+const INITIAL_WINDOW_SIZE: usize = 512;
+const ORDER_HOP_COUNT: usize = 3;
+/// In multiples of the congestion delay: how long the windows apply after a request of an occasional sender. Without
+/// such requests, a bulk sender may have the larger batches, and so the throughput, of a longer latency.
+const PROTECTION_FACTOR: Micros = 10;
+
+/// The account that answers an order or a refund claim, and its shard.
+pub(crate) type Seller = (ShardId, AccountId);
+
+/// What an admitted request occupies.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot {
+    pub seller: Option<Seller>,
+    pub is_light: bool,
+}
+
+pub(crate) struct Throttle {
+    congestion_delay: Micros,
+    own_shard: ShardId,
+    shard_count: usize,
+    pub ranks: SenderRanks,
+    /// By the seller's shard.
+    lanes: BTreeMap<Option<ShardId>, Lane>,
+    protected_until: Micros,
+    /// The requests that lost their position in a queue.
+    dropped: Vec<(ClientId, SignedRequest)>,
+}
+
+impl Throttle {
+    pub fn new(config: &Config, seed: u64) -> Self {
+        Self {
+            congestion_delay: config.tuning.congestion_delay,
+            own_shard: config.id.shard,
+            shard_count: config.network.shard_count(),
+            ranks: SenderRanks::new(seed),
+            lanes: BTreeMap::new(),
+            protected_until: 0,
+            dropped: Vec::new(),
+        }
+    }
+
+    fn get_lane(&mut self, seller: Option<Seller>) -> &mut Lane {
+        let order_window_size = INITIAL_WINDOW_SIZE / self.shard_count;
+        self.lanes.entry(seller.map(|(shard, _)| shard)).or_insert_with(|| match seller {
+            None => Lane::new(INITIAL_WINDOW_SIZE, 1),
+            Some((shard, _)) if shard == self.own_shard => Lane::new(order_window_size / ORDER_HOP_COUNT, 1),
+            Some(_) => Lane::new(order_window_size, ORDER_HOP_COUNT),
+        })
+    }
+
+    /// Returns `request` if it may be admitted now. Otherwise it is among the results of [`Self::pop_request`] or of
+    /// [`Self::take_dropped`] later.
+    pub fn push_request(
+        &mut self,
+        client: ClientId,
+        request: SignedRequest,
+        seller: Option<Seller>,
+        now: Micros,
+    ) -> Result<Option<(SignedRequest, Slot)>, OverloadCause> {
+        let rank = self.ranks.record_request(client.get_credential(), client, &request);
+        let (is_protected, congestion_delay) = (now < self.protected_until, self.congestion_delay);
+        let (slot, lane) = (Slot { seller, is_light: rank.is_light() }, self.get_lane(seller));
+        lane.window.record_arrival(slot.is_light);
+        if seller.is_some_and(|(_, account)| lane.is_seller_congested(account, congestion_delay, now)) {
+            return Err(OverloadCause::ChannelBacklog);
+        }
+        if slot.is_light || !is_protected || lane.has_free_slot() && !lane.has_queue() {
+            return Ok(Some((request, slot)));
+        }
+        let dropped = lane.push_request(RankedClient(rank, Some(client)), request, seller);
+        self.dropped.extend(dropped);
+        Ok(None)
+    }
+
+    /// Returns a queued request for which a slot is free. [`Self::occupy_slot`] must follow if it is admitted.
+    pub fn pop_request(&mut self, now: Micros) -> Option<(ClientId, SignedRequest, Slot)> {
+        let is_protected = now < self.protected_until;
+        self.lanes
+            .values_mut()
+            .find(|lane| lane.has_queue() && (lane.has_free_slot() || !is_protected))?
+            .pop_request()
+    }
+
+    pub fn take_dropped(&mut self) -> Vec<(ClientId, SignedRequest)> {
+        std::mem::take(&mut self.dropped)
+    }
+
+    pub fn occupy_slot(&mut self, slot: Slot) {
+        self.get_lane(slot.seller).occupy_slot(slot);
+    }
+
+    /// Frees the slot of a request that will not be committed.
+    pub fn free_slot(&mut self, slot: Slot) {
+        self.get_lane(slot.seller).free_slot(slot);
+    }
+
+    /// `is_account_pending` says whether the account of the committed request has another one.
+    pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros, is_account_pending: bool, now: Micros) {
+        if slot.is_light && !is_account_pending {
+            self.protected_until =
+                now.saturating_add(self.congestion_delay.saturating_mul(PROTECTION_FACTOR));
+        }
+        self.get_lane(slot.seller).record_commit(slot, admitted_at);
+    }
+
+    /// Frees the slots of the committed requests that need nothing more from another shard.
+    pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
+        for (shard, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.has_committed_requests()) {
+            let channel = shard.map(|shard| executor.get_channel_progress(shard)).unwrap_or_default();
+            lane.follow_channel(channel.sent_count, channel.acknowledged_count, now);
+        }
+    }
+}
