@@ -25,6 +25,8 @@ use crate::subject::Subject;
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// The most body bytes in all calls that the gateway works on.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
+/// A body up to this size does not count, so that large batches cannot lock small calls out. Connections bound those.
+const MAX_UNCOUNTED_BODY_BYTES: usize = 16 << 10;
 
 /// The type of a response whose every frame is one JSON object. The guard makes each a line.
 pub const STREAM_TYPE: &str = "application/x-ndjson";
@@ -108,8 +110,9 @@ impl Guard {
             bytes.extend_from_slice(data);
         };
         receive_body(body, caller, append_data).await?;
+        let counted_bytes = if bytes.len() > MAX_UNCOUNTED_BODY_BYTES { bytes.len() } else { 0 };
         let permit =
-            self.admitted_bytes.clone().try_acquire_many_owned(bytes.len() as u32).map_err(|_| {
+            self.admitted_bytes.clone().try_acquire_many_owned(counted_bytes as u32).map_err(|_| {
                 ApiError::new(
                     Code::Overloaded,
                     format!("calls in progress hold {MAX_ADMITTED_BYTES} bytes, the limit"),

@@ -107,7 +107,8 @@ impl Gateway {
         let network = clients[0].network().clone();
         limits.max_connections = limits.max_connections.min(count_spare_descriptors(&network));
         let monitor = Monitor::start(runtime.handle(), connect_client()?, clients.clone());
-        let services = Arc::new(Services::new(clients, monitor, index, max_index_lag));
+        let services =
+            Arc::new(Services::new(clients, monitor, index, max_index_lag, limits.max_connections));
         let monitor_routes = build_monitor_routes(services.clone(), role, authentication.clone());
         let guard =
             Guard::new(network.id, AccessPolicy { allowed_hosts, authentication }, services.status.clone());

@@ -51,11 +51,12 @@ impl Services {
         monitor: Arc<Monitor>,
         index: Option<IndexReader>,
         max_index_lag: Duration,
+        max_connections: usize,
     ) -> Self {
         Self {
             client: clients[0].clone(),
             monitor,
-            admission: Arc::default(),
+            admission: Arc::new(Admission::new(max_connections)),
             status: ServiceStatus::default(),
             clients,
             call_count: AtomicUsize::new(0),

@@ -1,40 +1,62 @@
 //! Decides when a request is sent to the ledger, so that busy accounts cannot make others wait.
 //!
-//! An account's first few requests are sent at once. Further ones share a window per pair of shards, in turns by caller
-//! and then by account. The window shrinks while most of its requests are late, so the excess waits here, and not in
-//! the queues of validators and channels that everyone shares (`journal/gateway-fairness.md`).
+//! The request of a light sender is sent at once. The others share a window per route, in turns by the rank of their
+//! sender, then by caller and then by account. The window shrinks while most of its requests are late, so the excess waits
+//! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
+mod connection_shares;
+mod sold_out;
 mod suspects;
 mod window;
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use mojave_types::{AccountId, FairClass, FairQueue, ShardId};
+use mojave_types::{
+    AccountId, FairClass, FairQueue, SenderRank, SenderRanks, ShardId, SignedRequest, Status,
+};
 use tokio::sync::oneshot;
 
+use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
+use self::sold_out::{PrimaryOrder, SoldOutEvents};
 use self::suspects::Suspects;
 pub use self::window::Completion;
-use self::window::WindowSize;
+use self::window::{MIN_SIZE, WindowSize};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code};
 
-/// This many unfinished requests of one caller and account need no slot in a window.
-const UNQUEUED_REQUEST_COUNT: usize = 4;
-/// Per pair of shards. Beyond it, the newest requests of the longest queue are refused.
+/// Per window. Beyond it, the newest requests of the longest queue are refused.
 const MAX_QUEUED_COUNT: usize = 16_384;
 
 /// The shards of a request's sender and of its counterparty. An outage or overload affects only the routes through it.
 pub type Route = (ShardId, ShardId);
 
-/// A caller, or one of its accounts. A caller that names another's account uses only its own share.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Class(CallerId, Option<AccountId>);
+enum RequestKind {
+    OneWay,
+    RoundTrip,
+    /// These are almost certain to be rejected, so their window has the smallest size.
+    SoldOutOrder,
+}
+
+type WindowId = (Route, RequestKind);
+
+/// A rank, a caller within it, or one of its accounts. A caller that names another's account uses only its own share.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Class {
+    Rank(SenderRank),
+    Caller(SenderRank, CallerId),
+    Account(SenderRank, CallerId, AccountId),
+}
 
 impl FairClass for Class {
     fn get_parent(&self) -> Option<Self> {
-        self.1.map(|_| Self(self.0, None))
+        match *self {
+            Self::Rank(_) => None,
+            Self::Caller(rank, _) => Some(Self::Rank(rank)),
+            Self::Account(rank, caller, _) => Some(Self::Caller(rank, caller)),
+        }
     }
 }
 
@@ -50,8 +72,8 @@ impl Window {
         Self { size: WindowSize::default(), used_count: 0, queue: FairQueue::new(1, MAX_QUEUED_COUNT) }
     }
 
-    fn grant_slots(&mut self) {
-        while self.used_count < self.size.slot_count
+    fn grant_slots(&mut self, slot_count: usize) {
+        while self.used_count < slot_count
             && let Some((_, grant)) = self.queue.pop()
         {
             self.used_count += usize::from(grant.send(self.size.limit_factor).is_ok());
@@ -59,14 +81,14 @@ impl Window {
     }
 }
 
-#[derive(Default)]
 struct State {
-    unfinished_counts: HashMap<Class, usize>,
+    ranks: SenderRanks,
+    connection_shares: ConnectionShares,
+    sold_out_events: SoldOutEvents,
     /// Those with a used slot.
-    windows: HashMap<Route, Window>,
+    windows: HashMap<WindowId, Window>,
 }
 
-#[derive(Default)]
 pub struct Admission {
     state: Mutex<State>,
     pub suspects: Suspects,
@@ -75,17 +97,40 @@ pub struct Admission {
 /// One request's claim. Dropping it ends the claim.
 pub struct Permit {
     admission: Arc<Admission>,
-    class: Class,
+    caller: CallerId,
+    rank: SenderRank,
+    order: Option<PrimaryOrder>,
+    /// Its part of the connection of its call, unless it is light.
+    weight: usize,
     /// Set if it needs a slot of that window.
-    route: Option<Route>,
+    window: Option<WindowId>,
     /// Set while it is queued.
     grant: Option<oneshot::Receiver<u32>>,
     /// Multiplies the request's latency limit.
     pub limit_factor: u32,
     pub completion: Completion,
+    pub effect: Option<Effect>,
+}
+
+/// What a request has done in the ledger.
+#[derive(Clone, Copy)]
+pub enum Effect {
+    Executed(Status),
+    /// It was a replay, or execution has refused it.
+    Wasted,
 }
 
 impl Admission {
+    pub fn new(max_connections: usize) -> Self {
+        let state = State {
+            ranks: SenderRanks::new(RandomState::new().hash_one(())),
+            connection_shares: ConnectionShares::new(max_connections),
+            sold_out_events: SoldOutEvents::default(),
+            windows: HashMap::new(),
+        };
+        Self { state: Mutex::new(state), suspects: Suspects::default() }
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -94,38 +139,71 @@ impl Admission {
         self.lock_state().windows.values().map(|window| window.queue.len()).sum()
     }
 
-    pub fn request_permit(self: &Arc<Self>, caller: CallerId, account: AccountId, route: Route) -> Permit {
-        let (state, class) = (&mut *self.lock_state(), Class(caller, Some(account)));
-        let unfinished_count = state.unfinished_counts.entry(class).or_default();
-        *unfinished_count += 1;
-        let route = (*unfinished_count > UNQUEUED_REQUEST_COUNT).then_some(route);
-        let mut limit_factor = 1;
-        let grant = route.and_then(|route| {
-            let window = state.windows.entry(route).or_insert_with(Window::new);
-            if window.used_count < window.size.slot_count {
+    /// `batch_size` is the number of requests in the call of `signed`.
+    pub fn request_permit(
+        self: &Arc<Self>,
+        caller: CallerId,
+        signed: &SignedRequest,
+        route: Route,
+        batch_size: usize,
+    ) -> Result<Permit, ApiError> {
+        let (state, operation) = (&mut *self.lock_state(), &signed.request.operation);
+        let (rank, order) =
+            (state.ranks.record_request(caller, caller, signed), PrimaryOrder::from_operation(operation));
+        let weight = if rank.is_light() { 0 } else { CALL_WEIGHT.div_ceil(batch_size) };
+        if weight > 0 && !state.connection_shares.try_add((rank, caller), weight) {
+            let message =
+                "calls of busy accounts hold three quarters of the connections, and this one's have the most";
+            return Err(ApiError::new(Code::Overloaded, message));
+        }
+        let kind = match order {
+            Some(order) if state.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
+            _ if operation.is_round_trip() => RequestKind::RoundTrip,
+            _ => RequestKind::OneWay,
+        };
+        let (window, mut limit_factor) = ((!rank.is_light()).then_some((route, kind)), 1);
+        let grant = window.and_then(|id| {
+            let window = state.windows.entry(id).or_insert_with(Window::new);
+            if window.used_count < kind.get_slot_count(&window.size) {
                 window.used_count += 1;
                 limit_factor = window.size.limit_factor;
                 return None;
             }
             let (sender, receiver) = oneshot::channel();
             // Dropping a sender refuses its request.
-            drop(window.queue.push(class, sender, 1, 1));
+            drop(window.queue.push(Class::Account(rank, caller, signed.request.key.account), sender, 1, 1));
             Some(receiver)
         });
-        Permit {
-            admission: self.clone(),
-            class,
-            route,
+        let (admission, completion) = (self.clone(), Completion::default());
+        Ok(Permit {
+            admission,
+            caller,
+            rank,
+            order,
+            weight,
+            window,
             grant,
             limit_factor,
-            completion: Completion::default(),
-        }
+            completion,
+            effect: None,
+        })
+    }
+
+    /// Keeps a request with an invalid signature from raising the rank of the account that it names.
+    pub fn forget_request(&self, caller: CallerId, signed: &SignedRequest) {
+        self.lock_state().ranks.forget_request(caller, caller, signed);
+    }
+}
+
+impl RequestKind {
+    fn get_slot_count(self, size: &WindowSize) -> usize {
+        if self == Self::SoldOutOrder { MIN_SIZE } else { size.slot_count }
     }
 }
 
 impl Permit {
     pub fn has_window(&self) -> bool {
-        self.route.is_some()
+        self.window.is_some()
     }
 
     pub fn is_queued(&self) -> bool {
@@ -138,7 +216,7 @@ impl Permit {
         let result = grant.await;
         self.grant = None;
         result.map(|limit_factor| self.limit_factor = limit_factor).map_err(|_| {
-            self.route = None;
+            self.window = None;
             let message =
                 format!("{MAX_QUEUED_COUNT} requests wait for these shards, and this account has the most");
             ApiError::new(Code::Overloaded, message)
@@ -149,21 +227,27 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let state = &mut *self.admission.lock_state();
-        if let Entry::Occupied(mut count) = state.unfinished_counts.entry(self.class) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+        if self.weight > 0 {
+            state.connection_shares.remove((self.rank, self.caller), self.weight);
+        }
+        // The ranks limit all other requests, whatever their effect.
+        if let Some(effect) =
+            self.effect.filter(|_| self.rank.is_light() || self.rank == SenderRank::WASTEFUL)
+        {
+            state.ranks.record_result(self.caller, matches!(effect, Effect::Wasted));
+        }
+        if let (Some(order), Some(Effect::Executed(status))) = (self.order, self.effect) {
+            state.sold_out_events.record_status(order, status);
         }
         // Slots are granted under the lock, so none can arrive after this check.
         let has_slot = self.grant.take().is_none_or(|mut grant| grant.try_recv().is_ok());
-        let Some(route) = self.route.filter(|_| has_slot) else { return };
-        let Some(window) = state.windows.get_mut(&route) else { return };
+        let Some(id @ (_, kind)) = self.window.filter(|_| has_slot) else { return };
+        let Some(window) = state.windows.get_mut(&id) else { return };
         window.used_count -= 1;
         window.size.record_completion(self.completion, !window.queue.is_empty());
-        window.grant_slots();
+        window.grant_slots(kind.get_slot_count(&window.size));
         if window.used_count == 0 {
-            state.windows.remove(&route);
+            state.windows.remove(&id);
         }
     }
 }

@@ -1,16 +1,47 @@
 use std::net::Ipv4Addr;
 
 use futures_util::FutureExt;
+use mojave_crypto::{PublicKey, Signature};
+use mojave_types::{EventId, Operation, RejectCode, Request, RequestId, RequestKey, SeatChoice};
 
 use super::window::{INITIAL_SIZE, MIN_SIZE};
 use super::*;
 
 const ROUTE: Route = (ShardId(0), ShardId(1));
+/// The first request of an account is light.
+const UNQUEUED_REQUEST_COUNT: usize = 1;
 const FIRST_QUEUED_INDEX: usize = UNQUEUED_REQUEST_COUNT + INITIAL_SIZE;
+const SELLER: AccountId = AccountId([9; 16]);
+const TRANSFER: Operation = Operation::Transfer { to: SELLER, amount: 1 };
 
-fn request_permits(admission: &Arc<Admission>, caller: u32, account: u8, count: usize) -> Vec<Permit> {
-    let caller = CallerId { address: Ipv4Addr::from_bits(caller).into(), token: None };
-    (0..count).map(|_| admission.request_permit(caller, AccountId([account; 16]), ROUTE)).collect()
+fn create_admission() -> Arc<Admission> {
+    Arc::new(Admission::new(8192))
+}
+
+fn build_order(seat_count: u8) -> Operation {
+    let event = EventId { issuer: SELLER, number: 1 };
+    Operation::Purchase { seller: SELLER, event, seats: SeatChoice::Any(seat_count), max_total: 1 }
+}
+
+fn build_request(account: u32, operation: Operation) -> SignedRequest {
+    let key = RequestKey { account: AccountId(u128::from(account).to_be_bytes()), id: RequestId([0; 16]) };
+    let request = Request { key, expires_at_ms: None, operation };
+    SignedRequest { request, public_key: PublicKey([0; 32]), signature: Signature([0; 64]) }
+}
+
+fn build_caller(number: u32) -> CallerId {
+    CallerId { address: Ipv4Addr::from_bits(number).into(), token: None }
+}
+
+fn request_permit(admission: &Arc<Admission>, caller: u32, account: u32, operation: Operation) -> Permit {
+    admission
+        .request_permit(build_caller(caller), &build_request(account, operation), ROUTE, 1000)
+        .ok()
+        .unwrap()
+}
+
+fn request_permits(admission: &Arc<Admission>, caller: u32, account: u32, count: usize) -> Vec<Permit> {
+    (0..count).map(|_| request_permit(admission, caller, account, TRANSFER)).collect()
 }
 
 /// Returns the numbers of permits that may be sent and that are refused.
@@ -29,26 +60,84 @@ fn complete_requests(permits: &mut Vec<Permit>, count: usize, completion: Comple
 
 #[test]
 fn flood_delays_neither_a_light_account_nor_another_route() {
-    let admission = Arc::default();
+    let admission = create_admission();
     let mut bot = request_permits(&admission, 0, 0, FIRST_QUEUED_INDEX + MAX_QUEUED_COUNT + 100);
     let mut other = request_permits(&admission, 0, 1, UNQUEUED_REQUEST_COUNT + 50);
     assert_eq!(count_decided(&mut other), (UNQUEUED_REQUEST_COUNT, 0));
     assert_eq!(count_decided(&mut bot), (FIRST_QUEUED_INDEX, 150));
     assert_eq!(count_decided(&mut request_permits(&admission, 1, 0, 1)), (1, 0));
-    assert!(
-        !admission.request_permit(bot[0].class.0, AccountId([0; 16]), (ShardId(0), ShardId(0))).is_queued()
-    );
+    let other_route = (ShardId(0), ShardId(0));
+    let permit = admission.request_permit(build_caller(0), &build_request(0, TRANSFER), other_route, 1);
+    assert!(permit.is_ok_and(|permit| !permit.is_queued()));
+    assert!(!request_permit(&admission, 0, 0, build_order(1)).is_queued());
 }
 
 #[test]
 fn slots_go_in_turns_by_caller_and_then_by_account() {
-    let admission = Arc::default();
+    let admission = create_admission();
+    let senders = [(0, 1), (0, 2), (1, 3)];
+    // All their further requests have one rank.
+    senders.into_iter().for_each(|(caller, account)| drop(request_permits(&admission, caller, account, 512)));
     let mut first = request_permits(&admission, 0, 0, FIRST_QUEUED_INDEX);
-    let mut waiting =
-        [(0, 1), (0, 2), (1, 3)].map(|(caller, account)| request_permits(&admission, caller, account, 500));
+    let mut waiting = senders.map(|(caller, account)| request_permits(&admission, caller, account, 500));
     complete_requests(&mut first, 400, Completion::Inconclusive);
-    let counts = waiting.each_mut().map(|permits| count_decided(permits).0 - UNQUEUED_REQUEST_COUNT);
-    assert_eq!(counts, [100, 100, 200]);
+    assert_eq!(waiting.each_mut().map(|permits| count_decided(permits).0), [100, 100, 200]);
+}
+
+#[test]
+fn returning_fan_passes_thousands_of_bots_of_the_same_caller() {
+    let admission = create_admission();
+    let send_round = || (0..2000).map(|bot| request_permit(&admission, 0, bot, TRANSFER));
+    (0..8).for_each(|_| send_round().for_each(drop));
+    let mut bots: Vec<_> = (0..8).flat_map(|_| send_round()).collect();
+    let mut fan = request_permits(&admission, 0, 5000, 4);
+    complete_requests(&mut bots, 6, Completion::Inconclusive);
+    assert_eq!(count_decided(&mut fan), (4, 0));
+}
+
+#[test]
+fn single_requests_of_bots_leave_connections_for_others() {
+    let admission = Arc::new(Admission::new(400));
+    let send_calls = |caller, count| -> Vec<_> {
+        let send =
+            |_| admission.request_permit(build_caller(caller), &build_request(0, TRANSFER), ROUTE, 1).ok();
+        (0..count).filter_map(send).collect()
+    };
+    (0..1024).for_each(|_| drop(send_calls(0, 1)));
+    let bot = send_calls(0, 1000);
+    assert_eq!((bot.len(), send_calls(1, 50).len()), (300, 50));
+}
+
+#[test]
+fn sold_out_orders_of_busy_accounts_wait_until_one_succeeds() {
+    let admission = create_admission();
+    let count_granted = |seat_count| {
+        let mut permits: Vec<_> =
+            (0..200).map(|_| request_permit(&admission, 0, 0, build_order(seat_count))).collect();
+        count_decided(&mut permits).0
+    };
+    let finish_order =
+        |status| request_permit(&admission, 0, 0, build_order(2)).effect = Some(Effect::Executed(status));
+    finish_order(Status::Rejected(RejectCode::SeatUnavailable));
+    assert_eq!([1, 2, 3].map(count_granted), [200, MIN_SIZE, MIN_SIZE]);
+    assert!(!request_permit(&admission, 0, 1, build_order(2)).has_window());
+    finish_order(Status::Settled);
+    assert_eq!(count_granted(2), 200);
+}
+
+#[test]
+fn caller_whose_new_accounts_have_no_effect_loses_the_light_rank() {
+    let admission = create_admission();
+    let finish_requests = |accounts: std::ops::Range<u32>, effect| {
+        accounts.for_each(|account| request_permit(&admission, 0, account, TRANSFER).effect = Some(effect))
+    };
+    finish_requests(0..100, Effect::Wasted);
+    assert_eq!(
+        [0, 1].map(|caller| request_permit(&admission, caller, 100, TRANSFER).has_window()),
+        [true, false]
+    );
+    finish_requests(200..300, Effect::Executed(Status::Settled));
+    assert!(!request_permit(&admission, 0, 300, TRANSFER).has_window());
 }
 
 #[test]
@@ -58,7 +147,7 @@ fn window_grows_with_timely_results_and_shrinks_with_late_ones() {
         (Completion::Late, 100, INITIAL_SIZE - 100),
         (Completion::Late, INITIAL_SIZE, MIN_SIZE),
     ] {
-        let admission = Arc::default();
+        let admission = create_admission();
         let mut permits = request_permits(&admission, 0, 0, 3 * INITIAL_SIZE);
         complete_requests(&mut permits, count, completion);
         assert_eq!(count_decided(&mut permits), (UNQUEUED_REQUEST_COUNT + expected, 0));
@@ -68,14 +157,14 @@ fn window_grows_with_timely_results_and_shrinks_with_late_ones() {
 #[test]
 fn abandoned_requests_leave_no_state() {
     for is_reversed in [false, true] {
-        let admission = Arc::<Admission>::default();
+        let admission = create_admission();
         let mut permits = request_permits(&admission, 0, 0, FIRST_QUEUED_INDEX + MAX_QUEUED_COUNT + 100);
         if is_reversed {
             permits.reverse();
         }
         drop(permits);
         let state = admission.lock_state();
-        assert_eq!((state.unfinished_counts.len(), state.windows.len()), (0, 0));
+        assert!(state.connection_shares.is_empty() && state.windows.is_empty());
     }
 }
 

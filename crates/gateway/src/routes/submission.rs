@@ -6,14 +6,14 @@ use std::time::Duration;
 use futures_util::Stream;
 use futures_util::stream::FuturesUnordered;
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{Refusal, SignedRequest, Status};
+use mojave_types::{Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use crate::access::CallerId;
-use crate::admission::{Admission, Completion, Permit};
+use crate::admission::{Admission, Completion, Effect, Permit};
 use crate::error::{ApiError, Code};
 use crate::overview::Topology;
 use crate::services::Services;
@@ -56,7 +56,15 @@ async fn wait_with_permit(
     limit: LatencyLimit,
 ) -> Option<Result<Outcome, ClientError>> {
     let result = timeout_at(limit.sent_at + limit.duration, last).await.ok();
-    permit.take()?.completion = match result {
+    let mut permit = permit.take()?;
+    permit.effect = match &result {
+        Some(Ok(outcome)) if outcome.entry().step != Step::Replay => Some(Effect::Executed(outcome.status())),
+        // Its caller becomes a suspect, whose forgeries go no further.
+        Some(Err(ClientError::Refused(Refusal::BadSignature))) => None,
+        Some(Ok(_) | Err(ClientError::Refused(_) | ClientError::IdConflict(_))) => Some(Effect::Wasted),
+        _ => None,
+    };
+    permit.completion = match result {
         Some(Ok(_)) if limit.sent_at.elapsed() < limit.duration / 4 => Completion::Fast,
         Some(Ok(_)) => Completion::Timely,
         Some(Err(_)) => Completion::Inconclusive,
@@ -142,6 +150,7 @@ impl Batch {
             // Other connections get the thread between two signatures.
             tokio::task::yield_now().await;
             if !request.verify(client.network()) {
+                self.admission.forget_request(self.caller, &request);
                 return Err(Refusal::BadSignature.into());
             }
         }
@@ -186,10 +195,11 @@ pub fn submit_requests(
         vec![],
         requests.len() as u64,
     );
+    let batch_size = requests.len();
     let calls = requests.into_iter().enumerate().map(|(index, text)| {
-        let admitted = decode_request(&text).map(|signed| {
+        let admitted = decode_request(&text).and_then(|signed| {
             let route = batch.topology.find_route(&signed.request);
-            (services.admission.request_permit(caller, signed.request.key.account, route), signed)
+            Ok((services.admission.request_permit(caller, &signed, route, batch_size)?, signed))
         });
         let batch = batch.clone();
         async move {

@@ -53,13 +53,14 @@ fn timeout_is_not_final_and_has_retry_after() {
 #[test]
 fn batch_reports_each_request_separately() {
     let fixture = Fixture::start(ClientConfig { max_in_flight: 1, ..ClientConfig::default() });
-    let requests =
-        [fixture.sign_request(), "zz".into(), fixture.sign_request() + "00", fixture.sign_request()];
+    // An account's first request and its further ones use different clients.
+    let sign = || fixture.sign_request();
+    let requests = [sign(), "zz".into(), sign() + "00", sign(), sign()];
     let response = fixture.post_json("/v1/batches", &json!({"requests": requests, "timeout_ms": 2000}));
     assert_eq!(response.status, 200);
     let results = response.body["results"].as_array().unwrap();
     let codes: Vec<_> = results.iter().map(|result| &result["error"]["code"]).collect();
-    assert_eq!(codes, ["timeout", "malformed", "malformed", "overloaded"]);
+    assert_eq!(codes, ["timeout", "malformed", "malformed", "timeout", "overloaded"]);
 }
 
 #[test]

@@ -1,0 +1,52 @@
+//! Keeps a part of the gateway's connections free of the calls of busy senders, and divides the rest equally.
+//!
+//! A call holds its connection until its requests end, so bots with single requests would otherwise hold them all.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use mojave_types::SenderRank;
+
+use crate::access::CallerId;
+
+/// The requests of one call divide this weight.
+pub const CALL_WEIGHT: usize = 1024;
+
+pub struct ConnectionShares {
+    max_weight: usize,
+    total_weight: usize,
+    weights: HashMap<(SenderRank, CallerId), usize>,
+}
+
+impl ConnectionShares {
+    pub fn new(max_connections: usize) -> Self {
+        let max_weight = max_connections.saturating_mul(CALL_WEIGHT / 4 * 3);
+        Self { max_weight, total_weight: 0, weights: HashMap::new() }
+    }
+
+    /// Adds `weight`, unless the capacity is used up and `holder` has at least an equal share of it.
+    pub fn try_add(&mut self, holder: (SenderRank, CallerId), weight: usize) -> bool {
+        let get_share_of_total = || self.weights.get(&holder).map_or(0, |weight| weight * self.weights.len());
+        let has_capacity = self.total_weight < self.max_weight || get_share_of_total() < self.max_weight;
+        if has_capacity {
+            *self.weights.entry(holder).or_default() += weight;
+            self.total_weight += weight;
+        }
+        has_capacity
+    }
+
+    pub fn remove(&mut self, holder: (SenderRank, CallerId), weight: usize) {
+        self.total_weight -= weight;
+        if let Entry::Occupied(mut entry) = self.weights.entry(holder) {
+            *entry.get_mut() -= weight;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.weights.is_empty()
+    }
+}
