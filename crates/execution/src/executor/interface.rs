@@ -101,10 +101,6 @@ impl Executor {
         channel.get_segments(&self.state.rows, state, first_sequence, max_bytes)
     }
 
-    pub fn get_owner(&self, account: AccountId) -> ShardId {
-        self.ownership.get_owner(account.bucket())
-    }
-
     /// Returns an error unless `bucket` is active on this shard.
     #[inline]
     pub fn check_route(&self, bucket: BucketId) -> Result<(), Refusal> {

@@ -104,3 +104,48 @@ impl LatencyWindow {
             (self.size + step).clamp(self.get_min_size() as f64, self.initial_size.max(2 * demand) as f64);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INITIAL_SIZE: usize = 512;
+
+    /// Fills the window for `round_count` round trips, each of which takes `get_latency` of its size.
+    fn run_flood(
+        window: &mut LatencyWindow,
+        now: &mut Micros,
+        round_count: usize,
+        get_latency: fn(u64) -> Micros,
+    ) {
+        for _ in 0..round_count {
+            let size = window.get_size();
+            let latency = get_latency(size as u64);
+            *now += latency;
+            for _ in 0..size {
+                window.record_arrival(false);
+                window.record_latency(latency, *now);
+                window.adjust_size(latency, 2 * size);
+            }
+        }
+    }
+
+    #[test]
+    fn size_converges_to_the_capacity_at_the_target_latency() {
+        let (mut window, mut now) = (LatencyWindow::new(INITIAL_SIZE), 0);
+        run_flood(&mut window, &mut now, 60, |size| (100 * size).max(200_000));
+        assert!((2350..=2450).contains(&window.get_size()), "{}", window.get_size());
+        run_flood(&mut window, &mut now, 20, |size| (1000 * size).max(200_000));
+        assert!((230..=250).contains(&window.get_size()), "{}", window.get_size());
+    }
+
+    #[test]
+    fn longer_route_does_not_keep_the_window_small() {
+        let (mut window, mut now) = (LatencyWindow::new(INITIAL_SIZE), 0);
+        run_flood(&mut window, &mut now, 10, |_| 100_000);
+        run_flood(&mut window, &mut now, 10, |_| 400_000);
+        assert_eq!(window.get_size(), INITIAL_SIZE / MIN_SIZE_DIVISOR);
+        run_flood(&mut window, &mut now, 400, |size| (100 * size).max(400_000));
+        assert!(window.get_size() > INITIAL_SIZE, "{}", window.get_size());
+    }
+}

@@ -3,10 +3,8 @@
 //! The classes of a fair queue tell senders apart only while their jobs wait. Thousands of bots each have at most one
 //! job in a short queue, just as a single buyer has, so the class must come from their history (`journal/bots.md`).
 
-use std::hash::{BuildHasher, Hash};
-
-use foldhash::HashMap;
-use foldhash::quality::FixedState;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use crate::SignedRequest;
 
@@ -32,7 +30,7 @@ impl SenderRank {
 
 /// It takes at most about 1 MB. Keys are stored as seeded 32-bit hashes, whose rare collisions only raise a rank.
 pub struct SenderRanks {
-    hasher: FixedState,
+    seed: u64,
     /// By sender, and by caller. No result depends on the order of iteration.
     request_counts: HashMap<u32, u16>,
     waste_counts: HashMap<u32, u16>,
@@ -42,16 +40,11 @@ pub struct SenderRanks {
 impl SenderRanks {
     /// `seed` must be secret, or a sender could aim at a collision with another.
     pub fn new(seed: u64) -> Self {
-        Self {
-            hasher: FixedState::with_seed(seed),
-            request_counts: HashMap::default(),
-            waste_counts: HashMap::default(),
-            update_count: 0,
-        }
+        Self { seed, request_counts: HashMap::default(), waste_counts: HashMap::default(), update_count: 0 }
     }
 
     fn compute_key(&self, value: impl Hash) -> u32 {
-        self.hasher.hash_one(value) as u32
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.seed, value)) as u32
     }
 
     fn count_update(&mut self) {
@@ -119,5 +112,43 @@ impl SenderRanks {
                 .waste_counts
                 .get(&self.compute_key(caller))
                 .is_some_and(|count| *count > MAX_TOLERATED_WASTE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_crypto::{PublicKey, Signature};
+
+    use super::*;
+    use crate::{AccountId, Operation, Request, RequestId, RequestKey};
+
+    fn build_request(account: u128, key_byte: u8) -> SignedRequest {
+        let key = RequestKey { account: AccountId(account.to_be_bytes()), id: RequestId([0; 16]) };
+        let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+        SignedRequest { request, public_key: PublicKey([key_byte; 32]), signature: Signature([0; 64]) }
+    }
+
+    #[test]
+    fn requests_from_another_scope_key_or_wasteful_caller_leave_an_account_light() {
+        let mut ranks = SenderRanks::new(1);
+        (0..=MAX_TOLERATED_WASTE).for_each(|_| ranks.record_result("forger", true));
+        assert_eq!(ranks.record_request("shared", "forger", &build_request(1, 1)), SenderRank::WASTEFUL);
+        ranks.record_request("other", "stranger", &build_request(1, 1));
+        ranks.record_request("shared", "stranger", &build_request(1, 2));
+        ranks.record_request("shared", "stranger", &build_request(1, 1));
+        ranks.forget_request("shared", "stranger", &build_request(1, 1));
+        let fan_ranks = [(); 5].map(|()| ranks.record_request("shared", "fan", &build_request(1, 1)).0);
+        assert_eq!(fan_ranks, [0, 1, 2, 2, 3]);
+    }
+
+    #[test]
+    fn single_requests_are_forgotten_and_repeated_ones_are_not() {
+        let mut ranks = SenderRanks::new(1);
+        for account in 1..10 * HALF_LIFE_REQUEST_COUNT as u128 {
+            ranks.record_request((), (), &build_request(if account % 1024 == 1 { 0 } else { account }, 1));
+            assert!(ranks.request_counts.len() <= HALF_LIFE_REQUEST_COUNT + 1);
+        }
+        let [bot, fan] = [0, 2].map(|account| ranks.record_request((), (), &build_request(account, 1)));
+        assert_eq!((bot.0, fan.0), (5, 0));
     }
 }

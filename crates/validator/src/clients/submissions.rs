@@ -16,7 +16,10 @@ impl ClientService {
     ) {
         let (key, operation) = (request.request.key, &request.request.operation);
         let seller = operation.get_counterparty().filter(|_| operation.is_round_trip());
-        let seller = seller.map(|account| (context.executor.get_owner(account), account));
+        let seller = seller.map(|account| match context.executor.check_route(account.bucket()) {
+            Err(Refusal::WrongShard { owner }) => (owner, account),
+            _ => (self.config.id.shard, account),
+        });
         let result = self.check_request(client, &request, context).and_then(|()| {
             match context.mempool.admission.throttle_request(client, request, seller, context.now)? {
                 Some((request, slot)) => self.admit_request(client, request, slot, context),
