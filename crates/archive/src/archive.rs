@@ -79,6 +79,11 @@ impl Archive {
         self.report_error(self.get_segments(shard).read_verified_chain(first_height))
     }
 
+    /// Returns the last height of `shard` that the archive is known to have had, whether or not it is still readable.
+    pub fn find_last_height(&self, shard: ShardId) -> Result<Height, ArchiveError> {
+        self.report_error(self.get_segments(shard).find_last_named_height())
+    }
+
     /// Checks that this network's archive is at the location, and that it can be listed and read.
     pub fn probe_reading(&self) -> Result<()> {
         let probe = || {
@@ -86,7 +91,8 @@ impl Archive {
                 std::fs::read_dir(path).context("cannot open the directory")?;
             }
             self.objects.list_objects(PROBE_NAME.0, |_, _| None::<()>)?;
-            self.require_marker()
+            self.require_marker()?;
+            self.require_current_genesis()
         };
         probe().with_context(|| format!("the archive {} is not readable", self.location))
     }
@@ -173,7 +179,8 @@ impl Archive {
 
 impl ArchiveReader for Archive {
     fn read_segment(&self, shard: ShardId, id: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_segment(&(*id).into()))
+        let segments = self.get_segments(shard);
+        self.report_error(segments.read_segment(&segments.get_name(*id)))
     }
 
     fn find_blocks(

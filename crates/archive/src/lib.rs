@@ -6,6 +6,7 @@ mod archiver;
 mod confirmation;
 mod location;
 mod objects;
+mod restores;
 mod s3;
 mod segments;
 #[cfg(feature = "testing")]

@@ -15,7 +15,6 @@ use mojave_types::{CertifiedBlock, ClientCredential, Network, encode};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::segments::count_fitting_blocks;
 use crate::{Archive, ArchiveLocation};
 
 pub const TEST_LOCATION: &str = "s3://bucket/ledger";
@@ -122,7 +121,7 @@ pub fn store_blocks(archive: &Archive, blocks: &[CertifiedBlock]) -> anyhow::Res
     let Some(header) = blocks.first().map(|block| &block.certificate.header) else { return Ok(()) };
     let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
     let encoded_blocks: Vec<_> = blocks.iter().map(encode).collect();
-    let count = count_fitting_blocks(header.height, &encoded_blocks);
+    let count = archive.get_segments(header.shard).count_fitting_blocks(header.height, &encoded_blocks);
     archive.get_segments(header.shard).store_segment(&credential, header.height, &encoded_blocks[..count])?;
     store_blocks(archive, &blocks[count..])
 }

@@ -45,5 +45,5 @@ pub use coins::create_coin_base;
 pub use committer::shuffle_authors;
 pub use engine::Consensus;
 pub use message::{Evidence, Message, Progress};
-pub use position::GC_DEPTH;
+pub use position::{GC_DEPTH, encode_first_position};
 pub use vertex::{MAX_BATCHES_PER_VERTEX, Proposal, Signer, Vertex, VertexId, VertexRef, Votes};

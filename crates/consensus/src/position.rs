@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{CommitteeSize, ProtocolVersion, Round, ValidatorIndex, ValidatorSet, decode};
+use mojave_types::{
+    CommitteeSize, Network, ProtocolVersion, Round, ValidatorIndex, ValidatorSet, decode, encode,
+};
 
 use crate::vertex::{Node, VertexId};
 
@@ -59,6 +61,11 @@ pub(crate) struct Position {
     /// The strong links of the committed vertices of each unscored round. They are kept here, because after a
     /// state sync a block can close before the vertices of earlier blocks are held again.
     unscored_links: BTreeMap<Round, Vec<ValidatorSet>>,
+}
+
+/// Returns the position before the first commit of a generation.
+pub fn encode_first_position(network: &Network) -> Vec<u8> {
+    encode(&Position::create_genesis(network.committee_size, network.genesis.protocol_version))
 }
 
 impl BorshSerialize for Position {

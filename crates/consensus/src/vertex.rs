@@ -177,7 +177,7 @@ impl Vertex {
 
 impl Votes {
     pub(crate) fn create_domain(network: &Network) -> Domain {
-        Domain::new("mojave/vote", &network.id)
+        Domain::new("mojave/vote", &network.compute_generation_id())
     }
 
     pub(crate) fn compute_digest(&self) -> Digest {

@@ -1,5 +1,7 @@
 //! The replicated control state and its transitions.
 
+mod replay;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -30,6 +30,11 @@ impl SnapshotSchedule {
         self.deadline_ms
     }
 
+    /// Makes a snapshot due at the end of this commit.
+    pub fn require_snapshot(&mut self) {
+        self.deadline_ms = Some(0);
+    }
+
     pub fn count_entries(&mut self, entry_count: usize) {
         self.entry_count += entry_count as u64;
     }

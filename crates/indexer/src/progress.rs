@@ -96,7 +96,7 @@ impl Progress {
             connection.create_tables()?;
             let sql = "INSERT INTO progress VALUES (0, 0, $1) ON CONFLICT DO NOTHING";
             connection.execute_statement(sql, &[Parameter::Bytes(&encode(&initial))])?;
-            let (mut revision, mut progress) = Self::load(connection, network.id)?;
+            let (mut revision, mut progress) = Self::load(connection, network)?;
             if !progress.is_migrated() {
                 Self::lock_revision(connection, revision)?;
                 revision += 1;
@@ -130,15 +130,20 @@ impl Progress {
     }
 
     /// Returns the row's revision and contents.
-    pub fn load(connection: &mut Connection, network_id: Digest) -> Result<(u64, Self), IndexError> {
+    pub fn load(connection: &mut Connection, network: &Network) -> Result<(u64, Self), IndexError> {
         let rows =
             connection.query_rows("SELECT revision, state FROM progress WHERE id = 0", &[], |row| {
                 Ok((row.get_unsigned(0)?, Self::decode_state(row.get_bytes(1)?)?))
             })?;
-        let (revision, progress) =
+        let (revision, mut progress) =
             rows.into_iter().next().ok_or_else(|| IndexError::Damaged("table progress is empty".into()))?;
-        if progress.network_id != network_id {
-            return Err(IndexError::WrongNetwork { expected: network_id, actual: progress.network_id });
+        if progress.network_id != network.id {
+            return Err(IndexError::WrongNetwork { expected: network.id, actual: progress.network_id });
+        }
+        for (shard, tip) in network.shards().zip(&progress.cut.shards) {
+            if tip.height > network.get_last_kept_height(shard, tip.epoch.get_generation()) {
+                progress.chain.lost_block = Some((shard, tip.height));
+            }
         }
         Ok((revision, progress))
     }

@@ -3,7 +3,6 @@
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use mojave_crypto::Digest;
 use mojave_types::{AccountId, Network, TicketId};
 
 use crate::chain::Cursor;
@@ -37,7 +36,7 @@ pub struct IndexStatus {
 /// Holds one connection per concurrent caller, so callers bound their concurrency.
 pub struct IndexReader {
     location: DatabaseLocation,
-    network_id: Digest,
+    network: Network,
     idle_connections: Mutex<Vec<Connection>>,
 }
 
@@ -49,7 +48,7 @@ impl IndexReader {
         {
             return Err(IndexError::Database(format!("{location} does not exist; start the indexer first")));
         }
-        let reader = Self { location, network_id: network.id, idle_connections: Mutex::default() };
+        let reader = Self { location, network: network.clone(), idle_connections: Mutex::default() };
         match reader.get_status() {
             Ok(_) | Err(IndexError::BrokenChain { .. }) => Ok(reader),
             Err(error) => Err(error),
@@ -65,7 +64,7 @@ impl IndexReader {
         let mut connection =
             idle_connection.map_or_else(|| Connection::open(&self.location, READ_TIMEOUT), Ok)?;
         let result = connection.read_snapshot(|connection| {
-            let (_, progress) = Progress::load(connection, self.network_id)?;
+            let (_, progress) = Progress::load(connection, &self.network)?;
             if let Some((shard, height)) = progress.chain.lost_block {
                 return Err(IndexError::BrokenChain { shard, height });
             }

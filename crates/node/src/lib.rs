@@ -27,6 +27,6 @@ pub use own_process::{
 pub use process::{ProcessOptions, StandardInput, StopReason, run_validator};
 pub use store::{
     build_genesis_store, build_missing_genesis_store, initialize_data_directory,
-    initialize_missing_data_directory, repair_genesis_store,
+    initialize_missing_data_directory, remove_directory, rename_directory, repair_genesis_store,
 };
 pub use supervisor::{RestartBackoff, supervise_processes};

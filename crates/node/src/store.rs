@@ -11,7 +11,7 @@ use mojave_types::{Network, ShardId, ValidatorId};
 /// Writes the initial state of `shard` to `path`, on all cores. Data directories link its files.
 pub fn build_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
     let rows = mojave_execution::genesis::plan_rows(network, shard);
-    mojave_storage::write_genesis_store(path, network.id, shard, rows)
+    mojave_storage::write_genesis_store(path, network.compute_generation_id(), shard, rows)
         .with_context(|| format!("cannot build the genesis store of shard {shard}"))
 }
 
@@ -31,7 +31,7 @@ pub fn repair_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path)
     };
     let _lock = lock_file().with_context(|| format!("cannot lock {}", lock_path.display()))?;
     if path.exists() {
-        match mojave_storage::verify_genesis_store(path, network.id, shard) {
+        match mojave_storage::verify_genesis_store(path, network.compute_generation_id(), shard) {
             Err(error @ StorageError::UnusableGenesisStore { .. }) => tracing::warn!(%error),
             result => return Ok(result?),
         }
@@ -43,7 +43,8 @@ pub fn repair_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path)
     rename_directory(&partial_path, path)
 }
 
-fn rename_directory(partial_path: &Path, path: &Path) -> Result<()> {
+/// The new name is durable when it returns.
+pub fn rename_directory(partial_path: &Path, path: &Path) -> Result<()> {
     let rename = || {
         std::fs::rename(partial_path, path)?;
         File::open(path.join(".."))?.sync_all()
@@ -60,11 +61,23 @@ pub(crate) fn open_data_directory(
     on_durable: impl Fn() + Clone + Send + Sync + 'static,
 ) -> Result<DataDirectory> {
     build_missing_genesis_store(network, id.shard, genesis_store)?;
-    let open =
-        || mojave_storage::open(data_directory, genesis_store, network.id, id, Box::new(on_durable.clone()));
+    let open = || {
+        mojave_storage::open(
+            data_directory,
+            genesis_store,
+            network.compute_generation_id(),
+            id,
+            Box::new(on_durable.clone()),
+        )
+    };
     match open() {
         Err(StorageError::UnusableGenesisStore { .. }) => {
             repair_genesis_store(network, id.shard, genesis_store)?
+        }
+        Err(error @ (StorageError::WrongOwner { .. } | StorageError::WrongGenesisStore { .. }))
+            if network.get_generation() > 0 =>
+        {
+            return Err(error).context("genesis.json has a restore; if this host has missed it, delete its data directories and genesis stores");
         }
         result => return Ok(result?),
     }
@@ -78,7 +91,7 @@ pub fn initialize_data_directory(
     data_directory: &Path,
     genesis_store: &Path,
 ) -> Result<()> {
-    mojave_storage::initialize(data_directory, genesis_store, network.id, id)
+    mojave_storage::initialize(data_directory, genesis_store, network.compute_generation_id(), id)
         .with_context(|| format!("cannot initialize validator {id}"))
 }
 
@@ -98,7 +111,8 @@ pub fn initialize_missing_data_directory(
     rename_directory(&partial_path, data_directory)
 }
 
-fn remove_directory(path: &Path) -> Result<()> {
+/// Deletes `path` if it exists.
+pub fn remove_directory(path: &Path) -> Result<()> {
     let result = if path.exists() { std::fs::remove_dir_all(path) } else { Ok(()) };
     result.with_context(|| format!("cannot delete {}", path.display()))
 }

@@ -100,8 +100,9 @@ fn collect_per_bucket<T>(values: impl Iterator<Item = T>) -> Box<[T; BUCKET_COUN
 }
 
 impl BucketTable {
-    /// `held` is the sum over the active `buckets`.
-    pub fn new(buckets: Vec<Bucket>, held: Value) -> Self {
+    pub fn new(buckets: Vec<Bucket>) -> Self {
+        let active = buckets.iter().filter(|bucket| bucket.status == BucketStatus::Active);
+        let held = active.fold(Value::default(), |sum, bucket| sum.wrapping_add(bucket.summary.held));
         Self {
             change_heights: collect_per_bucket(buckets.iter().map(|_| ChangeHeights::default())),
             active_flags: collect_per_bucket(

@@ -33,6 +33,7 @@ const SYSTEM_STATE_TABLE: u8 = 0x14;
 const CANCELLED_EVENT_TABLE: u8 = 0x15;
 const PENDING_CANCELLATION_TABLE: u8 = 0x16;
 const SEALS_TABLE: u8 = 0x18;
+const RESTORE_TABLE: u8 = 0x1f;
 
 /// The only table of a backlog partition. It does not expire, so the store prunes no record in it.
 const BACKLOG_TABLE: u8 = 0x20;
@@ -205,6 +206,10 @@ impl RowKey {
 
     pub fn for_system_state() -> Self {
         Self::for_table(Partition::SHARD, SYSTEM_STATE_TABLE)
+    }
+
+    pub fn for_restore() -> Self {
+        Self::for_table(Partition::SHARD, RESTORE_TABLE)
     }
 
     pub fn for_cancelled_event(event: EventId) -> Self {

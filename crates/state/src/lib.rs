@@ -44,3 +44,4 @@ pub use row_scan::RangeRows;
 pub use rows::RowStore;
 pub use seals::{SealBounds, Seals};
 pub use state::State;
+pub use values::RecordValue;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use mojave_types::storage::{Partition, StateReader};
-use mojave_types::{AccountId, BUCKET_COUNT, BucketId, EventId, Height, TicketId, Value};
+use mojave_types::{AccountId, BUCKET_COUNT, BucketId, EventId, Height, TicketId};
 use rand::{RngExt, SeedableRng};
 
 use crate::keys::RowKey;
@@ -66,7 +66,7 @@ impl Fixture {
         Self {
             rows: RowStore::new(store.clone(), 0),
             store,
-            buckets: BucketTable::new(vec![Bucket::new(BucketId(0), true); BUCKET_COUNT], Value::default()),
+            buckets: BucketTable::new(vec![Bucket::new(BucketId(0), true); BUCKET_COUNT]),
             journal: Journal::new(Height(0)),
             expected: vec![BTreeMap::new()],
             load_count: 0,

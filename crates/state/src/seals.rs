@@ -67,7 +67,9 @@ impl Seals {
         let initial = Self {
             // Shards seal in different intervals, so that validators on one machine do not all write at once.
             interval_count: (shard.0 % u16::from(INTERVALS_PER_SEAL)) as u8,
-            catch_up_ms: (!genesis.protocol_version.get_config().seals_records)
+            // A restore puts all unexpired records in the state.
+            catch_up_ms: (!genesis.protocol_version.get_config().seals_records
+                || network.get_generation() > 0)
                 .then_some(genesis.created_at_ms),
             ..Self::default()
         };

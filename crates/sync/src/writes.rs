@@ -13,14 +13,14 @@ use crate::sections::{SectionSet, get_section};
 use crate::store::{CheckpointId, RowStore, StateStore, find_first_key};
 
 /// Local rows are in the last partition, which is never live.
-const FLUSH_RECORD_KEY: &[u8] = b"\xff\xff\xff\xff\x00flush";
+pub const FLUSH_RECORD_KEY: &[u8] = b"\xff\xff\xff\xff\x00flush";
 pub const MARKER_KEY: &[u8] = b"\xff\xff\xff\xff\x00marker";
 /// The height of the newest snapshot from which a replacement may have rows, big-endian.
 const TARGET_HEIGHT_KEY: &[u8] = b"\xff\xff\xff\xff\x00target";
 /// Partitions from here on are not buckets.
 const FIRST_INTERNAL_PARTITION: Partition = Partition(1 << 31);
 
-struct LocalRow(&'static [u8], Vec<u8>);
+pub struct LocalRow(pub &'static [u8], pub Vec<u8>);
 
 impl ChangeSet for LocalRow {
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {

@@ -93,6 +93,8 @@ pub enum ProofError {
     BrokenChain,
     #[error("the contents do not match the certified header")]
     WrongContents,
+    #[error("a restore of the network has discarded the block")]
+    Discarded,
 }
 
 /// The most `Certificate::descendants` that a validator creates, or accepts from a peer. Verification itself has no
@@ -119,6 +121,9 @@ impl Certificate {
     ) -> Result<(), ProofError> {
         let shard = self.header.shard;
         let committee = network.get_committee(shard).ok_or(ProofError::UnknownShard(shard))?;
+        if network.is_discarded(&self.header) {
+            return Err(ProofError::Discarded);
+        }
         let expected = network.committee_size.quorum();
         if self.signatures.len() != expected
             || self.signers.len() != expected

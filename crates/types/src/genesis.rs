@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::parameters::Strictness;
 use crate::{
     AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE, Parameters,
-    Population, ProtocolVersion, ShardId, ValidatorId, hash_value,
+    Population, ProtocolVersion, Restore, ShardId, ValidatorId, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -61,6 +61,10 @@ pub struct Genesis {
     pub accounts: Vec<GenesisAccount>,
     /// Further accounts and tickets, derived from a seed. Test networks only.
     pub population: Option<Population>,
+    /// `mojave restore` appends to it. It is not part of the network id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restores: Vec<Restore>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -117,6 +121,9 @@ impl Genesis {
         require((1..=BUCKET_COUNT).contains(&shard_count), || {
             format!("the shard count must be 1 to {BUCKET_COUNT}, got {shard_count}")
         })?;
+        require(self.restores.iter().all(|restore| restore.heights.len() == shard_count), || {
+            format!("each of restores must have {shard_count} heights, one per shard")
+        })?;
         let size = self.committees[0].validators.len();
         require(size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size), || {
             format!("a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}")
@@ -171,7 +178,7 @@ impl Genesis {
 }
 
 /// A validated genesis and the values derived from it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Network {
     pub genesis: Genesis,
     /// The hash of genesis. Every signature covers it.

@@ -46,6 +46,7 @@ pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
         fee_account: registrar.id,
         accounts: vec![registrar],
         population: None,
+        restores: Vec::new(),
     }
 }
 

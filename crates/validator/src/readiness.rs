@@ -24,8 +24,10 @@ pub(crate) struct Readiness {
 
 impl Readiness {
     pub fn update(&mut self, status: &Status, pipeline: &Pipeline, sync: &SyncService) {
-        let has_executed_all =
-            status.has_replayed && status.pending_commit_count == 0 && !pipeline.has_commit();
+        let has_executed_all = status.has_replayed
+            && status.pending_commit_count == 0
+            && !pipeline.has_commit()
+            && !pipeline.executor().is_before_restore();
         self.has_caught_up |= status.has_caught_up && has_executed_all;
         self.can_report_height |= status.is_ready && has_executed_all;
         let is_rolling_back = pipeline.speculation.is_rolling_back();

@@ -13,7 +13,7 @@ use mojave_types::{Height, ValidatorId};
 use super::committee::Committee;
 use super::shard::ShardContext;
 use crate::objects::ignore_damage;
-use crate::segments::{SegmentName, count_fitting_blocks};
+use crate::segments::SegmentName;
 
 /// A repair follows once a validator has reported the same height for this long. Each of its reports that is of no use
 /// doubles the time, and each round without one shortens it.
@@ -94,14 +94,15 @@ fn repair_blocks(
         let next_start = segments.find_next_start(height)?.unwrap_or(Height(u64::MAX));
         let end_height = next_start.min(Height(context.repair_end_height.load(Ordering::Relaxed)));
         let max_count = end_height.0.saturating_sub(height.0) as usize;
-        while blocks.len() < max_count && count_fitting_blocks(height, &blocks) == blocks.len() {
+        while blocks.len() < max_count && segments.count_fitting_blocks(height, &blocks) == blocks.len() {
             let page = committee.fetch_blocks(reporter, height + blocks.len() as u64, deadline)?;
             if page.is_empty() {
                 break;
             }
             blocks.extend(page);
         }
-        let segment: Vec<_> = blocks.drain(..count_fitting_blocks(height, &blocks).min(max_count)).collect();
+        let segment: Vec<_> =
+            blocks.drain(..segments.count_fitting_blocks(height, &blocks).min(max_count)).collect();
         if segment.is_empty() {
             break;
         }

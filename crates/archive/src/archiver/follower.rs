@@ -14,7 +14,7 @@ use mojave_types::{BlockHeader, CertifiedBlock, Height, encode};
 
 use super::shard::ShardContext;
 use crate::objects::ignore_damage;
-use crate::segments::count_fitting_blocks;
+use crate::restores::OutdatedGenesis;
 
 /// It decides the cost of the requests. A longer one costs less, but validators write the blocks that a flush finds
 /// unconfirmed.
@@ -113,7 +113,14 @@ impl BlockFollower {
             Some(ClientEvent::Blocks { result: Err(ClientError::BlocksUnavailable { .. }), .. }) => Ok(None),
             Some(ClientEvent::Blocks { result, .. }) => {
                 self.gap_wait = IDLE_WAIT;
-                Ok(Some(result?))
+                let blocks = result?;
+                let generation =
+                    blocks.last().map_or(0, |block| block.certificate.header.epoch.get_generation());
+                ensure!(
+                    generation <= self.context.get_network().get_generation(),
+                    OutdatedGenesis(generation)
+                );
+                Ok(Some(blocks))
             }
             _ => Ok(Some(Vec::new())),
         }
@@ -128,7 +135,7 @@ impl BlockFollower {
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
         let (mut uploaded_at, mut is_at_gap) = (None::<Instant>, false);
         loop {
-            let fitting_count = count_fitting_blocks(first_height, &blocks);
+            let fitting_count = self.context.get_segments().count_fitting_blocks(first_height, &blocks);
             let is_small = blocks.iter().map(Vec::len).sum::<usize>() < SMALL_SEGMENT_BYTES;
             let interval = if is_small { SMALL_SEGMENT_INTERVAL } else { SEGMENT_INTERVAL };
             let due_at = uploaded_at.map_or_else(Instant::now, |time| time + interval);
@@ -175,7 +182,7 @@ fn append_page(
     for header in page.iter().map(|block| &block.certificate.header) {
         ensure!(
             parent.replace(header.compute_hash()).is_none_or(|hash| hash == header.parent),
-            "block {} does not continue the archived chain; a ledger that was restored from a backup needs a new archive",
+            "block {} does not continue the archived chain; only `mojave restore` can take a ledger back",
             header.height
         );
     }

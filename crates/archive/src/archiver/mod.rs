@@ -26,6 +26,7 @@ use self::shard::ShardContext;
 use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
 use crate::confirmation::authenticate_archiver;
+use crate::restores::OutdatedGenesis;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,7 +34,7 @@ const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The archiver is not ready once a shard's blocks or the check of the store have had no success for this long.
 const TASK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Repeats `run_step` on a new thread, until the validators refuse the credential.
+/// Repeats `run_step` on a new thread, until the validators refuse the credential or genesis is outdated.
 fn spawn_worker(
     name: &str,
     shard: ShardId,
@@ -46,7 +47,9 @@ fn spawn_worker(
         loop {
             match run_step() {
                 Ok(()) => {}
-                Err(error) if error.is::<CredentialError>() => return fatal_errors.send(error),
+                Err(error) if error.is::<CredentialError>() || error.is::<OutdatedGenesis>() => {
+                    return fatal_errors.send(error);
+                }
                 Err(error) => {
                     task.record_result(false);
                     tracing::warn!("{error:#}; retrying");
@@ -78,13 +81,14 @@ fn prepare_backlog_round(
 }
 
 /// If the location is empty, validators must offer again whatever they still have.
-fn check_marker(archive: &Archive, announcer: &Announcer) -> Result<()> {
+fn check_marker(archive: &Archive, announcer: &Announcer, credential: &ClientCredential) -> Result<()> {
     if archive.create_marker()? {
         tracing::warn!(
             location = %archive.location,
             "starting a new archive; if this network had one before, copy its objects here"
         );
         archive.objects.network.validators().for_each(|id| announcer.send(id, Announcement::NewArchive));
+        archive.record_restores(credential)?;
     }
     Ok(())
 }
@@ -101,8 +105,9 @@ pub fn run_archiver(
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
     archive.probe_writing()?;
+    archive.record_restores(&credential)?;
     let announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
-    check_marker(&archive, &announcer)?;
+    check_marker(&archive, &announcer, &credential)?;
     let (sender, fatal_errors) = mpsc::channel();
     for shard in network.shards() {
         let context =
@@ -122,7 +127,7 @@ pub fn run_archiver(
         if let Ok(error) = fatal_errors.recv_timeout(MARKER_CHECK_INTERVAL) {
             return Err(error);
         }
-        let result = check_marker(&archive, &announcer);
+        let result = check_marker(&archive, &announcer, &credential);
         store_task.record_result(result.inspect_err(|error| tracing::warn!("{error:#}; retrying")).is_ok());
     }
 }

@@ -12,7 +12,7 @@ pub(super) const GROUPS_PER_DIRECTORY: u64 = 1000;
 pub(crate) enum Format {
     /// `blocks/<shard>/<group>/<first height>`. It is only read.
     V1,
-    /// `segments/<shard>/<group / 1000>/<group>/<first height>-<last height>-<size>-<digest>`.
+    /// `segments/<shard>/<group / 1000>/<group>/<first height>-<last height>-<size>-<digest>`, and after a restore `-<generation>`.
     V2,
 }
 
@@ -66,11 +66,13 @@ pub(crate) struct SegmentName {
     pub size_bytes: u64,
     /// `None` in format 1.
     pub digest: Option<Digest>,
+    /// That of its blocks.
+    pub generation: usize,
 }
 
 impl From<SegmentId> for SegmentName {
     fn from(SegmentId { first_height, last_height, size_bytes, digest }: SegmentId) -> Self {
-        Self { first_height, last_height, size_bytes, digest: Some(digest) }
+        Self { first_height, last_height, size_bytes, digest: Some(digest), generation: 0 }
     }
 }
 
@@ -83,13 +85,14 @@ impl SegmentName {
                 let first_height = parse_height(first)?;
                 let last_height = Height(first_height.0.saturating_add(size_bytes / min_block_bytes));
                 let last_height = last_height.min(format.get_last_height(first_height));
-                Self { first_height, last_height, size_bytes, digest: None }
+                Self { first_height, last_height, size_bytes, digest: None, generation: 0 }
             }
-            (Format::V2, [first, last, size, digest]) => Self {
+            (Format::V2, [first, last, size, digest, generation @ ..]) => Self {
                 first_height: parse_height(first)?,
                 last_height: parse_height(last)?,
                 size_bytes: size.parse().ok()?,
                 digest: Some(digest.parse().ok()?),
+                generation: generation.first().map_or(Some(0), |text| text.parse().ok())?,
             },
             _ => return None,
         };
@@ -104,15 +107,18 @@ impl SegmentName {
     }
 
     pub fn get_id(&self) -> Option<SegmentId> {
-        let Self { first_height, last_height, size_bytes, digest } = *self;
+        let Self { first_height, last_height, size_bytes, digest, .. } = *self;
         Some(SegmentId { first_height, last_height, size_bytes, digest: digest? })
     }
 
     fn get_file_name(&self) -> String {
         let (first, last) = (self.first_height.0, self.last_height.0);
-        match self.digest {
-            None => format!("{first:012}"),
-            Some(digest) => format!("{first:012}-{last:012}-{}-{digest}", self.size_bytes),
+        match (self.digest, self.generation) {
+            (None, _) => format!("{first:012}"),
+            (Some(digest), 0) => format!("{first:012}-{last:012}-{}-{digest}", self.size_bytes),
+            (Some(digest), generation) => {
+                format!("{first:012}-{last:012}-{}-{digest}-{generation}", self.size_bytes)
+            }
         }
     }
 

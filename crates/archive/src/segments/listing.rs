@@ -11,6 +11,7 @@ use mojave_types::{BlockHeader, Height, ShardId, encode};
 use super::Segments;
 use super::layout::{Format, GROUPS_PER_DIRECTORY, SegmentName};
 use crate::objects::ignore_damage;
+use crate::restores::OutdatedGenesis;
 
 const MAX_LISTING_AGE: Duration = Duration::from_secs(300);
 const MAX_CACHED_LISTINGS: usize = 128;
@@ -42,6 +43,12 @@ impl Segments<'_> {
         };
         let mut names =
             self.objects.list_objects(&format.get_group_directory(self.shard, group), parse_object)?;
+        let network = &self.objects.network;
+        // A reader reaches the group with the first segment of a generation before any block that its restore has discarded.
+        if let Some(name) = names.iter().find(|name| name.generation > network.get_generation()) {
+            return Err(OutdatedGenesis(name.generation).into());
+        }
+        names.retain(|name| name.generation == network.find_generation(self.shard, name.first_height));
         names.sort_by_key(|name| (name.first_height, name.last_height));
         let (listing, mut cache) = (Listing::from(names), self.lock_cache());
         cache.insert((self.shard, format, group), (Instant::now(), listing.clone()));
@@ -98,11 +105,23 @@ impl Segments<'_> {
         Ok(starts.into_iter().min())
     }
 
+    /// Returns the last height that the archive is known to have had, even if its segment is damaged.
+    pub fn find_last_named_height(&self) -> Result<Height> {
+        let find_height =
+            |listing: Listing| Ok(listing.iter().map(|name| self.get_last_kept_height(name)).max());
+        Ok(self
+            .search_groups(Format::V2, None, find_height)?
+            .max(self.find_last_height()?)
+            .unwrap_or_default())
+    }
+
     /// Returns the last height of the newest intact segment.
     pub fn find_last_height(&self) -> Result<Option<Height>> {
         let find_height = |listing: Listing| {
             let mut names = listing.to_vec();
-            names.sort_by_key(|name| (name.digest.map(|_| name.last_height), name.first_height));
+            names.sort_by_key(|name| {
+                (name.digest.map(|_| self.get_last_kept_height(name)), name.first_height)
+            });
             for name in names.iter().rev() {
                 if let Some(segment) = ignore_damage(self.read_segment(name))? {
                     return Ok(Some(name.first_height + (segment.blocks.len() as u64 - 1)));

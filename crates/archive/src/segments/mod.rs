@@ -1,7 +1,7 @@
 //! A shard's blocks in the archive. A *segment* is one confirmed object with consecutive blocks.
 //!
 //! Its name determines its bytes, so no write can replace a block. Segments may overlap in any way, and a reader takes
-//! a block from any valid one.
+//! a block from any valid one. The blocks that a restore has discarded stay in the store, but no read returns them.
 
 mod compression;
 mod layout;
@@ -27,7 +27,7 @@ const TARGET_SEGMENT_BYTES: usize = 8 << 20;
 /// The last block fits in a reply, and the confirmation, the lengths and the overhead of LZ4 take less than 1 MiB.
 const MAX_SEGMENT_BYTES: u64 = (TARGET_SEGMENT_BYTES + MAX_REPLY_FRAME_BYTES + (1 << 20)) as u64;
 
-/// Returns how many of `blocks` fit in a segment that starts at `first_height`.
+/// Returns how many of `blocks` fit in the group of `first_height` and in the size of a segment.
 pub(crate) fn count_fitting_blocks(first_height: Height, blocks: &[Vec<u8>]) -> usize {
     let max_count = (Format::V2.get_last_height(first_height) - first_height) as usize + 1;
     let offsets = blocks.iter().scan(0, |end, block| Some(std::mem::replace(end, *end + block.len())));
@@ -42,6 +42,31 @@ pub(crate) struct Segments<'a> {
 }
 
 impl Segments<'_> {
+    /// Returns how many of `blocks` fit in a segment that starts at `first_height`. They are of one generation.
+    pub fn count_fitting_blocks(&self, first_height: Height, blocks: &[Vec<u8>]) -> usize {
+        let network = &self.objects.network;
+        let last_height =
+            network.get_last_kept_height(self.shard, network.find_generation(self.shard, first_height));
+        let max_count = (last_height - first_height).saturating_add(1);
+        count_fitting_blocks(first_height, &blocks[..max_count.min(blocks.len() as u64) as usize])
+    }
+
+    pub fn get_name(&self, id: SegmentId) -> SegmentName {
+        SegmentName {
+            generation: self.objects.network.find_generation(self.shard, id.first_height),
+            ..id.into()
+        }
+    }
+
+    /// Returns the last height in `name` that no restore has discarded.
+    fn get_last_kept_height(&self, name: &SegmentName) -> Height {
+        name.last_height.min(self.objects.network.get_last_kept_height(self.shard, name.generation))
+    }
+
+    fn holds_block(&self, name: &SegmentName, height: Height) -> bool {
+        (name.first_height..=self.get_last_kept_height(name)).contains(&height)
+    }
+
     pub fn read_segment(&self, name: &SegmentName) -> Result<Option<ConfirmedBlocks>> {
         let path = name.get_path(self.shard);
         let Some(bytes) = self.objects.read(&path, name.size_bytes.min(MAX_SEGMENT_BYTES))? else {
@@ -63,7 +88,8 @@ impl Segments<'_> {
                 Some(digest) => (digest, Some(name.last_height)) == (confirmed.object_digest, last_height),
             }
         });
-        let confirmed = confirmed.ok_or(DamagedObject(path))?;
+        let mut confirmed = confirmed.ok_or(DamagedObject(path))?;
+        confirmed.value.truncate((self.get_last_kept_height(name) - name.first_height) as usize + 1);
         Ok(Some(ConfirmedBlocks { blocks: confirmed.value, archiver: confirmed.archiver }))
     }
 
@@ -84,8 +110,10 @@ impl Segments<'_> {
                 true => self.get_cached_listing(format, group).unwrap_or_default(),
                 false => self.list_group(format, group)?,
             };
-            let mut names: Vec<_> =
-                listing.iter().filter(|name| name.contains(height) && !tried_names.contains(*name)).collect();
+            let mut names: Vec<_> = listing
+                .iter()
+                .filter(|name| self.holds_block(name, height) && !tried_names.contains(*name))
+                .collect();
             // The longest needs the fewest reads. In format 1, the nearest is the most likely to hold the block.
             names.sort_by_key(|name| Reverse((name.digest.map(|_| name.last_height), name.first_height)));
             let has_alternative = names.len() + tried_names.len() > 1;
@@ -121,7 +149,7 @@ impl Segments<'_> {
     ) -> Result<SegmentId> {
         let block_count = blocks.len();
         ensure!(
-            block_count > 0 && count_fitting_blocks(first_height, blocks) == block_count,
+            block_count > 0 && self.count_fitting_blocks(first_height, blocks) == block_count,
             "{block_count} blocks from height {first_height} are not one segment"
         );
         let subject = get_subject(self.shard, first_height);
@@ -134,7 +162,7 @@ impl Segments<'_> {
             size_bytes,
             digest,
         };
-        self.objects.write(&SegmentName::from(id).get_path(self.shard), pieces.into_iter().collect())?;
+        self.objects.write(&self.get_name(id).get_path(self.shard), pieces.into_iter().collect())?;
         Ok(id)
     }
 }

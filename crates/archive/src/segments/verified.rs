@@ -83,7 +83,7 @@ impl Segments<'_> {
 
     /// Returns `height` and the heights at which the next segments of its group are expected to continue.
     fn plan_range(&self, mut height: Height) -> Result<Vec<Height>> {
-        let holds_block = |listing: &[SegmentName]| listing.iter().any(|name| name.contains(height));
+        let holds_block = |listing: &[SegmentName]| listing.iter().any(|name| self.holds_block(name, height));
         let mut listing = (Format::ALL.into_iter())
             .filter_map(|format| self.get_cached_listing(format, format.get_group(height)))
             .find(|listing| holds_block(listing));
@@ -97,11 +97,11 @@ impl Segments<'_> {
         while heights.len() < MAX_RANGE_SEGMENTS && size_bytes < TARGET_RANGE_BYTES {
             let (earlier, later) =
                 listing.split_at(listing.partition_point(|name| name.first_height <= height));
-            let Some(name) = earlier.iter().rev().find(|name| name.contains(height)) else { break };
+            let Some(name) = earlier.iter().rev().find(|name| self.holds_block(name, height)) else { break };
             heights.push(height);
             size_bytes = size_bytes.saturating_add(name.size_bytes);
             height = match (name.digest, later.first()) {
-                (Some(_), _) => name.last_height + 1,
+                (Some(_), _) => self.get_last_kept_height(name) + 1,
                 (None, Some(next)) => next.first_height,
                 (None, None) => break,
             };

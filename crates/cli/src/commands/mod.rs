@@ -46,6 +46,7 @@ mod keygen;
 mod plan;
 mod planner;
 mod protocol;
+mod restore;
 mod status;
 mod validator;
 
@@ -81,6 +82,7 @@ define_commands! {
     Planner => planner,
     Archiver => archiver,
     Archive => archive,
+    Restore => restore,
     Host => host,
     Validator => validator,
 

@@ -92,7 +92,7 @@ impl Consensus {
                 PayloadBudget::new(size, id.index, compute_batch_weight),
                 log_end,
             ),
-            coins: Coins::new((network.id, id.shard), committee, coin_secret),
+            coins: Coins::new((network.compute_generation_id(), id.shard), committee, coin_secret),
             claims: Claims::new(size),
             inbox: Inbox::default(),
             intake: BatchIntake::new(size),

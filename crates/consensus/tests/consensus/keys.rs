@@ -47,6 +47,7 @@ impl Keys {
             fee_account: id,
             accounts: vec![GenesisAccount { id, key, recovery_key: None, balance: 0 }],
             population: None,
+            restores: Vec::new(),
         };
         Self { network: Arc::new(Network::new(genesis).unwrap()), secret_keys, coin_secrets }
     }

@@ -131,8 +131,12 @@ impl Channels {
     /// Applies the acknowledgement in `bundle`. Returns false if the bundle is for no channel to this shard.
     pub fn accept_bundle(&mut self, state: &mut State, bundle: &Bundle) -> bool {
         let source = bundle.source();
-        let is_valid =
-            source != self.shard && source.index() < self.peers.len() && bundle.state.peer == self.shard;
+        // Channels start again after a restore, so earlier segments have the same sequence numbers.
+        let is_current = bundle.certificate.header.epoch.get_generation() == self.epoch.get_generation();
+        let is_valid = is_current
+            && source != self.shard
+            && source.index() < self.peers.len()
+            && bundle.state.peer == self.shard;
         if is_valid {
             self.peers[source.index()].acknowledge_segments(state, source, bundle.state.received_count);
         }

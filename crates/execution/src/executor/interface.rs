@@ -59,7 +59,8 @@ impl Executor {
 
     /// Returns the ledger time from which the state needs another block, even an empty one.
     pub fn get_tick_deadline_ms(&self) -> Option<u64> {
-        if self.channels.has_work()
+        if self.awaits_first_block()
+            || self.channels.has_work()
             || self.source.has_work(&self.channels, &self.network.genesis.parameters)
             || self.destination.has_work()
         {

@@ -1,5 +1,6 @@
 //! The executor: turns each commit into blocks.
 
+mod generation;
 mod interface;
 mod messages;
 
@@ -90,14 +91,8 @@ impl Executor {
             version_reports: system.version_reports,
             cancellations: system.cancellations,
             proven_records: BTreeSet::new(),
-            state: State::open(
-                store,
-                config,
-                BucketTable::new(buckets, header.totals.held),
-                seals,
-                header.height,
-            ),
-            channels: Channels::new(shard, header.epoch, max_backlog_bytes, channels),
+            state: State::open(store, config, BucketTable::new(buckets), seals, header.height),
+            channels: Channels::new(shard, ownership.epoch, max_backlog_bytes, channels),
             block: BlockBuilder::new(network.id, header),
             snapshots: SnapshotSchedule::default(),
             history: VersionHistory::default(),
@@ -158,6 +153,9 @@ impl Executor {
         self.block.entries.reserve(MAX_RESERVED_ENTRIES.min(2 * input.items.len()));
 
         self.channels.start_commit();
+        if self.awaits_first_block() {
+            self.start_generation();
+        }
         self.resume_early_segments()?;
         for items in input.items.chunks(TOUCH_BATCH_SIZE) {
             self.finish_full_block();

@@ -12,8 +12,8 @@ use mojave_types::{
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger};
-pub use self::records::RecordKeeper;
 use self::records::build_replay_entry;
+pub use self::records::{RecordKeeper, RecordRole};
 use crate::cancellations::{CancellationQueue, store_cancellation};
 use crate::channels::Message;
 use crate::load::LoadMeter;

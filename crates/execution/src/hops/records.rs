@@ -13,6 +13,33 @@ struct Outcome {
     seats: Vec<u32>,
 }
 
+/// On whose account a receipt writes the record of its request.
+pub enum RecordRole {
+    Counterparty,
+    Sender,
+}
+
+impl RecordRole {
+    /// Returns `None` for a receipt that writes no record.
+    #[inline]
+    pub fn for_receipt(body: &ReceiptBody) -> Option<Self> {
+        match body {
+            ReceiptBody::Open { .. } | ReceiptBody::Credit { .. } | ReceiptBody::Ticket { .. } => {
+                Some(Self::Counterparty)
+            }
+            ReceiptBody::Delivery { .. }
+            | ReceiptBody::Refund { .. }
+            | ReceiptBody::Return { .. }
+            | ReceiptBody::ReturnTicket { .. }
+            | ReceiptBody::Cancellation { .. } => Some(Self::Sender),
+            ReceiptBody::Order { .. }
+            | ReceiptBody::RefundClaim { .. }
+            | ReceiptBody::Royalty { .. }
+            | ReceiptBody::Fee { .. } => None,
+        }
+    }
+}
+
 /// The rules for records at one ledger time. Every bucket passed to it is active.
 pub struct RecordKeeper {
     ledger_time_ms: u64,
@@ -119,21 +146,12 @@ impl RecordKeeper {
         status: Status,
         seats: &[u32],
     ) {
-        match receipt.body {
-            ReceiptBody::Open { .. } | ReceiptBody::Credit { .. } | ReceiptBody::Ticket { .. } => {
-                self.record_counterparty_hop(state, bucket, receipt, status);
-            }
-            ReceiptBody::Delivery { .. }
-            | ReceiptBody::Refund { .. }
-            | ReceiptBody::Return { .. }
-            | ReceiptBody::ReturnTicket { .. }
-            | ReceiptBody::Cancellation { .. } => {
+        match RecordRole::for_receipt(&receipt.body) {
+            Some(RecordRole::Counterparty) => self.record_counterparty_hop(state, bucket, receipt, status),
+            Some(RecordRole::Sender) => {
                 self.record_sender_hop(state, bucket, receipt, Outcome { status, seats: seats.to_vec() });
             }
-            ReceiptBody::Order { .. }
-            | ReceiptBody::RefundClaim { .. }
-            | ReceiptBody::Royalty { .. }
-            | ReceiptBody::Fee { .. } => {}
+            None => {}
         }
     }
 

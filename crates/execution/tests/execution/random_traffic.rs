@@ -1,5 +1,7 @@
 //! Random operations while buckets move, bundles are delayed, repeated and reordered, and replicas restart.
 
+mod restores;
+
 use mojave_execution::CacheConfig;
 use mojave_types::testing::derive_key;
 use mojave_types::*;

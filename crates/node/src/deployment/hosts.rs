@@ -160,6 +160,7 @@ impl HostsFile {
             fee_account: self.fee_account.with_context(|| describe("fee_account"))?,
             accounts: self.accounts.clone(),
             population: self.population.clone(),
+            restores: Vec::new(),
         })
     }
 }

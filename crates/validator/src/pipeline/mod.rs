@@ -141,6 +141,7 @@ impl Pipeline {
     pub fn can_execute(&self, sync: &SyncService) -> bool {
         (self.executor().get_error().is_none() || self.speculation.get_tentative().is_some())
             && !matches!(self.speculation.stage, Stage::Refuted(_))
+            && !self.executor().is_before_restore()
             && !self.certification.is_full()
             && !sync.is_execution_blocked()
             && sync.count_pending_flushes() < MAX_PENDING_FLUSHES

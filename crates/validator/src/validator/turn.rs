@@ -109,7 +109,8 @@ impl Validator {
             self.config.tuning.stall_timeout,
             &mut self.outbox,
             now,
-        ) {
+        ) || self.pipeline.executor().is_before_restore()
+        {
             self.sync.start_state_sync(self.pipeline.get_decided_height(), now);
         }
     }

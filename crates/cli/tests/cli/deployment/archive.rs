@@ -2,6 +2,7 @@
 
 mod announcements;
 mod faulty_store;
+mod restores;
 
 use std::fs;
 use std::net::TcpStream;
@@ -50,8 +51,13 @@ fn list_files(path: &Path) -> Vec<PathBuf> {
 
 impl Fixture {
     fn create(uses_s3: bool) -> Self {
+        Self::create_with_settings(uses_s3, "[parameters]\nsnapshot_interval_ms = 300")
+    }
+
+    /// `settings` are lines of the hosts file.
+    fn create_with_settings(uses_s3: bool, settings: &str) -> Self {
         let deployment = Deployment::new();
-        deployment.write_hosts_file("[parameters]\nsnapshot_interval_ms = 300");
+        deployment.write_hosts_file(settings);
         deployment.run_on_hosts("genesis --hosts hosts.toml --test-network --directory HOST --host HOST");
         deployment.run_on_hosts("host --directory HOST --initialize");
         deployment.run_command("credential issue archiver --archiver --network h1");

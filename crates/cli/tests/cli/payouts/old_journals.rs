@@ -107,3 +107,23 @@ fn journal_protects_its_rows_after_the_record_retention() {
     }
     assert_eq!(get_balances(&shell), [11, 5, 0]);
 }
+
+#[test]
+fn journal_without_records_is_not_believed_if_a_restore_may_have_discarded_its_payments() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network_with_short_retention(&shell);
+    write_journal(&shell, Some("march"), &[Progress::Lost]);
+    // Only the command reads this genesis, and the restore has kept every block of the running network.
+    let path = shell.0.join("mojave-network/genesis.json");
+    let mut genesis = mojave_node::load_network(&path).unwrap().genesis.clone();
+    let heights = vec![mojave_types::Height::MAX; genesis.committees.len()];
+    genesis.restores.push(mojave_types::Restore { heights, ledger_time_ms: genesis.created_at_ms });
+    mojave_node::save_genesis(path, &genesis).unwrap();
+    wait_until_records_expire(&shell);
+    shell.expect_error(
+        &format!("{PAY_FILE} pay.csv --batch march"),
+        "line 2: an older release may have paid it",
+    );
+    assert_eq!(get_balances(&shell), [0, 5, 0]);
+}

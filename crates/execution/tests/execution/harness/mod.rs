@@ -5,6 +5,7 @@
 
 mod replica;
 mod requests;
+mod restore;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

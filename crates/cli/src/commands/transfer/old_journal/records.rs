@@ -116,6 +116,17 @@ impl RecordReader<'_> {
         Ok(evidence)
     }
 
+    /// Returns whether a payment of `batch` could still execute in the blocks that a restore has discarded.
+    fn may_be_discarded(&self, batch: &OldBatch) -> bool {
+        let genesis = &self.client.network().genesis;
+        let ids = batch.payments.iter().flat_map(|(key, payment)| batch.list_request_ids(*key, payment));
+        let first_restore_ms = genesis.restores.iter().map(|restore| restore.ledger_time_ms).min();
+        let retention_ms = genesis.parameters.record_retention_ms;
+        first_restore_ms.is_some_and(|time_ms| {
+            ids.into_iter().any(|id| id.timestamp_ms().saturating_add(retention_ms) >= time_ms)
+        })
+    }
+
     /// Returns the payments of `batch`, whose file now has `rows`. No other can execute afterwards.
     pub fn resolve_payments(&self, batch: &OldBatch, rows: &[PayoutRow]) -> Result<OldPayments> {
         let (mut paid, unconfirmed): (Vec<_>, Vec<_>) =
@@ -127,13 +138,15 @@ impl RecordReader<'_> {
         // A restore loses the newest payments, so a whole window without a loss vouches for all before it.
         paid.sort_by_key(|(_, payment)| std::cmp::Reverse(payment.line_index));
         let mut is_checking = true;
+        let journal_evidence = if self.may_be_discarded(batch) { Evidence::Expired } else { Evidence::Paid };
         for payments in paid.chunks(OLD_WINDOW_SIZE) {
             let mut evidence = vec![Evidence::Paid; payments.len()];
             if is_checking {
                 evidence = self.read_evidence(batch, payments, false).context(describe_error)?;
-                is_checking = evidence.contains(&Evidence::NotPaid);
+                is_checking = evidence.contains(&Evidence::NotPaid)
+                    || journal_evidence == Evidence::Expired && evidence.contains(&Evidence::Expired);
             }
-            old.add_payments(payments, evidence, Evidence::Paid);
+            old.add_payments(payments, evidence, journal_evidence);
         }
         for payments in unconfirmed.chunks(OLD_WINDOW_SIZE) {
             let evidence = self.read_evidence(batch, payments, true).context(describe_error)?;

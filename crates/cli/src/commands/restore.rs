@@ -1,0 +1,110 @@
+//! `mojave restore`.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use mojave_archive::ArchiveLocation;
+use mojave_node::deployment::HostDirectory;
+use mojave_restore::{Report, RestoreOptions, ShardReport, restore_host};
+use mojave_testbed::Progress;
+
+use super::archiver::choose_location;
+use crate::terminal::Terminal;
+
+/// Rebuild this host's validators from the archive, after more than f disks of a committee are lost
+///
+/// Stop all hosts, and run it on each. It takes every shard to the last blocks that agree with each other, and adds the
+/// restore to genesis.json. Old data directories are renamed, not deleted.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory with genesis.json and validators/SHARD-INDEX/validator.key
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in --directory]
+    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
+    archive: Option<ArchiveLocation>,
+    /// Restore even if this many blocks in the archive or on this host are discarded, with their payments
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    max_discarded_blocks: u64,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn describe_shard(report: &ShardReport) -> Vec<String> {
+    let ShardReport { shard, height, ledger_time_ms, archived_height, known_height, unreadable_height } =
+        *report;
+    // A later time cannot be formatted.
+    let time_ms = ledger_time_ms.min(253_402_300_799_999);
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms));
+    let mut lines = vec![format!("Shard {shard}: the last block recovered is {height}, of {time}")];
+    if archived_height > height {
+        let cause = match unreadable_height.filter(|unreadable| *unreadable == height + 1) {
+            Some(unreadable) => format!("block {unreadable} is missing or damaged in the archive"),
+            None => format!("block {} depends on a block that another shard has lost", height + 1),
+        };
+        lines.push(format!("  discards blocks {} to {archived_height}: {cause}", height + 1));
+    }
+    let last_height = archived_height.max(height);
+    if known_height > last_height {
+        lines.push(format!(
+            "  discards blocks {} to {known_height}: this host has them, but the archive does not",
+            last_height + 1
+        ));
+    }
+    lines
+}
+
+fn describe_report(report: &Report) -> String {
+    let mut lines: Vec<_> = report.shards.iter().flat_map(describe_shard).collect();
+    lines.push(
+        "Any later block is lost, whether or not it is named here. Resend the requests of that time.".into(),
+    );
+    if let Some(path) = &report.discarded_requests_path {
+        lines.push(format!(
+            "{} lists {} discarded requests.",
+            path.display(),
+            report.discarded_request_count
+        ));
+    }
+    if report.is_restored {
+        let Report { generation, generation_id, receipt_count, .. } = report;
+        lines.push(format!("Receipts in transit, which the first new blocks deliver: {receipt_count}"));
+        lines.push(format!(
+            "Restored. Restore {generation} has the id {generation_id}, which must be equal on all hosts."
+        ));
+    }
+    lines.join("\n")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let options = RestoreOptions {
+        archive: choose_location(arguments.archive, &arguments.directory)?,
+        directory: HostDirectory(arguments.directory),
+        max_discarded_block_count: arguments.max_discarded_blocks,
+    };
+    mojave_node::raise_file_limit();
+    let terminal = Terminal::open()?;
+    terminal.show_stage("Replaying the archive");
+    let show_progress = |text: &str| {
+        // Nothing is changed before the last step, and that can be repeated.
+        if terminal.interrupt.is_set() {
+            std::process::exit(130);
+        }
+        terminal.show_detail(text);
+    };
+    let report = restore_host(&options, &show_progress)?;
+    terminal.clear();
+    println!(
+        "{}",
+        if arguments.json { serde_json::to_string_pretty(&report)? } else { describe_report(&report) }
+    );
+    let block_count = report.discarded_block_count;
+    ensure!(
+        report.is_restored,
+        "nothing was restored, because that would discard {block_count} blocks; let the archiver store the missing ones from \
+         any validator that has them, or accept the loss with --max-discarded-blocks {block_count}"
+    );
+    Ok(())
+}

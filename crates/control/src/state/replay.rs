@@ -1,0 +1,44 @@
+//! Rebuilds the control state from the events of the control shard, for a restore.
+
+use mojave_types::{Epoch, MoveId, Ownership, ShardEvent, SystemConfig};
+
+use super::ControlState;
+
+impl ControlState {
+    /// Applies an event of a block of `epoch` at `ledger_time_ms`. A move ends at its switch, and loads stay 0.
+    pub fn replay_event(&mut self, event: &ShardEvent, epoch: Epoch, ledger_time_ms: u64) {
+        match event {
+            ShardEvent::PlanDecided(verdict) => {
+                self.verdicts.push(verdict.clone());
+                if verdict.rejection.is_none() {
+                    self.next_plan_number += 1;
+                    self.apply_action(&verdict.plan.action, ledger_time_ms, &mut Vec::new());
+                }
+            }
+            ShardEvent::MoveAborted { id } => _ = self.end_move(*id, ledger_time_ms),
+            ShardEvent::EpochStarted { moves } => {
+                self.ownership.epoch = epoch;
+                for (id, route) in moves {
+                    self.ownership.owners[route.bucket.index()] = route.destination;
+                    self.end_move(*id, ledger_time_ms);
+                }
+            }
+            ShardEvent::SystemConfigChanged(config) => self.system.config = config.clone(),
+            ShardEvent::MoveStarted { .. }
+            | ShardEvent::BucketActivated { .. }
+            | ShardEvent::EventCancelled { .. } => {}
+        }
+    }
+
+    /// Makes `epoch` the first after a restore. Returns the moves that this aborts, and the configuration.
+    pub fn start_generation(&mut self, epoch: Epoch) -> (Vec<MoveId>, SystemConfig) {
+        self.ownership.epoch = epoch;
+        // Every shard starts with the accepted changes, so they need no further epoch.
+        self.system.take_change(0);
+        (self.moves.drain(..).map(|status| status.id).collect(), self.system.config.clone())
+    }
+
+    pub fn get_ownership(&self) -> &Ownership {
+        &self.ownership
+    }
+}

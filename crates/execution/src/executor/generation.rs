@@ -1,0 +1,43 @@
+//! The start of a generation, from the rows that a restore has written.
+
+use mojave_state::keys::{RowKey, decode_row};
+use mojave_types::Totals;
+
+use super::Executor;
+use crate::cancellations::store_cancellation;
+use crate::restore::{RestoreRow, get_receipt_key};
+
+impl Executor {
+    /// Returns whether the state is from before the network's last restore, as that of an empty disk is. The commits of
+    /// the new generation do not apply to it, so it must be replaced by a snapshot.
+    pub fn is_before_restore(&self) -> bool {
+        self.ownership.epoch < self.network.get_first_epoch()
+    }
+
+    /// Returns whether the state is restored and has no block yet.
+    pub(super) fn awaits_first_block(&self) -> bool {
+        self.ownership.epoch > self.block.header.epoch
+    }
+
+    /// Runs before the items of the first commit.
+    #[cold]
+    pub(super) fn start_generation(&mut self) {
+        let row: RestoreRow = decode_row(&self.state.take_unversioned_row(RowKey::for_restore()));
+        let header = &mut self.block.header;
+        header.epoch = self.ownership.epoch;
+        let issued_tickets = header.totals.issued_tickets;
+        header.totals = Totals { parked: row.receipt_value, issued_tickets, ..Totals::default() };
+        self.block.events = row.epoch_events;
+        self.finish_block();
+        self.block.events = row.activations;
+        for event in row.cancellations {
+            store_cancellation(&mut self.state, &mut self.block, event);
+        }
+        for index in 0..row.receipt_count {
+            let receipt = decode_row(&self.state.take_unversioned_row(get_receipt_key(index)));
+            self.finish_full_block();
+            self.create_hop_executor().accept_parked_receipt(receipt);
+        }
+        self.snapshots.require_snapshot();
+    }
+}

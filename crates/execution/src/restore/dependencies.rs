@@ -1,0 +1,76 @@
+//! Which blocks of other shards a block depends on. A cut is consistent if it has the dependencies of all its blocks.
+//!
+//! Only what reaches the restored state counts. Acknowledgements, load reports and the copy of a bucket do not.
+
+use mojave_types::{CONTROL_SHARD, CertifiedBlock, Entry, EventId, Operation, ShardEvent, Status, Step};
+
+use super::Replay;
+
+impl Replay {
+    /// Returns whether everything that `block`, the next one of its shard, has received was sent in a replayed block.
+    pub fn can_apply(&self, block: &CertifiedBlock) -> bool {
+        let header = &block.certificate.header;
+        let generation = header.epoch.get_generation();
+        let follows_earlier_generations = generation.checked_sub(1).is_none_or(|previous| {
+            let is_complete =
+                |shard| self.get_header(shard).height >= self.network.get_last_kept_height(shard, previous);
+            self.network.shards().all(is_complete)
+        });
+        follows_earlier_generations
+            && (0..block.events.len()).all(|index| self.has_event_cause(block, index))
+            && (0..block.entries.len()).all(|index| self.has_entry_cause(&block.entries, index))
+    }
+
+    fn has_event_cause(&self, block: &CertifiedBlock, index: usize) -> bool {
+        let header = &block.certificate.header;
+        match &block.events[index] {
+            ShardEvent::EpochStarted { .. } => {
+                header.shard == CONTROL_SHARD
+                    || self.starts_generation(header)
+                    || self.get_header(CONTROL_SHARD).epoch >= header.epoch
+            }
+            ShardEvent::BucketActivated { bucket, .. } => self.switches.get(bucket).is_some_and(|switch| {
+                self.get_header(switch.route.source).epoch >= switch.epoch
+                    || switch.epoch.get_generation() < header.epoch.get_generation()
+            }),
+            // The control shard starts a move only after the activation that ends the previous one.
+            ShardEvent::MoveStarted { route, .. } => {
+                let is_activation = |event: &ShardEvent| matches!(event, ShardEvent::BucketActivated { bucket, .. } if *bucket == route.bucket);
+                !self.switches.contains_key(&route.bucket) || block.events[..index].iter().any(is_activation)
+            }
+            ShardEvent::EventCancelled { event, .. } => {
+                self.partial_cancellations.contains_key(event)
+                    || self.cancellations.contains(event)
+                    || block.entries.iter().any(|entry| cancels_event(entry, *event))
+            }
+            ShardEvent::PlanDecided(_)
+            | ShardEvent::MoveAborted { .. }
+            | ShardEvent::SystemConfigChanged(_) => true,
+        }
+    }
+
+    fn has_entry_cause(&self, entries: &[Entry], index: usize) -> bool {
+        let entry = &entries[index];
+        // A receipt cannot leave the shard and return within one block, so an earlier hop here has emitted it here.
+        let is_earlier_hop = |earlier: &Entry| earlier.key == entry.key && emits_receipt(earlier);
+        !matches!(entry.step, Step::Receipt(_))
+            || self.ledger.has_receipt(entry)
+            || entries[..index].iter().rev().any(is_earlier_hop)
+    }
+}
+
+fn emits_receipt(entry: &Entry) -> bool {
+    entry.status == Status::Saved
+        && match &entry.step {
+            Step::Request { .. } => true,
+            Step::Receipt(body) => !body.is_outside_route(),
+            Step::Replay => false,
+        }
+}
+
+fn cancels_event(entry: &Entry, event: EventId) -> bool {
+    let operation = Operation::CancelEvent { event_number: event.number };
+    entry.account == event.issuer
+        && entry.status == Status::Saved
+        && matches!(&entry.step, Step::Request { operation: executed, .. } if *executed == operation)
+}

@@ -1,0 +1,72 @@
+//! Restores a test network from its own blocks, as `mojave restore` does from the archive.
+
+use std::sync::Arc;
+
+use mojave_execution::{CacheConfig, ExecutedBlock, Replay, genesis};
+use mojave_storage::memory::MemoryDisk;
+use mojave_sync::{RowStore, StateStore};
+use mojave_types::storage::Watermarks;
+use mojave_types::testing::certify_header;
+use mojave_types::*;
+
+use super::{Replica, TestNetwork};
+
+impl TestNetwork {
+    fn certify_block(&self, block: &ExecutedBlock) -> CertifiedBlock {
+        let certificate = certify_header(&self.network, block.header.clone());
+        CertifiedBlock { certificate, events: block.events.clone(), entries: block.entries.iter().collect() }
+    }
+
+    /// Replays at most `limits[shard]` blocks of each shard. `choose_index` picks one of a number of applicable blocks.
+    pub fn replay_blocks(&self, limits: &[usize], mut choose_index: impl FnMut(usize) -> usize) -> Replay {
+        let store = MemoryDisk::new(Vec::new()).open().store;
+        self.network.shards().for_each(|shard| store.ingest(genesis::plan_rows(&self.network, shard)));
+        let mut replay = Replay::open(self.network.clone(), store.clone());
+        let certify_shard = |(shard, limit): (&super::TestShard, &usize)| {
+            shard.blocks.iter().take(*limit).map(|block| self.certify_block(block)).collect()
+        };
+        let logs: Vec<Vec<_>> = self.shards.iter().zip(limits).map(certify_shard).collect();
+        loop {
+            let get_head =
+                |shard: ShardId| logs[shard.index()].get(replay.get_header(shard).height.0 as usize);
+            let heads: Vec<_> =
+                self.network.shards().filter_map(get_head).filter(|block| replay.can_apply(block)).collect();
+            if heads.is_empty() || choose_index(100) == 0 {
+                let changes = replay.take_changes();
+                store.ingest(vec![changes.rows]);
+                let watermarks =
+                    Watermarks { watermark_ms: 0, record_watermarks_ms: changes.record_watermarks_ms };
+                store.allow_expiry(&changes.live_partitions, &watermarks);
+            }
+            if heads.is_empty() {
+                replay.verify_totals().unwrap();
+                return replay;
+            }
+            replay.apply_block(heads[choose_index(heads.len())]).unwrap();
+        }
+    }
+
+    /// Starts a new generation from `replay`. No shard has its first block yet.
+    pub fn restore_from(&mut self, replay: &Replay) {
+        let mut genesis = self.network.genesis.clone();
+        genesis.restores.push(replay.build_restore());
+        self.network = Arc::new(Network::new(genesis).unwrap());
+        self.exports.clear();
+        for (shard, state) in self.network.shards().zip(&mut self.shards) {
+            state.blocks.truncate(replay.get_header(shard).height.0 as usize);
+            state.commits.clear();
+            let no_cache =
+                CacheConfig { account_bytes: 0, record_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
+            for (replica, config) in
+                [(&mut state.primary, CacheConfig::default()), (&mut state.secondary, no_cache)]
+            {
+                *replica = Replica::new(&self.network, shard, config);
+                assert!(replica.executor.is_before_restore());
+                let restored = replay.build_shard(shard, self.network.get_first_epoch(), encode(&0_u64));
+                replica.store = MemoryDisk::new(restored.rows).open().store;
+                replica.restart();
+                assert!(!replica.executor.is_before_restore());
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! `mojave restore`: rebuilds the data directories of one host from keys, genesis and the archive. `docs/restore.md` has
+//! the procedure.
+//!
+//! The result depends only on the archive, so the hosts need not talk to each other.
+
+mod blocks;
+mod installation;
+mod replayed_store;
+mod report;
+mod survivors;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use mojave_archive::{Archive, ArchiveLocation};
+use mojave_node::deployment::HostDirectory;
+use mojave_types::{Genesis, Network, Restore};
+
+use self::installation::Workspace;
+use self::replayed_store::ReplayedStore;
+pub use self::report::{Report, ShardReport};
+use self::survivors::Survivors;
+
+pub struct RestoreOptions {
+    pub directory: HostDirectory,
+    pub archive: ArchiveLocation,
+    /// With more known blocks after the cut, nothing is changed.
+    pub max_discarded_block_count: u64,
+}
+
+/// Receives a description of the progress, many times per second.
+pub type ProgressSink<'a> = &'a dyn Fn(&str);
+
+fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Network>> {
+    Ok(Arc::new(Network::new(Genesis { restores, ..network.genesis.clone() })?))
+}
+
+/// Returns the network whose blocks are to be replayed. If another host or an interrupted run has begun a restore, it also
+/// returns that one.
+fn find_lost_network(
+    location: &ArchiveLocation,
+    own: Arc<Network>,
+) -> Result<(Arc<Network>, Option<Restore>)> {
+    let recorded = Archive::open(location, own.clone())?.read_restores();
+    let recorded = recorded.with_context(|| format!("the archive {location} is not readable"))?;
+    let mut restores = std::cmp::max_by_key(recorded, own.genesis.restores.clone(), Vec::len);
+    let network = replace_restores(&own, restores.clone())?;
+    let archive = Archive::open(location, network.clone())?;
+    archive.probe_reading()?;
+    let Some(last) = restores.pop() else { return Ok((network, None)) };
+    for (shard, height) in network.shards().zip(&last.heights) {
+        if archive.find_last_height(shard)? > *height {
+            return Ok((network, None));
+        }
+    }
+    Ok((replace_restores(&own, restores)?, Some(last)))
+}
+
+/// Replays the archive up to its last consistent cut, and installs that state unless it discards too many blocks.
+pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -> Result<Report> {
+    let RestoreOptions { directory, archive: location, max_discarded_block_count } = options;
+    let validators = directory.list_validators()?;
+    let own = mojave_node::load_network(directory.get_genesis_path())?;
+    survivors::require_stopped_network(&own)?;
+    let (lost, begun) = find_lost_network(location, own)?;
+    let extend_restores =
+        |restore: Restore| replace_restores(&lost, [lost.genesis.restores.clone(), vec![restore]].concat());
+    let newest = begun.clone().map_or(Ok(lost.clone()), extend_restores)?;
+    let workspace = Workspace::create(directory)?;
+    let survivors = Survivors::open(directory, &validators, &newest, lost.get_generation())?;
+
+    let archive = Archive::open(location, lost.clone())?;
+    let mut replayed = ReplayedStore::create(&lost, &workspace)?;
+    let limits = begun.as_ref().map(|restore| &restore.heights[..]);
+    blocks::replay_blocks(&archive, &lost, limits, &mut replayed, show_progress)?;
+    let replay = replayed.finish()?;
+    let restore = replay.build_restore();
+    ensure!(
+        limits.is_none_or(|limits| limits == restore.heights),
+        "restore {} ends at the heights {:?}, but this archive reaches only {:?}",
+        lost.get_generation() + 1,
+        limits.unwrap_or_default(),
+        restore.heights
+    );
+    let network = extend_restores(restore)?;
+
+    let mut report = report::build_report(directory, &archive, &network, replay, &survivors)?;
+    if report.discarded_block_count <= *max_discarded_block_count {
+        survivors::require_stopped_network(&network)?;
+        show_progress("writing the data directories");
+        let outdated: Vec<_> = validators.into_iter().filter(|id| !survivors.is_restored(*id)).collect();
+        installation::install_state(directory, &workspace, &network, replay, &outdated)?;
+        report.is_restored = true;
+    }
+    Ok(report)
+}

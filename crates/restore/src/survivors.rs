@@ -1,0 +1,162 @@
+//! What is left of the network: validators that still run, and this host's data directories.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use mojave_consensus::Consensus;
+use mojave_execution::{CacheConfig, Executor};
+use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
+use mojave_node::ValidatorKeys;
+use mojave_node::deployment::HostDirectory;
+use mojave_storage::{DataDirectory, StorageError};
+use mojave_types::storage::BlockArchive;
+use mojave_types::{BlockHeader, Height, Lane, Network, ValidatorId};
+
+/// A validator that neither accepts nor refuses a connection within this time counts as stopped.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Fails if a validator answers. It would go on certifying blocks that the restore discards.
+pub fn require_stopped_network(network: &Arc<Network>) -> Result<()> {
+    let (identity, limits) = (Identity::Client(None), Limits::default());
+    let config =
+        EndpointConfig { network: network.clone(), identity, listener: None, emulation: None, limits };
+    let (mut endpoint, started_at, mut running) = (Endpoint::new(config)?, Instant::now(), BTreeSet::new());
+    network.validators().for_each(|id| endpoint.connect(id, Lane::Data));
+    while started_at.elapsed() < PROBE_TIMEOUT
+        && network
+            .validators()
+            .any(|id| !running.contains(&id) && endpoint.get_last_error(id, Lane::Data).is_none())
+    {
+        endpoint.flush();
+        endpoint.poll(Some(PROBE_POLL_INTERVAL), &mut |event| {
+            if let Event::Connected(id) | Event::Refused(id) = event {
+                running.insert(id);
+            }
+        })?;
+    }
+    let names: Vec<_> = running.iter().map(ValidatorId::to_string).collect();
+    ensure!(
+        running.is_empty(),
+        "validators are running: {}. Stop all hosts first. If they are restored already, this host needs no restore: \
+         copy their genesis.json, delete validators/*/data and genesis-stores, and start it",
+        names.join(", ")
+    );
+    Ok(())
+}
+
+/// How far one data directory has come. The directory is closed again: its database would act on the one that takes its path.
+struct Survivor {
+    id: ValidatorId,
+    generation: usize,
+    /// A lower bound, since a commit can make several blocks.
+    height: Height,
+    /// Those of the commits after its last snapshot.
+    commit_times_ms: Vec<u64>,
+}
+
+impl Survivor {
+    fn open(directory: &HostDirectory, network: &Network, id: ValidatorId) -> Result<Option<Self>> {
+        let path = directory.get_data_directory(id);
+        if !path.exists() {
+            return Ok(None);
+        }
+        for generation in (0..=network.get_generation()).rev() {
+            let network = crate::replace_restores(network, network.genesis.restores[..generation].to_vec())?;
+            // Without a genesis store, a damaged directory is left as it is.
+            let no_store = path.join("no-genesis-store");
+            match mojave_storage::open(&path, no_store, network.compute_generation_id(), id, Box::new(|| {}))
+            {
+                Err(StorageError::WrongOwner { .. }) => {}
+                Err(StorageError::UnusableGenesisStore { .. }) => return Ok(None),
+                result => return Self::read(directory, network, id, result?).map(Some),
+            }
+        }
+        bail!("it belongs to another validator, network or restore; move it away")
+    }
+
+    fn read(
+        directory: &HostDirectory,
+        network: Arc<Network>,
+        id: ValidatorId,
+        mut disk: DataDirectory,
+    ) -> Result<Self> {
+        let (_, ValidatorKeys { secret_key, coin_secret }) =
+            ValidatorKeys::load_for_network(&directory.get_key_path(id), &network)?;
+        let cache = CacheConfig { account_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
+        let executor = Executor::open(network.clone(), id.shard, disk.store.clone(), cache);
+        let generation = network.get_generation();
+        let config = mojave_consensus::Config {
+            network,
+            id,
+            secret_key,
+            coin_secret,
+            timing: Default::default(),
+            compute_batch_weight: <[u8]>::len,
+            seed: rand::random(),
+        };
+        let mut consensus =
+            Consensus::open(config, executor.get_position(), disk.condition, &mut disk.log, 0);
+        let commits = std::iter::from_fn(|| consensus.next_commit(&mut disk.log));
+        let commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
+        let logged_height = executor.get_height() + commit_times_ms.len() as u64;
+        let stored_heights =
+            std::iter::successors(Some(logged_height), |height| disk.archive.find_next_height(*height));
+        let height = stored_heights.last().unwrap_or(logged_height);
+        Ok(Self { id, generation, height, commit_times_ms })
+    }
+}
+
+pub struct Survivors {
+    survivors: Vec<Survivor>,
+    lost_generation: usize,
+}
+
+impl Survivors {
+    /// `network` has every known restore. The new one follows `lost_generation`.
+    pub fn open(
+        directory: &HostDirectory,
+        validators: &[ValidatorId],
+        network: &Network,
+        lost_generation: usize,
+    ) -> Result<Self> {
+        let mut survivors = Vec::new();
+        for &id in validators {
+            let survivor = Survivor::open(directory, network, id);
+            survivors
+                .extend(survivor.with_context(|| {
+                    format!("cannot read {}", directory.get_data_directory(id).display())
+                })?);
+        }
+        for Survivor { id, generation, height, .. } in &survivors {
+            ensure!(
+                *generation <= lost_generation
+                    || *height <= network.get_last_kept_height(id.shard, lost_generation),
+                "validator {id} has run since restore {generation}, but the archive has none of those blocks; \
+                 start the hosts and the archiver, and restore once it has stored them"
+            );
+        }
+        Ok(Self { survivors, lost_generation })
+    }
+
+    /// Returns whether an earlier run has restored the directory of `id`.
+    pub fn is_restored(&self, id: ValidatorId) -> bool {
+        self.survivors.iter().any(|survivor| survivor.id == id && survivor.generation > self.lost_generation)
+    }
+
+    /// Returns the last height of the shard of `kept` that a data directory has decided, or that of `kept`.
+    pub fn find_last_height(&self, kept: &BlockHeader) -> Height {
+        let find_height = |survivor: &Survivor| {
+            let later_count =
+                survivor.commit_times_ms.iter().filter(|time_ms| **time_ms > kept.ledger_time_ms).count();
+            survivor.height.max(kept.height + later_count as u64)
+        };
+        let survivors = self.survivors.iter();
+        let survivors = survivors.filter(|survivor| {
+            (survivor.id.shard, survivor.generation) == (kept.shard, self.lost_generation)
+        });
+        survivors.map(find_height).fold(kept.height, Height::max)
+    }
+}
