@@ -154,7 +154,7 @@ export const genesis = codec.defineStruct({
   fee_account: accountId,
   accounts: codec.defineList(genesisAccount),
   population: codec.defineOption(population),
-}, ["format_version"]);
+}, ["format_version", "restores"]);
 export type Genesis = codec.Decoded<typeof genesis>;
 
 export const shardId = codec.u16;
