@@ -11,9 +11,10 @@ mod base_table;
 mod field;
 mod portable;
 
+use commonware_cryptography::{Hasher, Sha512};
+use commonware_parallel::Sequential;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::scalar::clamp_integer;
-use sha2::{Digest as _, Sha512};
 
 use crate::{Digest, Domain, PublicKey, Signature};
 
@@ -25,8 +26,15 @@ pub struct ExpandedKey {
     pub public_key: PublicKey,
 }
 
-fn hash_wide(parts: &[&[u8]]) -> [u8; 64] {
-    parts.iter().fold(Sha512::new(), Sha512::chain_update).finalize().into()
+/// Returns SHA-512 of the concatenation of each message's parts. The messages must have equal lengths. With AVX-512,
+/// eight are hashed at a time.
+fn hash_messages<'a, const N: usize>(
+    messages: impl ExactSizeIterator<Item = [&'a [u8]; N]>,
+) -> Vec<[u8; 64]> {
+    let (count, mut bytes) = (messages.len(), Vec::new());
+    messages.flatten().for_each(|part| bytes.extend_from_slice(part));
+    let messages: Vec<&[u8]> = bytes.chunks((bytes.len() / count.max(1)).max(1)).collect();
+    Sha512::hash_many(&messages, &Sequential).into_iter().map(|digest| digest.0).collect()
 }
 
 /// Returns the compressed product of the base point and each scalar.
@@ -49,12 +57,13 @@ fn multiply_base(scalars: &[Scalar]) -> Vec<[u8; 32]> {
 
 /// Returns the key of each RFC 8032 seed.
 pub fn expand_keys(seeds: impl IntoIterator<Item = [u8; 32]>) -> Vec<ExpandedKey> {
-    let expand = |seed: [u8; 32]| {
-        let hash = hash_wide(&[&seed]);
+    let expand = |hash: [u8; 64]| {
         let (halves, _) = hash.as_chunks();
         (Scalar::from_bytes_mod_order(clamp_integer(halves[0])), halves[1])
     };
-    let (scalars, prefixes): (Vec<_>, Vec<_>) = seeds.into_iter().map(expand).unzip();
+    let seeds: Vec<_> = seeds.into_iter().collect();
+    let hashes = hash_messages(seeds.iter().map(|seed| [&seed[..]]));
+    let (scalars, prefixes): (Vec<_>, Vec<_>) = hashes.into_iter().map(expand).unzip();
     let parts = multiply_base(&scalars).into_iter().zip(scalars).zip(prefixes);
     parts
         .map(|((point, scalar), prefix)| ExpandedKey { scalar, prefix, public_key: PublicKey(point) })
@@ -64,16 +73,18 @@ pub fn expand_keys(seeds: impl IntoIterator<Item = [u8; 32]>) -> Vec<ExpandedKey
 /// Signs each digest with its key.
 pub fn sign_digests(domain: &Domain, items: &[(ExpandedKey, Digest)]) -> Vec<Signature> {
     let prefix = domain.encode_prefix();
-    let derive_nonce = |(key, digest): &(ExpandedKey, Digest)| {
-        Scalar::from_bytes_mod_order_wide(&hash_wide(&[&key.prefix, &prefix, &digest.0]))
-    };
-    let nonces: Vec<_> = items.iter().map(derive_nonce).collect();
-    let parts = multiply_base(&nonces).into_iter().zip(nonces).zip(items);
-    let signatures = parts.map(|((commitment, nonce), (key, digest))| {
-        let challenge = hash_wide(&[&commitment, &key.public_key.0, &prefix, &digest.0]);
+    let nonces = hash_messages(items.iter().map(|(key, digest)| [&key.prefix[..], &prefix, &digest.0]));
+    let nonces: Vec<_> = nonces.iter().map(Scalar::from_bytes_mod_order_wide).collect();
+    let commitments = multiply_base(&nonces);
+    let challenges = hash_messages(
+        (commitments.iter().zip(items))
+            .map(|(commitment, (key, digest))| [&commitment[..], &key.public_key.0, &prefix, &digest.0]),
+    );
+    let parts = commitments.iter().zip(nonces).zip(challenges).zip(items);
+    let signatures = parts.map(|(((commitment, nonce), challenge), (key, _))| {
         let response = nonce + Scalar::from_bytes_mod_order_wide(&challenge) * key.scalar;
         let mut signature = Signature([0; 64]);
-        signature.0[..32].copy_from_slice(&commitment);
+        signature.0[..32].copy_from_slice(commitment);
         signature.0[32..].copy_from_slice(response.as_bytes());
         signature
     });
