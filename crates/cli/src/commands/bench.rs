@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Do not start the planner
     #[arg(long)]
     no_planner: bool,
+    /// Send the requests through this many gateways, one HTTP call each [default: gateways.count of the workload]
+    #[arg(long, value_name = "COUNT")]
+    gateways: Option<usize>,
     /// Create the network's temporary directory here [default: the system's temporary directory]
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -96,6 +99,7 @@ impl ReportArguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut workload = arguments.workload.load()?;
     workload.planner.enabled &= !arguments.no_planner;
+    arguments.gateways.map(|count| workload.set_gateway_count(count)).transpose()?;
     arguments.output.require_writable()?;
     let terminal = Terminal::open()?;
     let options = BenchOptions {

@@ -97,6 +97,9 @@ struct PartArguments {
     /// are many shards, and counts as latency [default: 4]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(1..=200))]
     send_interval_ms: Option<u8>,
+    /// Send the requests through these gateways, one HTTP call each, with the token in MOJAVE_GATEWAY_TOKEN
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    gateways: Vec<String>,
     /// Delay what the clients send. The workload's [wan] is not applied
     #[arg(long, value_name = "RTT,JITTER,LOSS")]
     emulate_link: Option<LinkEmulation>,
@@ -114,6 +117,7 @@ impl From<PartArguments> for LoadPart {
             thread_count: arguments.generator_threads.map(usize::from),
             turn_interval: arguments.send_interval_ms.map(|interval_ms| u64::from(interval_ms) * 1000),
             emulation: arguments.emulate_link,
+            gateways: arguments.gateways,
             output_directory: arguments.output,
         }
     }

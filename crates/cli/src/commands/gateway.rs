@@ -11,6 +11,7 @@ use mojave_gateway::{
     TokenFile, TokenSet,
 };
 use mojave_indexer::{DatabaseLocation, IndexReader};
+use mojave_network::LinkEmulation;
 use mojave_node::Interrupt;
 use mojave_types::Network;
 
@@ -59,6 +60,9 @@ pub struct ServerArguments {
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_MAX_INDEX_LAG.as_secs(),
         value_parser = clap::value_parser!(u64).range(1..))]
     max_index_lag_s: u64,
+    /// Delay what is sent to validators: round trip in ms, jitter in ms, loss in percent. Test networks only
+    #[arg(long, value_name = "RTT,JITTER,LOSS")]
+    emulate_link: Option<LinkEmulation>,
 }
 
 impl ServerArguments {
@@ -84,7 +88,7 @@ impl ServerArguments {
             max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT,
             ..self.build_client_config(&network)?
         };
-        let connect_client = || Ok(Client::connect(network.clone(), config.clone(), None)?);
+        let connect_client = || Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?);
         let mut token_file = self.token_file.map(TokenFile::open).transpose()?;
         let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,

@@ -179,6 +179,25 @@ fn bots_are_checked_and_left_out_of_the_counts() {
 }
 
 #[test]
+fn requests_through_gateways_outlive_the_loss_of_one() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 5, &[]);
+    append_to_workload(
+        directory.path(),
+        "bot_rate = 300\nbot_accounts = 2\n[gateways]\ncount = 2\n[[gateway_faults]]\nat_s = 2\nduration_s = 1\ngateway = 0",
+    );
+    let report = run_bench(directory.path(), "workload.toml");
+    let get_count = |name: &str| report["requests"][name].as_u64().unwrap();
+    assert!(get_count("settled") > 900 && get_count("client_resends") > 0, "{}", report["requests"]);
+    assert_eq!(get_count("client_invalid_replies"), 0);
+    assert!(report["gateway_faults"][0]["ended_s"].as_f64().unwrap() >= 3.0, "{}", report["gateway_faults"]);
+    // The gateways see the emulated round trip, and answer only with the final outcome.
+    let latencies = &report["latency_ms"];
+    assert!(latencies["all"]["p50"].as_f64().unwrap() >= 20.0 && latencies["saved"] == latencies["all"]);
+    assert!(report["timeline"][1]["cpu_busy_percent"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
 fn colluding_validator_and_faulty_client_leave_nothing_unresolved() {
     let directory = tempfile::tempdir().unwrap();
     write_workload(directory.path(), 5, &[(0.5, 4.0, "all", "collude"), (0.5, 4.0, "all", "faulty_client")]);

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use super::report::Report;
 use super::run::record_run;
 use super::run_options::RunOptions;
 use super::supervisor::LiveSecond;
-use crate::load::{DEFAULT_TURN_INTERVAL, LoadOptions};
+use crate::load::{DEFAULT_TURN_INTERVAL, GatewayEndpoints, LoadOptions};
 use crate::local::host::{self, CpuPlan};
 use crate::workload::Workload;
 use crate::{Console, NetworkDirectory, NetworkSpec};
@@ -40,6 +41,8 @@ pub struct LoadPart {
     pub thread_count: Option<usize>,
     pub turn_interval: Option<Micros>,
     pub emulation: Option<LinkEmulation>,
+    /// `host:port` of the gateways through which requests go, if any.
+    pub gateways: Vec<String>,
     pub output_directory: PathBuf,
 }
 
@@ -127,7 +130,12 @@ impl ClusterBench<'_> {
         let traffic_share = part.compute_traffic_share()?;
         let network = self.load_network()?;
         host::raise_file_limit();
-        if !self.workload.faults.is_empty() {
+        let resolve = |name: &String| {
+            let address = name.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+            address.with_context(|| format!("cannot resolve the gateway {name:?}, expected HOST:PORT"))
+        };
+        let gateways = part.gateways.iter().map(resolve).collect::<Result<_>>()?;
+        if !self.workload.faults.is_empty() || !self.workload.gateway_faults.is_empty() {
             self.console
                 .progress
                 .show_warning("[[faults]] are not injected into a network on other machines");
@@ -155,6 +163,7 @@ impl ClusterBench<'_> {
                 traffic_share,
                 cpus: CpuPlan::new(1, None)?.get_all_cpus().to_vec(),
                 emulation: part.emulation,
+                gateways: GatewayEndpoints::new(gateways),
                 clock_error: part.clock_error,
                 output_directory: part.output_directory,
             },

@@ -7,6 +7,7 @@ mod cluster;
 mod faults;
 mod final_state;
 mod follower;
+mod gateway_faults;
 mod monitor;
 mod operator;
 mod peers;
@@ -17,6 +18,7 @@ pub mod report;
 mod run;
 mod run_options;
 mod supervisor;
+mod usage;
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -37,7 +39,7 @@ use self::report::Report;
 use self::run::record_run;
 use self::run_options::RunOptions;
 pub use self::supervisor::LiveSecond;
-use crate::load::LoadOptions;
+use crate::load::{GatewayEndpoints, LoadOptions};
 use crate::local::host;
 use crate::workload::Workload;
 use crate::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
@@ -119,7 +121,9 @@ impl Bench {
         let mut local =
             LocalNetwork::create(&complete_spec(&workload, spec)?, directory, launch_options, console)?;
         let genesis_s = started.elapsed().as_secs_f64();
-        let result = local.start_validators(console);
+        let result = local
+            .start_validators(console)
+            .and_then(|()| local.start_gateways(workload.gateways.count, console));
         let mut bench =
             Self { local, workload, generator_thread_count: options.generator_thread_count, genesis_s };
         bench.keep_logs_on_error(result, console)?;
@@ -155,6 +159,7 @@ impl Bench {
                     .workload
                     .get_emulation()
                     .map(|link| LinkEmulation { link_mbit_s: None, ..link }),
+                gateways: GatewayEndpoints::new(self.local.list_gateway_addresses()),
                 clock_error: 0,
                 output_directory: self.local.directory.get_recording_path(),
             },

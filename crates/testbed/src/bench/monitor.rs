@@ -12,6 +12,7 @@ use mojave_types::{
 };
 
 use super::follower::{open_observer_endpoint, receive_messages};
+use crate::local::machine_load::MachineLoad;
 
 /// The length of the windows over which latency percentiles are reported.
 pub const WINDOW_S: usize = 10;
@@ -35,7 +36,18 @@ pub struct Writes {
     pub dirtied_bytes: u64,
 }
 
-/// Maxima over all validators in one second.
+/// CPU time, by the processes that used it.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ProcessCpu {
+    pub validator_s: f64,
+    /// This process: the generator and the observers.
+    pub testbed_s: f64,
+    /// The archiver, the planner and the gateways.
+    pub service_s: f64,
+    pub other_s: f64,
+}
+
+/// The figures of one second. The maxima are over all validators.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct SecondSample {
     pub max_rss_bytes: u64,
@@ -43,9 +55,9 @@ pub struct SecondSample {
     pub max_log_bytes: u64,
     pub max_disk_bytes: u64,
     pub max_snapshot_bytes: u64,
-    /// The sum over all validators.
-    pub cpu_s: f64,
+    pub cpu: ProcessCpu,
     pub writes: Writes,
+    pub machine: MachineLoad,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -96,18 +108,15 @@ impl Monitor {
         self.views.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.request_status(id));
     }
 
-    /// Records the next second from the newest statuses and the given figures of the operating system.
-    pub fn add_second(&mut self, max_rss_bytes: u64, max_disk_bytes: u64, cpu_s: f64, writes: Writes) {
+    /// Records the next second from the newest statuses and a `sample` of the operating system.
+    pub fn add_second(&mut self, sample: SecondSample) {
         let get_max =
             |read: fn(&ValidatorStatus) -> u64| self.views.values().map(|view| read(&view.status)).max();
         self.measurements.seconds.push(SecondSample {
-            max_rss_bytes,
             max_dag_bytes: get_max(|status| status.dag_bytes).unwrap_or(0),
             max_log_bytes: get_max(|status| status.log_bytes).unwrap_or(0),
-            max_disk_bytes,
             max_snapshot_bytes: get_max(|status| status.snapshot_bytes).unwrap_or(0),
-            cpu_s,
-            writes,
+            ..sample
         });
     }
 

@@ -5,6 +5,7 @@ use mojave_types::Micros;
 
 use super::chain::Chain;
 use super::faults::FaultRecord;
+use super::gateway_faults::GatewayFaultRecord;
 use super::monitor::Measurements;
 use crate::load::LoadResult;
 use crate::local::host::CpuTime;
@@ -35,12 +36,23 @@ pub struct Recording {
     #[borsh(skip)]
     pub(crate) faults: Vec<FaultRecord>,
     #[borsh(skip)]
+    pub(crate) gateway_faults: Vec<GatewayFaultRecord>,
+    #[borsh(skip)]
     pub(crate) usage: Option<ResourceUsage>,
 }
 
 impl Recording {
     pub(crate) fn new(started_at: Micros, load: LoadResult, chain: Chain) -> Self {
         let measurements = Measurements::default();
-        Self { started_at, load, chain, measurements, error: None, faults: Vec::new(), usage: None }
+        Self {
+            started_at,
+            load,
+            chain,
+            measurements,
+            error: None,
+            faults: Vec::new(),
+            gateway_faults: Vec::new(),
+            usage: None,
+        }
     }
 }

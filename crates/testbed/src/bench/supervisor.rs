@@ -11,12 +11,14 @@ use mojave_types::Micros;
 use super::chain::ObservedMove;
 use super::faults::{FaultContext, FaultInjector};
 use super::follower::Follower;
-use super::monitor::{Monitor, Writes};
+use super::gateway_faults::{self, GatewayFaultRecord};
+use super::monitor::Monitor;
 use super::operator::Operator;
 use super::recording::{Recording, ResourceUsage};
 use super::report::Percentiles;
 use super::run_options::RunOptions;
 use super::to_micros;
+use super::usage::UsageSampler;
 use crate::load::{LiveCounts, Load, LoadResult, TrafficModel};
 use crate::local::host::{self, CpuTime};
 use crate::workload::{FaultKind, OperatorMove};
@@ -29,7 +31,8 @@ const QUIET_TIME: Micros = 500_000;
 /// The same when generators on other machines may still be retrying.
 pub const SHARED_QUIET_TIME: Micros = 5 * SECOND;
 pub const DRAIN_TIMEOUT: Micros = 120 * SECOND;
-const DISK_SAMPLE_INTERVAL_S: usize = 5;
+/// It takes a system call per process.
+const EXIT_CHECK_INTERVAL: Micros = 250_000;
 /// A run stops before it fills the disk.
 const MIN_FREE_BYTES: u64 = 256 << 20;
 
@@ -73,20 +76,17 @@ pub struct Supervisor<'a> {
     operator: Operator,
     /// In descending order of time.
     pending_moves: Vec<OperatorMove>,
-    /// Per shard, at the start of the load and at the newest sample.
-    initial_cpu: Vec<CpuTime>,
-    sampled_cpu_s: f64,
-    /// The sum over all validators, as `measure_validators` last found it.
-    dirtied_bytes: u64,
-    /// The counters at the newest sample.
-    sampled_writes: Writes,
-    /// The largest data directory at the newest sample.
-    max_directory_bytes: u64,
+    /// When the processes were last checked for an exit.
+    checked_at: Micros,
     quiet_time: Micros,
     pub follower: Follower,
     monitor: Monitor,
     injector: FaultInjector,
-    usage: ResourceUsage,
+    gateway_faults: Vec<GatewayFaultRecord>,
+    /// Present once the load on a local network has started.
+    sampler: Option<UsageSampler>,
+    /// From the start to the end of the schedule.
+    shard_cpu: Option<Vec<CpuTime>>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -104,13 +104,11 @@ impl<'a> Supervisor<'a> {
         Ok(Self {
             monitor: Monitor::new(&run.network, clock, started_at)?,
             injector: FaultInjector::new(&run.workload.faults, started_at),
-            initial_cpu: Vec::new(),
-            sampled_cpu_s: 0.0,
-            dirtied_bytes: 0,
-            max_directory_bytes: 0,
-            sampled_writes: Writes::default(),
+            gateway_faults: gateway_faults::create_records(&run.workload.gateway_faults),
+            checked_at: 0,
             quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
-            usage: ResourceUsage::default(),
+            sampler: None,
+            shard_cpu: None,
             output_directory: &run.load.output_directory,
             console: run.console,
             pending_moves,
@@ -129,47 +127,21 @@ impl<'a> Supervisor<'a> {
         Ok(Recording {
             measurements: self.monitor.measurements,
             faults: self.injector.records,
-            usage: self.local.map(|_| self.usage),
+            gateway_faults: self.gateway_faults,
+            usage: (self.sampler.zip(self.shard_cpu))
+                .map(|(sampler, shard_cpu)| ResourceUsage { shard_cpu, ..sampler.usage }),
             ..Recording::new(self.started_at, load, chain)
         })
     }
 
-    /// Returns the CPU time of each shard since the start of the load, and the largest resident size.
-    fn measure_validators(&mut self) -> (Vec<CpuTime>, u64) {
-        let Some(local) = &self.local else { return (Vec::new(), 0) };
-        let network = local.get_network();
-        let (mut shard_cpu, mut max_rss_bytes) = (vec![CpuTime::default(); network.shard_count()], 0);
-        self.dirtied_bytes = 0;
-        for id in network.validators() {
-            let usage = local.read_usage(id);
-            self.dirtied_bytes += usage.dirtied_bytes;
-            shard_cpu[id.shard.index()] = shard_cpu[id.shard.index()].plus(usage.cpu);
-            max_rss_bytes = max_rss_bytes.max(usage.rss_bytes);
-            self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(usage.peak_rss_bytes);
-        }
-        if self.initial_cpu.is_empty() {
-            self.initial_cpu.clone_from(&shard_cpu);
-        }
-        (
-            shard_cpu.iter().zip(&self.initial_cpu).map(|(cpu, initial)| cpu.minus(*initial)).collect(),
-            max_rss_bytes,
-        )
-    }
-
-    /// Returns the writes since the previous call.
-    fn take_writes(&mut self) -> Writes {
-        if self.local.is_none() {
-            return Writes::default();
-        }
-        let counters = Writes {
-            device_bytes: host::read_device_written_bytes(self.output_directory),
-            dirtied_bytes: self.dirtied_bytes,
-        };
-        let previous = std::mem::replace(&mut self.sampled_writes, counters);
-        Writes {
-            device_bytes: counters.device_bytes.saturating_sub(previous.device_bytes),
-            dirtied_bytes: counters.dirtied_bytes.saturating_sub(previous.dirtied_bytes),
-        }
+    /// Returns the CPU time of each shard since the start of the load.
+    fn measure_shards(&mut self) -> Vec<CpuTime> {
+        let local = self.local.as_deref();
+        self.sampler
+            .as_mut()
+            .zip(local)
+            .map(|(sampler, local)| sampler.measure_shards(local))
+            .unwrap_or_default()
     }
 
     /// Returns when the schedule has ended and every request has been resolved or given up.
@@ -179,8 +151,7 @@ impl<'a> Supervisor<'a> {
             self.console.interrupt.require_unset()?;
             self.monitor.poll(TICK)?;
         }
-        self.measure_validators();
-        self.take_writes();
+        self.sampler = self.local.as_deref().map(UsageSampler::start);
         let ends_at = self.started_at + to_micros(self.model.workload.get_duration_s());
         let planner = self.model.workload.planner;
         let mut planner_start = (planner.enabled && self.model.workload.network.shards > 1)
@@ -191,8 +162,8 @@ impl<'a> Supervisor<'a> {
             if planner_start.take_if(|start| (*start..ends_at).contains(&now)).is_some() {
                 self.local.iter_mut().try_for_each(|local| local.start_planner())?;
             }
-            if now >= ends_at && self.usage.shard_cpu.is_empty() {
-                self.usage.shard_cpu = self.measure_validators().0;
+            if now >= ends_at && self.shard_cpu.is_none() {
+                self.shard_cpu = Some(self.measure_shards());
                 self.local.iter_mut().for_each(|local| local.stop_planner());
             }
             self.start_due_moves(now);
@@ -203,7 +174,6 @@ impl<'a> Supervisor<'a> {
                 on_second(&self.sample_second(second, load.take_live_counts())?);
             }
             if is_finished {
-                self.usage.cpu_with_drain_s = self.sampled_cpu_s;
                 return Ok(());
             }
         }
@@ -226,7 +196,18 @@ impl<'a> Supervisor<'a> {
             self.console.progress.show_warning(&format!("{error:#}"));
         }
         let Some(local) = &mut self.local else { return Ok(()) };
-        local.require_running()?;
+        let now = self.clock.now();
+        if now - self.checked_at >= EXIT_CHECK_INTERVAL {
+            self.checked_at = now;
+            local.require_running()?;
+        }
+        let time_s = (now.saturating_sub(self.started_at) / 1000) as f64 / 1000.0;
+        gateway_faults::apply_faults(
+            &self.model.workload.gateway_faults,
+            &mut self.gateway_faults,
+            local,
+            time_s,
+        )?;
         let mut context = FaultContext {
             local,
             monitor: &mut self.monitor,
@@ -234,21 +215,13 @@ impl<'a> Supervisor<'a> {
             follower: &self.follower,
             model: self.model,
         };
-        self.injector.poll(&mut context, self.clock.now(), is_drained)
+        self.injector.poll(&mut context, now, is_drained)
     }
 
     fn sample_second(&mut self, second: usize, mut counts: LiveCounts) -> Result<LiveSecond> {
-        let (shard_cpu, max_rss_bytes) = self.measure_validators();
-        let cpu_s: f64 = shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum();
-        let validator_cpu_s = cpu_s - std::mem::replace(&mut self.sampled_cpu_s, cpu_s);
-        let writes = self.take_writes();
-        if let Some(local) = self.local.as_ref().filter(|_| second.is_multiple_of(DISK_SAMPLE_INTERVAL_S)) {
-            let total_bytes = host::measure_disk_usage(local.directory.get_root());
-            self.usage.max_disk_bytes = self.usage.max_disk_bytes.max(total_bytes);
-            let measure = |id| host::measure_disk_usage(&local.directory.paths.get_data_directory(id));
-            self.max_directory_bytes = local.get_network().validators().map(measure).max().unwrap_or(0);
-        }
-        self.monitor.add_second(max_rss_bytes, self.max_directory_bytes, validator_cpu_s, writes);
+        let sampler = self.sampler.as_mut().zip(self.local.as_deref());
+        let sample = sampler.map(|(sampler, local)| sampler.sample_second(local, second)).unwrap_or_default();
+        self.monitor.add_second(sample);
         self.monitor.request_all_statuses();
         let root = self.output_directory;
         let free_bytes = host::get_free_bytes(root)?;
@@ -267,7 +240,7 @@ impl<'a> Supervisor<'a> {
                 .collect(),
             moves: chain.list_moves().collect(),
             active_faults: active.map(|record| record.fault.kind).collect(),
-            validator_cpu_s,
+            validator_cpu_s: sample.cpu.validator_s,
         })
     }
 
@@ -308,7 +281,8 @@ impl<'a> Supervisor<'a> {
             self.monitor.request_all_statuses();
             self.tick(true)?;
         }
-        self.measure_validators();
-        Ok(())
+        // It also updates the peak resident size.
+        self.measure_shards();
+        self.local.iter_mut().try_for_each(|local| local.require_running())
     }
 }

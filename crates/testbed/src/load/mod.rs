@@ -1,5 +1,6 @@
 //! The open-loop load generator: several threads, each with a client and connections of its own.
 
+mod gateway;
 mod generator;
 mod output;
 mod sample;
@@ -18,6 +19,8 @@ use mojave_client::{ClientConfig, ClientEvent, Driver};
 use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
 
+use self::gateway::GatewayClient;
+pub use self::gateway::GatewayEndpoints;
 use self::generator::Generator;
 use self::output::ThreadOutput;
 pub use self::sample::{
@@ -36,6 +39,14 @@ pub const CLIENT_TIMEOUT: Micros = 60_000_000;
 const RATE_PER_THREAD: f64 = 20_000.0;
 /// Bots verify few outcomes, so a thread can send more of their requests.
 const BOT_RATE_PER_THREAD: f64 = 60_000.0;
+/// An HTTP call costs about twice as much as a direct one.
+const GATEWAY_RATE_PER_THREAD: f64 = 10_000.0;
+/// Of all generators together. A gateway accepts 8,192.
+const MAX_CONNECTIONS_PER_GATEWAY: usize = 8000;
+/// The part of the connections that bots get, if there are any.
+const BOT_CONNECTION_SHARE: f64 = 0.2;
+/// The descriptors that the process needs besides connections.
+const RESERVED_DESCRIPTOR_COUNT: usize = 256;
 /// A thread wakes at most this often, so that one write and one field inversion serve several requests.
 pub const DEFAULT_TURN_INTERVAL: Micros = 4000;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -61,6 +72,8 @@ pub struct LoadOptions {
     pub traffic_share: f64,
     pub cpus: Vec<usize>,
     pub emulation: Option<LinkEmulation>,
+    /// Without addresses, requests go directly to the validators. Reads always do.
+    pub gateways: GatewayEndpoints,
     /// The history shows each call as starting this much earlier, to allow for the clocks of other machines.
     pub clock_error: Micros,
     /// Each thread writes its history and its samples to files in this directory.
@@ -118,6 +131,15 @@ impl SharedLoad {
     }
 }
 
+/// Returns the connections that this process may have to each gateway, beside those of its clients to the validators.
+fn count_gateway_connections(network: &Network, options: &LoadOptions, thread_count: usize) -> f64 {
+    // Besides the threads, the follower, the monitor and the operator connect.
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + (thread_count + 3) * network.validators().count();
+    let spare_count =
+        host::get_file_limit().saturating_sub(reserved_count) / options.gateways.addresses.len().max(1);
+    (spare_count as f64).min(MAX_CONNECTIONS_PER_GATEWAY as f64 * options.traffic_share)
+}
+
 /// Running generator threads. Dropping it cancels them.
 pub struct Load {
     shared: Arc<SharedLoad>,
@@ -138,8 +160,10 @@ impl Load {
                 model.workload.get_peak_rate(callers) * options.traffic_share / rate_per_thread;
             (needed_count.ceil() as usize).min(options.cpus.len())
         };
+        let has_gateways = !options.gateways.addresses.is_empty();
+        let fan_rate_per_thread = if has_gateways { GATEWAY_RATE_PER_THREAD } else { RATE_PER_THREAD };
         let fan_thread_count =
-            options.thread_count.unwrap_or(count_threads(CallerKind::Fans, RATE_PER_THREAD).max(1));
+            options.thread_count.unwrap_or(count_threads(CallerKind::Fans, fan_rate_per_thread).max(1));
         let thread_counts = [
             (CallerKind::Fans, if options.traffic_share > 0.0 { fan_thread_count } else { 0 }),
             (CallerKind::Bots, count_threads(CallerKind::Bots, BOT_RATE_PER_THREAD)),
@@ -161,6 +185,9 @@ impl Load {
         let config =
             ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
         let emulation = options.emulation;
+        let connection_count =
+            count_gateway_connections(network, options, thread_counts[0].1 + thread_counts[1].1);
+        let bot_share = if thread_counts[1].1 > 0 { BOT_CONNECTION_SHARE } else { 0.0 };
         let threads = thread_counts.into_iter().flat_map(|(callers, count)| {
             std::iter::repeat_n((callers, options.traffic_share / count as f64), count)
         });
@@ -170,12 +197,18 @@ impl Load {
             let seed =
                 model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
             let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
+            let connection_share = if callers == CallerKind::Bots { bot_share } else { 1.0 - bot_share };
+            let max_connections =
+                (connection_count * connection_share * share / options.traffic_share).max(1.0);
+            let create_client =
+                || GatewayClient::new(network.clone(), &options.gateways, max_connections as usize);
+            let gateway = has_gateways.then(create_client).transpose()?;
             let run = move || {
                 host::pin_thread(&cpus)?;
                 let mut driver = Driver::new(shared.network.clone(), config, emulation)?;
                 let started_at = shared.wait_for_start(&mut driver)?;
-                let result =
-                    Generator::new(&shared, driver, &mut output, seed, started_at).run(callers, share);
+                let result = Generator::new(&shared, driver, gateway, &mut output, seed, started_at)
+                    .run(callers, share);
                 output.close()?;
                 Ok(LoadResult { cpu_us: host::read_thread_cpu_time().as_micros() as u64, ..result? })
             };

@@ -77,6 +77,8 @@ pub struct LoadCounters {
     pub substitutions: u64,
     /// All that bots sent. They are in no other count.
     pub bot_requests: u64,
+    /// Requests of bots, duplicates and invalid ones that were dropped for lack of a connection to a gateway.
+    pub dropped_untracked: u64,
     pub client_resends: u64,
     pub client_refusals: u64,
     pub client_invalid_replies: u64,
@@ -111,6 +113,7 @@ impl LoadResult {
         total.id_conflicts += part.id_conflicts;
         total.substitutions += part.substitutions;
         total.bot_requests += part.bot_requests;
+        total.dropped_untracked += part.dropped_untracked;
         total.client_resends += part.client_resends;
         total.client_refusals += part.client_refusals;
         total.client_invalid_replies += part.client_invalid_replies;

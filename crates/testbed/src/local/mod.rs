@@ -1,8 +1,10 @@
 //! A test network on this machine: one process per validator, the archiver and the planner.
 
 mod directory;
+mod gateways;
 mod genesis;
 pub(crate) mod host;
+pub(crate) mod machine_load;
 mod process;
 
 use std::collections::BTreeMap;
@@ -22,6 +24,7 @@ use mojave_types::{Genesis, Network, ValidatorId};
 use rustix::process::Signal;
 
 pub use self::directory::NetworkDirectory;
+use self::gateways::GatewaySlot;
 pub use self::genesis::NetworkSpec;
 use self::host::{CpuPlan, PortReservation, ProcessUsage};
 use self::process::Process;
@@ -61,6 +64,9 @@ pub struct LocalNetwork {
     validators: BTreeMap<ValidatorId, ValidatorSlot>,
     planner: Option<Process>,
     archiver: Option<Process>,
+    gateways: Vec<GatewaySlot>,
+    /// Of the planners and gateways that have ended.
+    past_service_cpu_s: f64,
     network: Arc<Network>,
     runs_own_executable: bool,
     planner_restart: Restart,
@@ -119,6 +125,8 @@ impl LocalNetwork {
             validators: network.validators().map(|id| (id, ValidatorSlot::default())).collect(),
             planner: None,
             archiver: None,
+            gateways: Vec::new(),
+            past_service_cpu_s: 0.0,
             runs_own_executable: std::env::current_exe().is_ok_and(|path| path == options.executable),
             planner_restart: Restart::default(),
             archiver_restart: Restart::default(),
@@ -194,10 +202,15 @@ impl LocalNetwork {
         let mut arguments =
             vec![command.into(), "--supervised".into(), option_names[1].into(), key_path.into()];
         arguments.extend([option_names[0].into(), self.directory.paths.get_genesis_path().into()]);
-        if let Some(emulation) = self.options.emulation {
-            arguments.extend(["--emulate-link".into(), emulation.to_string().into()]);
-        }
+        arguments.extend(self.list_emulation_arguments());
         arguments
+    }
+
+    fn list_emulation_arguments(&self) -> impl Iterator<Item = OsString> {
+        self.options
+            .emulation
+            .iter()
+            .flat_map(|emulation| ["--emulate-link".into(), emulation.to_string().into()])
     }
 
     pub fn start_validator(&mut self, id: ValidatorId) -> Result<()> {
@@ -238,7 +251,19 @@ impl LocalNetwork {
     }
 
     pub fn stop_planner(&mut self) {
-        self.planner = None;
+        let process = self.planner.take();
+        self.retire_service(process);
+    }
+
+    fn retire_service(&mut self, process: Option<Process>) {
+        self.past_service_cpu_s += process.map_or(0.0, |process| process.read_usage().cpu.get_total_s());
+    }
+
+    /// Returns the CPU time of the archiver, the planner and the gateways.
+    pub(crate) fn read_service_cpu_s(&self) -> f64 {
+        let gateways = self.gateways.iter().flat_map(|slot| &slot.process);
+        let processes = self.archiver.iter().chain(&self.planner).chain(gateways);
+        self.past_service_cpu_s + processes.map(|process| process.read_usage().cpu.get_total_s()).sum::<f64>()
     }
 
     fn get_process(&mut self, id: ValidatorId) -> Result<&mut Process> {
@@ -306,7 +331,8 @@ impl LocalNetwork {
 
     fn list_processes(&mut self) -> impl Iterator<Item = &mut Process> {
         let validators = self.validators.values_mut().filter_map(|slot| slot.process.as_mut());
-        validators.chain(&mut self.planner).chain(&mut self.archiver)
+        let gateways = self.gateways.iter_mut().flat_map(|slot| &mut slot.process);
+        validators.chain(&mut self.planner).chain(&mut self.archiver).chain(gateways)
     }
 
     /// Fails with the end of its log if a process has exited by itself.
@@ -335,6 +361,7 @@ impl LocalNetwork {
         self.list_processes().for_each(Process::kill);
         self.validators.values_mut().for_each(|slot| slot.process = None);
         (self.planner, self.archiver) = (None, None);
+        self.gateways.clear();
     }
 }
 

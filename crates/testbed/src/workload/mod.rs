@@ -27,6 +27,10 @@ pub struct Workload {
     #[serde(default)]
     pub faults: Vec<Fault>,
     #[serde(default)]
+    pub gateways: GatewaySettings,
+    #[serde(default)]
+    pub gateway_faults: Vec<GatewayFault>,
+    #[serde(default)]
     pub moves: Vec<OperatorMove>,
     #[serde(default)]
     pub planner: PlannerSettings,
@@ -169,6 +173,21 @@ pub enum FaultKind {
     FaultyClient,
     #[serde(untagged)]
     Byzantine(Behavior),
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewaySettings {
+    /// With 0, requests go directly to the validators.
+    pub count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayFault {
+    pub at_s: f64,
+    pub duration_s: f64,
+    pub gateway: usize,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -316,6 +335,11 @@ impl Workload {
             phase.rate_end *= factor;
             phase.bot_rate *= factor;
         }
+        self.validate()
+    }
+
+    pub fn set_gateway_count(&mut self, count: usize) -> Result<()> {
+        self.gateways.count = count;
         self.validate()
     }
 

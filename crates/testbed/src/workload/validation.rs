@@ -10,6 +10,7 @@ const MAX_TIME_S: f64 = 86_400.0;
 const MAX_RATE: f64 = 1e8;
 const MAX_ZIPF_EXPONENT: f64 = 100.0;
 const MAX_DELAY_MS: f64 = 60_000.0;
+const MAX_GATEWAY_COUNT: usize = 64;
 const MAX_PROMOTER_ACCOUNTS: u64 = 1_000_000;
 /// Shares such as 0.1, 0.2 and 0.7 do not add up to exactly 1 in floating point.
 const SHARE_TOLERANCE: f64 = 1e-9;
@@ -58,6 +59,7 @@ impl Workload {
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault).with_context(|| format!("faults[{index}]"))?;
         }
+        self.validate_gateways()?;
         for (index, operator_move) in self.moves.iter().enumerate() {
             require_range(&format!("moves[{index}].at_s"), operator_move.at_s, MAX_TIME_S)?;
             self.require_promoter(&operator_move.promoter).with_context(|| format!("moves[{index}]"))?;
@@ -138,6 +140,21 @@ impl Workload {
         let has_traffic = phase.rate_start + phase.rate_end > 0.0;
         require_weights("background_mix", phase.background_mix.get_weights(), has_traffic && has_background)?;
         require_weights("promoter_mix", phase.promoter_mix.get_weights(), has_traffic && has_promoters)
+    }
+
+    fn validate_gateways(&self) -> Result<()> {
+        let count = self.gateways.count;
+        ensure!(count <= MAX_GATEWAY_COUNT, "gateways.count must be 0 to {MAX_GATEWAY_COUNT}, got {count}");
+        for (index, fault) in self.gateway_faults.iter().enumerate() {
+            require_range(&format!("gateway_faults[{index}].at_s"), fault.at_s, MAX_TIME_S)?;
+            require_range(&format!("gateway_faults[{index}].duration_s"), fault.duration_s, MAX_TIME_S)?;
+            ensure!(
+                fault.gateway < count,
+                "gateway_faults[{index}].gateway must be below gateways.count ({count}), got {}",
+                fault.gateway
+            );
+        }
+        Ok(())
     }
 
     fn validate_bots(&self, phase: &Phase) -> Result<()> {

@@ -96,6 +96,11 @@ fn errors_name_the_key_and_the_value() {
             "rate_start = 0\nbot_accounts = 4294967295",
             "population.wallets and bot_accounts",
         ),
+        (
+            "seed = 5",
+            "seed = 5\ngateway_faults = [{ at_s = 1, duration_s = 1, gateway = 0 }]",
+            "below gateways.count (0), got 0",
+        ),
         ("wipe_disk", "melt", "unknown variant `melt`"),
         ("seed = 5", "seed = 5\nparameters = { fee = 1 }", "invalid [parameters]"),
     ];

@@ -7,8 +7,11 @@ use mojave_checker::CheckReport;
 use mojave_types::{BucketId, ShardId};
 use serde::Serialize;
 
+use super::causes::Cause;
 use super::latency::{Distribution, Latency};
+use crate::bench::gateway_faults::GatewayFaultRecord;
 use crate::load::LoadCounters;
+use crate::local::machine_load::MachineLoad;
 use crate::workload::FaultKind;
 
 #[derive(Debug, Serialize)]
@@ -34,6 +37,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub directory: Option<PathBuf>,
     pub faults: Vec<FaultReport>,
+    pub gateway_faults: Vec<GatewayFaultRecord>,
     /// Verdicts by result: `accepted` or a rejection code.
     pub plans: BTreeMap<String, u64>,
     /// Moves that were aborted or did not finish. They are not in `moves`.
@@ -86,6 +90,9 @@ pub struct Resources {
     pub disk_written_bytes: u64,
     pub generator_thread_count: u32,
     pub generator_cpu_s: f64,
+    /// The whole benchmark process, and then the archiver, the planner and the gateways, until the last request ended.
+    pub testbed_cpu_s: f64,
+    pub service_cpu_s: f64,
     pub genesis_s: f64,
     pub max_disk_bytes: u64,
 }
@@ -132,6 +139,10 @@ pub struct Window {
     pub p99_ms: Latency,
     pub unmoved_p99_ms: Latency,
     pub unfaulted_p99_ms: Latency,
+    /// The highest figures of its seconds.
+    #[serde(flatten)]
+    pub machine: MachineLoad,
+    pub causes: Vec<Cause>,
 }
 
 /// `settled` counts by the time of the outcome, and `offered` and the latencies by scheduled time.
@@ -149,6 +160,13 @@ pub struct Second {
     pub max_validator_disk_bytes: u64,
     pub max_snapshot_bytes: u64,
     pub validator_cpu_s: f64,
+    pub testbed_cpu_s: f64,
+    pub service_cpu_s: f64,
+    /// Of processes that are not part of the run, and of the kernel's own threads.
+    pub other_cpu_s: f64,
+    #[serde(flatten)]
+    pub machine: MachineLoad,
+    pub causes: Vec<Cause>,
     pub validator_dirtied_bytes: u64,
     pub disk_written_bytes: u64,
     pub entries_by_shard: Vec<u64>,

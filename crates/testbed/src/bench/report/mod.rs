@@ -1,5 +1,6 @@
 //! Computes the report of a run from its recording.
 
+mod causes;
 mod disruption;
 mod format;
 mod histogram;
@@ -19,9 +20,10 @@ pub(crate) use self::samples::SampleSummary;
 use self::samples::{SecondSummary, Series};
 use crate::bench::chain::{ObservedMove, ShardChain};
 use crate::bench::faults::FaultRecord;
-use crate::bench::monitor::WINDOW_S;
+use crate::bench::monitor::{SecondSample, WINDOW_S};
 use crate::bench::recording::{Recording, ResourceUsage};
 use crate::load::get_variant_name;
+use crate::local::machine_load::MachineLoad;
 use crate::workload::Workload;
 
 const TARGET_P99: Latency = Latency { us: 1_000_000 };
@@ -54,7 +56,7 @@ impl Report {
         let peak_settled =
             timeline.chunks(WINDOW_S).map(|rows| rows.iter().map(|row| row.settled).sum::<u64>()).max();
         let full_windows = windows.iter().take((duration_s as usize / WINDOW_S).max(1));
-        Self {
+        let mut report = Self {
             workload: workload.name.clone(),
             duration_s,
             reasons: recording.load.reasons.clone(),
@@ -73,13 +75,16 @@ impl Report {
             error: recording.error.clone(),
             directory: None,
             faults: list_faults(recording),
+            gateway_faults: recording.gateway_faults.clone(),
             plans,
             incomplete_move_count: recording.chain.list_moves().count() - moves.len(),
             moves,
             shards: list_shards(network, recording, &gaps_ms),
             windows,
             timeline,
-        }
+        };
+        report.assign_causes();
+        report
     }
 }
 
@@ -132,7 +137,12 @@ fn build_timeline(recording: &Recording, samples: &SampleSummary) -> Vec<Second>
             max_log_bytes: measured.max_log_bytes,
             max_validator_disk_bytes: measured.max_disk_bytes,
             max_snapshot_bytes: measured.max_snapshot_bytes,
-            validator_cpu_s: round_to_thousandths(measured.cpu_s),
+            validator_cpu_s: round_to_thousandths(measured.cpu.validator_s),
+            testbed_cpu_s: round_to_thousandths(measured.cpu.testbed_s),
+            service_cpu_s: round_to_thousandths(measured.cpu.service_s),
+            other_cpu_s: round_to_thousandths(measured.cpu.other_s),
+            machine: measured.machine,
+            causes: Vec::new(),
             validator_dirtied_bytes: measured.writes.dirtied_bytes,
             disk_written_bytes: measured.writes.device_bytes,
             entries_by_shard: shards.map(|shard| shard.count_entries(start, start + 1_000_000)).collect(),
@@ -158,6 +168,8 @@ fn build_windows(timeline: &[Second], latencies: &Latencies, duration_s: f64) ->
             p99_ms: get_window(&latencies.all).p99,
             unmoved_p99_ms: get_window(&latencies.unmoved).p99,
             unfaulted_p99_ms: get_window(&latencies.unfaulted).p99,
+            machine: rows.iter().map(|row| row.machine).fold(MachineLoad::default(), MachineLoad::max),
+            causes: Vec::new(),
         }
     };
     timeline[..duration_s.ceil() as usize].chunks(WINDOW_S).enumerate().map(build_window).collect()
@@ -165,6 +177,9 @@ fn build_windows(timeline: &[Second], latencies: &Latencies, duration_s: f64) ->
 
 fn describe_resources(recording: &Recording, usage: &ResourceUsage, requests: &RequestCounts) -> Resources {
     let answered_count = (requests.settled + requests.rejected + requests.reads).max(1);
+    let sum_seconds = |read: fn(&SecondSample) -> f64| {
+        round_to_thousandths(recording.measurements.seconds.iter().map(read).sum())
+    };
     Resources {
         cpu_count: usage.cpu_count,
         cpus_per_shard: usage.cpus_per_shard,
@@ -181,6 +196,8 @@ fn describe_resources(recording: &Recording, usage: &ResourceUsage, requests: &R
             .sum(),
         generator_thread_count: recording.load.thread_count,
         generator_cpu_s: round_to_thousandths(recording.load.cpu_us as f64 / 1e6),
+        testbed_cpu_s: sum_seconds(|second| second.cpu.testbed_s),
+        service_cpu_s: sum_seconds(|second| second.cpu.service_s),
         genesis_s: round_to_thousandths(usage.genesis_s),
         max_disk_bytes: usage.max_disk_bytes,
     }

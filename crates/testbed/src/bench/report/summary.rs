@@ -4,7 +4,30 @@ use std::fmt::{self, Formatter};
 
 use indicatif::{HumanBytes, HumanCount};
 
+use super::causes::Cause;
 use super::{Percentiles, Report};
+use crate::load::get_variant_name;
+use crate::local::machine_load::MachineLoad;
+
+const MACHINE_HEADER: &str = "  busy%  steal%  cpu wait%  io wait%  mem wait%  causes";
+
+fn format_causes(causes: &[Cause]) -> String {
+    causes.iter().map(get_variant_name).collect::<Vec<_>>().join(", ")
+}
+
+/// Returns the columns of `MACHINE_HEADER`.
+fn format_machine(load: &MachineLoad, causes: &[Cause]) -> String {
+    let columns = format!(
+        "{:>7}{:>8}{:>11}{:>10}{:>11}  {}",
+        load.cpu_busy_percent,
+        load.cpu_steal_percent,
+        load.cpu_pressure_percent,
+        load.io_pressure_percent,
+        load.memory_pressure_percent,
+        format_causes(causes)
+    );
+    columns.trim_end().to_owned()
+}
 
 impl Report {
     fn write_requests(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -77,11 +100,14 @@ impl Report {
         )?;
         writeln!(
             out,
-            "testbed     {:.0} us per request on {} generator threads, genesis in {:.1} s",
+            "testbed     {:.0} us per request on {} generator threads, genesis in {:.1} s\n            \
+             {:.1} cores in all, and {:.1} for the archiver, the planner and gateways",
             resources.generator_cpu_s * 1e6
                 / (self.requests.offered + self.requests.counters.bot_requests).max(1) as f64,
             resources.generator_thread_count,
-            resources.genesis_s
+            resources.genesis_s,
+            resources.testbed_cpu_s / self.duration_s,
+            resources.service_cpu_s / self.duration_s
         )
     }
 
@@ -100,6 +126,11 @@ impl Report {
                 get_max(|report| report.duration_ms),
                 get_max(|report| report.unavailable_ms)
             )?;
+        }
+        for fault in &self.gateway_faults {
+            let start =
+                fault.started_s.map_or("never started".to_owned(), |time_s| format!("at {time_s:.1} s"));
+            writeln!(out, "fault       kill of gateway {} {start}", fault.gateway)?;
         }
         for fault in &self.faults {
             let Some(started_s) = fault.started_s else {
@@ -122,31 +153,34 @@ impl Report {
 
     /// Returns a table with a row per window.
     pub fn format_windows(&self) -> String {
-        let header =
-            "  from s  offered/s  settled/s   p50 ms   p99 ms  unmoved p99  unfaulted p99\n".to_owned();
+        let header = format!(
+            "  from s  offered/s  settled/s   p50 ms   p99 ms  unmoved p99  unfaulted p99{MACHINE_HEADER}\n"
+        );
         self.windows.iter().fold(header, |table, row| {
             table
                 + &format!(
-                    "{:>8}{:>11.0}{:>11.0}{:>9}{:>9}{:>13}{:>15}\n",
+                    "{:>8}{:>11.0}{:>11.0}{:>9}{:>9}{:>13}{:>15}{}\n",
                     row.start_s,
                     row.offered_per_s,
                     row.settled_per_s,
                     row.p50_ms,
                     row.p99_ms,
                     row.unmoved_p99_ms,
-                    row.unfaulted_p99_ms
+                    row.unfaulted_p99_ms,
+                    format_machine(&row.machine, &row.causes)
                 )
         })
     }
 
     /// Returns a table with a row per second.
     pub fn format_seconds(&self) -> String {
-        let header =
-            "  second  offered  settled   p50 ms   p99 ms  cores  RSS MiB  DAG MiB  log MiB\n".to_owned();
+        let header = format!(
+            "  second  offered  settled   p50 ms   p99 ms  cores  RSS MiB  DAG MiB  log MiB{MACHINE_HEADER}\n"
+        );
         self.timeline.iter().fold(header, |table, row| {
             table
                 + &format!(
-                    "{:>8}{:>9}{:>9}{:>9}{:>9}{:>7.1}{:>9}{:>9}{:>9}\n",
+                    "{:>8}{:>9}{:>9}{:>9}{:>9}{:>7.1}{:>9}{:>9}{:>9}{}\n",
                     row.second,
                     row.offered,
                     row.settled,
@@ -155,7 +189,8 @@ impl Report {
                     row.validator_cpu_s,
                     row.max_validator_rss_bytes >> 20,
                     row.max_dag_bytes >> 20,
-                    row.max_log_bytes >> 20
+                    row.max_log_bytes >> 20,
+                    format_machine(&row.machine, &row.causes)
                 )
         })
     }
@@ -166,6 +201,11 @@ impl fmt::Display for Report {
         writeln!(out, "workload    {}, {} s", self.workload, self.duration_s)?;
         self.write_requests(out)?;
         self.write_latencies(out)?;
+        if let Some(worst) =
+            self.windows.iter().max_by_key(|window| window.p99_ms).filter(|worst| !worst.causes.is_empty())
+        {
+            writeln!(out, "worst window from {} s: {}", worst.start_s, format_causes(&worst.causes))?;
+        }
         writeln!(out, "commit gap  at most {} ms", self.max_commit_gap_ms)?;
         self.write_resources(out)?;
         self.write_moves_and_faults(out)?;

@@ -124,6 +124,21 @@ fn commit_percentiles_use_the_nearest_rank() {
 }
 
 #[test]
+fn a_window_names_the_pressure_of_its_seconds() {
+    let mut run = create_run(200);
+    let machine = MachineLoad { cpu_busy_percent: 60.0, io_pressure_percent: 30.0, ..MachineLoad::default() };
+    let seconds = &mut run.recording.measurements.seconds;
+    *seconds = vec![SecondSample { machine, ..SecondSample::default() }; 20];
+    (seconds[12].machine.io_pressure_percent, seconds[14].machine.cpu_busy_percent) = (80.0, 95.0);
+    run.samples[1700..1705].iter_mut().for_each(|sample| sample.is_late = true);
+    let report = build_report(&run);
+    assert_eq!(report["windows"][0]["causes"], json!([]));
+    assert_eq!(report["windows"][1]["causes"], json!(["cpu", "io", "generator"]));
+    assert_eq!(report["windows"][1]["io_pressure_percent"], 80.0);
+    assert_eq!(report["timeline"][12]["causes"], json!(["io"]));
+}
+
+#[test]
 fn an_incomplete_recording_fails_the_check() {
     let mut run = create_run(200);
     run.recording.error = Some("no final state".into());

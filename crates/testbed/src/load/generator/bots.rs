@@ -10,7 +10,7 @@ use crate::load::sampling::Arrival;
 
 /// A client holds its calls back during an overload, so a thread tracks only this many. They keep its routes current,
 /// and their outcomes are checked. It sends every other request once, and ignores the answer.
-const MAX_TRACKED_CALLS: usize = 256;
+const MAX_TRACKED_CALLS: usize = 32;
 
 impl Generator<'_> {
     pub(super) fn handle_bot_arrival(&mut self, arrival: Arrival) {
@@ -19,8 +19,7 @@ impl Generator<'_> {
         let point: f64 = self.traffic.rng.random();
         if let Some(request) = self.last_bot_request.as_ref().filter(|_| point < phase.bot_duplicate_fraction)
         {
-            self.driver.core.send_duplicate(request, self.core_now);
-            return;
+            return self.send_once(&request.clone());
         }
         let is_signature_valid = point < 1.0 - phase.bot_bad_signature_fraction;
         let (write, id) = (self.traffic.draw_bot_purchase(arrival), self.create_request_id());
@@ -41,11 +40,10 @@ impl Generator<'_> {
             request.request.expires_at_ms = Some(u64::MAX);
         }
         let tag = self.output.history.record_request(self.get_call_start(), &request);
-        if is_signature_valid && self.calls.len() < MAX_TRACKED_CALLS {
-            let call = self.driver.core.submit(request.clone(), self.core_now)?;
-            self.calls.insert(call, Call::Bot { tag });
+        if is_signature_valid && self.count_calls() < MAX_TRACKED_CALLS {
+            self.submit_request(request.clone(), tag, Call::Bot { tag })?;
         } else {
-            self.driver.core.send_duplicate(&request, self.core_now);
+            self.send_once(&request);
         }
         if is_signature_valid {
             self.last_bot_request = Some(request);

@@ -4,6 +4,7 @@ mod bots;
 mod old_requests;
 mod outcomes;
 mod requests;
+mod transport;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use mojave_types::{AccountId, Micros, RejectCode, Request, SignedRequest};
 
 use self::old_requests::RequestReservoir;
 use self::requests::Purpose;
+use super::gateway::GatewayClient;
 use super::output::ThreadOutput;
 use super::sample::{LoadResult, Sample, get_variant_name};
 use super::sampling::{Arrival, ArrivalProcess};
@@ -26,10 +28,11 @@ use crate::workload::CallerKind;
 const MAX_ARRIVALS_PER_MS: Micros = 128;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
 const MAX_CALLS_IN_FLIGHT: usize = 400_000;
+const LATE_THRESHOLD: Micros = 50_000;
 const FLUSH_INTERVAL: Micros = 100_000;
 const MAX_REPORTED_HOLDERS: usize = 1000;
 
-enum Call {
+pub(super) enum Call {
     Write { sample: Sample, scheduled_at: Micros, tag: RequestTag, effect: TicketEffect },
     Read { sample: Sample, scheduled_at: Micros, started_at: Micros, account: AccountId },
     Duplicate { tag: RequestTag },
@@ -39,6 +42,7 @@ enum Call {
 pub(super) struct Generator<'a> {
     shared: &'a SharedLoad,
     driver: Driver,
+    gateway: Option<GatewayClient<Call>>,
     traffic: Traffic<'a>,
     output: &'a mut ThreadOutput,
     started_at: Micros,
@@ -66,6 +70,7 @@ impl<'a> Generator<'a> {
     pub fn new(
         shared: &'a SharedLoad,
         driver: Driver,
+        gateway: Option<GatewayClient<Call>>,
         output: &'a mut ThreadOutput,
         seed: u64,
         started_at: Micros,
@@ -73,6 +78,7 @@ impl<'a> Generator<'a> {
         Self {
             shared,
             driver,
+            gateway,
             traffic: Traffic::new(&shared.model, seed),
             output,
             started_at,
@@ -124,6 +130,7 @@ impl<'a> Generator<'a> {
             while let Some(event) = self.driver.core.next_event() {
                 self.handle_event(event);
             }
+            self.poll_gateways()?;
             self.shared.add_live_counts(&mut self.live);
             if self.now - flushed_at > FLUSH_INTERVAL {
                 self.output.flush()?;
@@ -139,7 +146,7 @@ impl<'a> Generator<'a> {
     }
 
     fn has_unfinished_calls(&self) -> bool {
-        !self.calls.is_empty() || !self.delayed_duplicates.is_empty()
+        self.count_calls() > 0 || !self.delayed_duplicates.is_empty()
     }
 
     fn read_clocks(&mut self) {
@@ -152,13 +159,16 @@ impl<'a> Generator<'a> {
     }
 
     fn finish(self, callers: CallerKind) -> LoadResult {
-        let client =
-            if callers == CallerKind::Fans { self.driver.core.get_counters() } else { Default::default() };
+        let gateway = self.gateway.as_ref();
+        let clients = [Some(self.driver.core.get_counters()), gateway.map(|gateway| gateway.counters)];
         let mut result = self.result;
         result.counters.substitutions = self.traffic.substitution_count;
-        result.counters.client_resends = client.resends;
-        result.counters.client_refusals = client.refusals;
-        result.counters.client_invalid_replies = client.invalid_replies;
+        result.counters.dropped_untracked = gateway.map_or(0, |gateway| gateway.dropped_count);
+        for client in clients.into_iter().flatten().filter(|_| callers == CallerKind::Fans) {
+            result.counters.client_resends += client.resends;
+            result.counters.client_refusals += client.refusals;
+            result.counters.client_invalid_replies += client.invalid_replies;
+        }
         result.ticket_holders = self.traffic.list_holders().take(MAX_REPORTED_HOLDERS).collect();
         for (code, count) in self.rejection_counts {
             result.reasons.insert(get_variant_name(code), count);
@@ -177,7 +187,7 @@ impl<'a> Generator<'a> {
 
     fn is_due(&self, arrival: Arrival) -> bool {
         let scheduled_at = self.get_scheduled_time(arrival);
-        let has_room = self.calls.len() < MAX_CALLS_IN_FLIGHT;
+        let has_room = self.count_calls() < MAX_CALLS_IN_FLIGHT;
         scheduled_at <= self.now && (has_room || self.now - scheduled_at > CLIENT_TIMEOUT)
     }
 }

@@ -2,11 +2,49 @@
 
 use mojave_checker::RequestTag;
 use mojave_client::{ClientError, ClientEvent, Outcome, ReadResult};
-use mojave_types::{Micros, Query, Status};
+use mojave_types::{BlockHeader, Entry, Micros, OutcomeProof, Query, Status};
 
-use super::{Call, Generator};
+use super::{Call, Generator, LATE_THRESHOLD};
+use crate::load::gateway::Completion;
 use crate::load::sample::{INFINITE_LATENCY_US, Resolution, Sample};
 use crate::load::traffic::TicketEffect;
+
+/// An entry that a client accepted as the answer to a request.
+#[derive(Clone, Copy)]
+struct Accepted<'a> {
+    header: &'a BlockHeader,
+    index: u32,
+    entry: &'a Entry,
+    is_conflict: bool,
+}
+
+impl<'a> Accepted<'a> {
+    fn from_outcome(outcome: &'a Outcome, is_conflict: bool) -> Self {
+        Self { header: outcome.header(), index: outcome.entry_index(), entry: outcome.entry(), is_conflict }
+    }
+
+    fn from_proof(OutcomeProof { certificate, proven }: &'a OutcomeProof, tag: RequestTag) -> Self {
+        let is_conflict = proven.entry.digest != tag.digest;
+        Self { header: &certificate.header, index: proven.path.index, entry: &proven.entry, is_conflict }
+    }
+}
+
+impl Call {
+    fn get_tag(&self) -> Option<RequestTag> {
+        match self {
+            Self::Write { tag, .. } | Self::Duplicate { tag } | Self::Bot { tag } => Some(*tag),
+            Self::Read { .. } => None,
+        }
+    }
+}
+
+fn describe_error(error: &ClientError) -> String {
+    match error {
+        // The text of these varies with the retry hint.
+        ClientError::Timeout { last_refusal: Some(_) } => "timeout after a refusal".to_owned(),
+        _ => error.to_string(),
+    }
+}
 
 fn measure_latency(scheduled_at: Micros, now: Micros) -> u32 {
     (now - scheduled_at).try_into().unwrap_or(INFINITE_LATENCY_US)
@@ -16,34 +54,23 @@ impl Generator<'_> {
     pub(super) fn handle_event(&mut self, event: ClientEvent) {
         match event {
             ClientEvent::Saved { call, outcome } => {
-                let tag = match self.calls.get_mut(call) {
-                    Some(Call::Write { sample, scheduled_at, tag, .. }) => {
-                        sample.saved_us = measure_latency(*scheduled_at, self.now);
-                        *tag
-                    }
-                    Some(Call::Duplicate { tag } | Call::Bot { tag }) => *tag,
-                    Some(Call::Read { .. }) | None => return,
-                };
-                self.output.history.record_outcome(
-                    self.now,
-                    tag,
-                    outcome.header(),
-                    outcome.entry_index(),
-                    outcome.entry(),
-                );
+                let Some(call) = self.calls.get_mut(call) else { return };
+                if let Call::Write { sample, scheduled_at, .. } = call {
+                    sample.saved_us = measure_latency(*scheduled_at, self.now);
+                }
+                if let Some(tag) = call.get_tag() {
+                    self.record_answer(tag, Accepted::from_outcome(&outcome, false));
+                }
             }
-            ClientEvent::Finished { call, result } => match self.calls.remove(call) {
-                Some(Call::Write { sample, scheduled_at, tag, effect }) => {
-                    self.record_result(tag, &result);
-                    self.finish_write(sample, scheduled_at, effect, result);
-                }
-                Some(Call::Duplicate { tag }) => {
-                    self.result.counters.unresolved_duplicates +=
-                        u64::from(!self.record_result(tag, &result));
-                }
-                Some(Call::Bot { tag }) => drop(self.record_result(tag, &result)),
-                Some(Call::Read { .. }) | None => {}
-            },
+            ClientEvent::Finished { call, result } => {
+                let Some(call) = self.calls.remove(call) else { return };
+                let result = match &result {
+                    Ok(outcome) => Ok(Accepted::from_outcome(outcome, false)),
+                    Err(ClientError::IdConflict(outcome)) => Ok(Accepted::from_outcome(outcome, true)),
+                    Err(error) => Err(describe_error(error)),
+                };
+                self.finish_call(call, result);
+            }
             ClientEvent::Read { call, result } => {
                 if let Some(Call::Read { sample, scheduled_at, started_at, account }) =
                     self.calls.remove(call)
@@ -56,7 +83,7 @@ impl Generator<'_> {
                                 .record_read(started_at, self.now, shard, height, query, answer);
                             self.resolve_sample(sample, scheduled_at, Resolution::Completed);
                         }
-                        Err(error) => self.count_failure(sample, &error),
+                        Err(error) => self.count_failure(sample, &describe_error(&error)),
                     }
                 }
             }
@@ -64,49 +91,60 @@ impl Generator<'_> {
         }
     }
 
-    /// Returns whether `result` is a certified outcome.
-    fn record_result(&mut self, tag: RequestTag, result: &Result<Outcome, ClientError>) -> bool {
-        match result {
-            Ok(outcome) => self.output.history.record_outcome(
-                self.now,
-                tag,
-                outcome.header(),
-                outcome.entry_index(),
-                outcome.entry(),
-            ),
-            Err(ClientError::IdConflict(outcome)) => {
-                self.output.history.record_conflict(
-                    self.now,
-                    tag,
-                    outcome.header(),
-                    outcome.entry_index(),
-                    outcome.entry(),
-                );
-            }
-            Err(_) => return false,
+    /// Handles the end of a call through a gateway.
+    pub(super) fn handle_completion(
+        &mut self,
+        Completion { mut payload, queue_time, result }: Completion<Call>,
+    ) {
+        let Some(tag) = payload.get_tag() else { return };
+        if let Call::Write { sample, .. } = &mut payload
+            && queue_time > LATE_THRESHOLD
+        {
+            self.result.counters.sent_late += u64::from(!std::mem::replace(&mut sample.is_late, true));
         }
-        true
+        self.finish_call(
+            payload,
+            result.as_ref().map(|proof| Accepted::from_proof(proof, tag)).map_err(String::clone),
+        );
     }
 
-    fn finish_write(
-        &mut self,
-        sample: Sample,
-        scheduled_at: Micros,
-        effect: TicketEffect,
-        result: Result<Outcome, ClientError>,
-    ) {
-        match result.map(|outcome| outcome.status()) {
-            Ok(Status::Rejected(code)) => *self.rejection_counts.entry(code).or_default() += 1,
-            Err(ClientError::IdConflict(_)) => self.result.counters.id_conflicts += 1,
-            Ok(_) => {
+    fn record_answer(&mut self, tag: RequestTag, Accepted { header, index, entry, is_conflict }: Accepted) {
+        match is_conflict {
+            true => self.output.history.record_conflict(self.now, tag, header, index, entry),
+            false => self.output.history.record_outcome(self.now, tag, header, index, entry),
+        }
+    }
+
+    /// An error is the reason why the request is unresolved.
+    fn finish_call(&mut self, call: Call, result: Result<Accepted, String>) {
+        if let (Some(tag), Ok(accepted)) = (call.get_tag(), &result) {
+            self.record_answer(tag, *accepted);
+        }
+        match (call, result) {
+            (Call::Write { sample, scheduled_at, effect, .. }, Ok(accepted)) => {
+                let resolution = self.count_outcome(accepted, effect);
+                self.resolve_sample(sample, scheduled_at, resolution);
+            }
+            (Call::Write { sample, .. }, Err(reason)) => self.count_failure(sample, &reason),
+            (Call::Duplicate { .. }, result) => {
+                self.result.counters.unresolved_duplicates += u64::from(result.is_err())
+            }
+            (Call::Bot { .. } | Call::Read { .. }, _) => {}
+        }
+    }
+
+    fn count_outcome(&mut self, accepted: Accepted, effect: TicketEffect) -> Resolution {
+        match accepted.entry.status {
+            _ if accepted.is_conflict => self.result.counters.id_conflicts += 1,
+            Status::Rejected(code) => *self.rejection_counts.entry(code).or_default() += 1,
+            Status::Saved | Status::Settled => {
                 self.traffic.apply_effect(effect);
                 self.live.settled += 1;
-                return self.resolve_sample(sample, scheduled_at, Resolution::Settled);
+                return Resolution::Settled;
             }
-            Err(error) => return self.count_failure(sample, &error),
         }
         self.live.rejected += 1;
-        self.resolve_sample(sample, scheduled_at, Resolution::Rejected);
+        Resolution::Rejected
     }
 
     fn resolve_sample(&mut self, mut sample: Sample, scheduled_at: Micros, resolution: Resolution) {
@@ -119,12 +157,7 @@ impl Generator<'_> {
         self.output.samples.push(sample);
     }
 
-    fn count_failure(&mut self, sample: Sample, error: &ClientError) {
-        let reason = match error {
-            // The text of these varies with the retry hint.
-            ClientError::Timeout { last_refusal: Some(_) } => "timeout after a refusal".to_owned(),
-            _ => error.to_string(),
-        };
+    fn count_failure(&mut self, sample: Sample, reason: &str) {
         *self.result.reasons.entry(format!("unresolved: {reason}")).or_default() += 1;
         self.live.unresolved += 1;
         self.output.samples.push(sample);

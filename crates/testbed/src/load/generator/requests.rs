@@ -3,18 +3,16 @@
 use anyhow::Result;
 use mojave_checker::RequestTag;
 use mojave_types::{
-    AccountId, ClientMessage, EventId, Micros, Operation, Query, Request, RequestId, RequestKey, SeatChoice,
-    SignedRequest, encode,
+    AccountId, EventId, Micros, Operation, Query, Request, RequestId, RequestKey, SeatChoice, SignedRequest,
 };
 use rand::RngExt;
 
-use super::{Call, Generator};
+use super::{Call, Generator, LATE_THRESHOLD};
 use crate::load::sample::{INFINITE_LATENCY_US, RequestKind, Resolution, Sample};
 use crate::load::sampling::Arrival;
 use crate::load::traffic::{Action, TicketEffect, Write};
 use crate::load::{CLIENT_TIMEOUT, SharedLoad};
 
-const LATE_THRESHOLD: Micros = 50_000;
 const MIN_DUPLICATE_DELAY: Micros = 1_000_000;
 const MAX_DUPLICATE_DELAY: Micros = 20_000_000;
 
@@ -200,17 +198,14 @@ impl Generator<'_> {
     ) -> Result<()> {
         let counterparty = request.request.operation.get_counterparty();
         let sample = self.create_sample(scheduled_at, kind, request.request.key.account, counterparty);
-        let call = self.driver.core.submit(request, self.core_now)?;
-        self.calls.insert(call, Call::Write { sample, scheduled_at, tag, effect });
-        Ok(())
+        self.submit_request(request, tag, Call::Write { sample, scheduled_at, tag, effect })
     }
 
     fn send_duplicate(&mut self, request: SignedRequest, tag: RequestTag) {
         self.deferred_duplicate_count -= 1;
         self.result.counters.duplicates += 1;
         if self.traffic.rng.random_bool(0.5) {
-            self.driver.core.send_duplicate(&request, self.core_now);
-            return;
+            return self.send_once(&request);
         }
         // The delay shrinks towards the end, so that duplicates prolong the run by the minimum delay only.
         let max_delay =
@@ -224,8 +219,7 @@ impl Generator<'_> {
             self.delayed_duplicates.first_entry().filter(|entry| entry.key().0 <= self.now)
         {
             let (request, tag) = entry.remove();
-            let call = self.driver.core.submit(request, self.core_now)?;
-            self.calls.insert(call, Call::Duplicate { tag });
+            self.submit_request(request, tag, Call::Duplicate { tag })?;
         }
         Ok(())
     }
@@ -249,16 +243,12 @@ impl Generator<'_> {
         if defect == Defect::AlteredAfterSigning {
             request.request.expires_at_ms = Some(u64::MAX);
         }
-        if defect != Defect::Truncated {
-            self.output.history.record_request(self.get_call_start(), &request);
-        }
-        let mut frame = encode(&ClientMessage::Submit(request));
-        if defect == Defect::Truncated {
-            frame.truncate(frame.len() / 2);
-        }
         let sample = self.create_sample(scheduled_at, RequestKind::Invalid, account, None);
         self.output.samples.push(sample);
-        let validator = self.driver.core.choose_validator(account, self.core_now);
-        self.driver.core.send_raw(validator, &frame);
+        if defect == Defect::Truncated {
+            return self.send_truncated(account, request);
+        }
+        self.output.history.record_request(self.get_call_start(), &request);
+        self.send_once(&request);
     }
 }
