@@ -157,7 +157,7 @@ impl Planner {
         }
         for (shard, _) in hot_shards {
             if view.moves.is_empty() && selection.is_empty() {
-                selection.relieve_gradually(shard, &available);
+                selection.relieve_gradually(shard, mean_load, &available);
             }
         }
         (!selection.is_empty()).then(|| PlanAction::Move(selection.into_routes()))

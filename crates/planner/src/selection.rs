@@ -9,6 +9,10 @@ use crate::buckets::{list_movable_buckets, project_owners};
 const REFERENCE_SIZE_BYTES: f64 = (32 << 20) as f64;
 /// A shard's buckets are moved only if that removes this share of its load.
 const MIN_RELIEF_PERCENT: u64 = 5;
+/// A gradual plan leaves its source at most this multiple of the mean load, so that slow moves do not turn a ramp into a step.
+const MAX_GRADUAL_RATIO: f64 = 1.25;
+/// It gives one destination about this share of the mean load, which does not make that hot.
+const MAX_GRADUAL_GAIN: f64 = 0.07;
 /// The fixed work of a move is worth this share of its source's load, or the load of `MIN_RELIEF_BUCKETS` average
 /// buckets, whichever is less.
 const MIN_RELIEF_SHARE: f64 = 0.001;
@@ -59,11 +63,14 @@ impl<'a> Selection<'a> {
         routes
     }
 
-    /// Adds the smallest useful relief of `source`. Each destination costs a connection per pair of validators, so it
-    /// uses only the first of `destinations` if that suffices.
-    pub fn relieve_gradually(&mut self, source: ShardId, destinations: &[ShardId]) {
-        let target_load = self.loads[source.index()] * (100 - MIN_RELIEF_PERCENT) / 100;
-        for count in [destinations.len().min(1), destinations.len()] {
+    /// Adds the smallest useful relief of `source`, or more if it has outrun earlier plans. Each destination costs a
+    /// connection per pair of validators, so it uses only the first few of `destinations` if they suffice.
+    pub fn relieve_gradually(&mut self, source: ShardId, mean_load: f64, destinations: &[ShardId]) {
+        let load = self.loads[source.index()];
+        let target_load =
+            (load * (100 - MIN_RELIEF_PERCENT) / 100).min((mean_load * MAX_GRADUAL_RATIO) as u64);
+        let needed_count = ((load - target_load) as f64 / (mean_load * MAX_GRADUAL_GAIN)).ceil() as usize;
+        for count in [destinations.len().min(needed_count), destinations.len()] {
             if self.is_empty() {
                 self.relieve(source, target_load, &destinations[..count]);
             }

@@ -9,6 +9,8 @@ const MAX_BASELINE_RATIO: f64 = 1.35;
 /// A shard that catches up after a stall looks hot until it has done the work of that stall. It must therefore do
 /// this much more work than the mean, in milliseconds of the mean load, before it counts as hot.
 const MIN_EXCESS_MS: f64 = 1500.0;
+/// A shard that stays hot this long without a step gets small plans, which cost little even if it was only catching up.
+const MIN_GRADUAL_MS: f64 = 2000.0;
 /// A burst that ends within two reports is over before any move could finish.
 const MIN_REPORT_COUNT: u32 = 3;
 /// A step on some of a shard's buckets needs no further report once it has caused this much work above the mean, which
@@ -43,6 +45,7 @@ pub struct LoadSample {
 #[derive(Clone, Copy, Default)]
 struct Period {
     report_count: u32,
+    duration_ms: f64,
     /// The work above the mean, in milliseconds of the mean load.
     excess_ms: f64,
     is_concentrated: bool,
@@ -73,6 +76,7 @@ impl LoadTrend {
             let period = period.unwrap_or_default();
             Period {
                 report_count: period.report_count.saturating_add(1),
+                duration_ms: period.duration_ms + interval_ms,
                 excess_ms: period.excess_ms + (sample.ratio - 1.0) * interval_ms,
                 is_concentrated: period.is_concentrated || sample.is_concentrated,
             }
@@ -99,7 +103,9 @@ impl LoadTrend {
         if is_hot && self.follow_up_ms > 0.0 {
             Some(Urgency::Immediate)
         } else {
-            (is_hot && !is_step && self.hot.is_some_and(Period::is_confirmed)).then_some(Urgency::Gradual)
+            let has_lasted =
+                |hot: Period| hot.report_count >= MIN_REPORT_COUNT && hot.duration_ms >= MIN_GRADUAL_MS;
+            (is_hot && !is_step && self.hot.is_some_and(has_lasted)).then_some(Urgency::Gradual)
         }
     }
 }
