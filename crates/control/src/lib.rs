@@ -4,6 +4,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod plan_check;
+mod sale_forecast;
 mod state;
 mod system;
 #[cfg(test)]
@@ -11,5 +12,6 @@ mod tests;
 mod verdict_history;
 
 pub use plan_check::{check_plan, project_shard_loads};
+pub use sale_forecast::{SaleForecast, UpcomingSale};
 pub use state::{ControlEffect, ControlState, LoadReport};
 pub use system::SystemControl;

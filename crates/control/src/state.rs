@@ -3,6 +3,7 @@
 mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
@@ -11,6 +12,7 @@ use mojave_types::{
 };
 
 use crate::plan_check::check_plan;
+use crate::sale_forecast::{SaleForecast, UpcomingSale};
 use crate::system::SystemControl;
 use crate::verdict_history::VerdictHistory;
 
@@ -69,6 +71,9 @@ pub struct ControlState {
     /// It is stored separately, because the encoding of the other fields is released.
     #[borsh(skip)]
     pub system: SystemControl,
+    /// It is stored separately too.
+    #[borsh(skip)]
+    pub sales: Arc<SaleForecast>,
 }
 
 impl ControlState {
@@ -88,6 +93,7 @@ impl ControlState {
             move_ended_at_ms: BTreeMap::new(),
             verdicts: VerdictHistory::default(),
             system: SystemControl::new(network),
+            sales: Arc::default(),
         }
     }
 
@@ -201,6 +207,10 @@ impl ControlState {
         }
     }
 
+    pub fn apply_upcoming_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
+        Arc::make_mut(&mut self.sales).add_sale(sale, ledger_time_ms);
+    }
+
     /// Marks the move for the next switch. An unknown or finished `id` is ignored.
     pub fn apply_caught_up(&mut self, id: MoveId) {
         let is_copying = |status: &&mut MoveStatus| status.id == id && status.phase == MovePhase::Copying;
@@ -242,6 +252,8 @@ impl ControlState {
             let is_outdated = ledger_time_ms > self.reported_at_ms[owner.index()].saturating_add(lifetime_ms);
             if is_outdated { BucketLoad { cost_per_s: 0, ..*load } } else { *load }
         });
+        let mut loads: Vec<_> = loads.collect();
+        self.sales.add_costs(&mut loads, self.reported_at_ms.len(), ledger_time_ms);
         let cooling_down = (self.move_ended_at_ms.iter())
             .map(|(bucket, ended_at_ms)| (*bucket, ended_at_ms.saturating_add(self.cooldown_ms)))
             .filter(|(_, until_ms)| ledger_time_ms < *until_ms);
@@ -250,7 +262,7 @@ impl ControlState {
             ownership: self.ownership.clone(),
             next_plan_number: self.next_plan_number,
             is_planner_paused: self.is_planner_paused,
-            loads: loads.collect(),
+            loads,
             moves: self.moves.clone(),
             pinned: self.pinned.iter().copied().collect(),
             cooling_down: cooling_down.collect(),

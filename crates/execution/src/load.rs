@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_control::LoadReport;
 use mojave_state::BucketTable;
-use mojave_types::{BucketId, BucketLoad, Parameters};
+use mojave_types::{BucketId, BucketLoad, Parameters, ProtocolConfig};
 
 use crate::block_builder::BlockBuilder;
+use crate::moves::estimate_copied_bytes;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct LoadMeter {
@@ -30,6 +31,7 @@ impl LoadMeter {
         &mut self,
         buckets: &mut BucketTable,
         parameters: &Parameters,
+        protocol: &ProtocolConfig,
         ledger_time_ms: u64,
     ) -> Option<LoadReport> {
         let elapsed_ms = ledger_time_ms - self.interval_start_ms?;
@@ -40,8 +42,11 @@ impl LoadMeter {
         let measure_bucket = |id: BucketId| {
             let bucket = &buckets[id];
             let cost_per_s = bucket.cost.saturating_mul(1000).div_ceil(elapsed_ms);
-            let size_bytes =
+            let mut size_bytes =
                 bucket.summary.estimate_size_bytes(ledger_time_ms, parameters.record_retention_ms);
+            if protocol.leaves_residues {
+                size_bytes = size_bytes.min(estimate_copied_bytes(parameters, bucket, cost_per_s));
+            }
             (id, BucketLoad { cost_per_s: u32::try_from(cost_per_s).unwrap_or(u32::MAX), size_bytes })
         };
         let loads = buckets.list_active().map(measure_bucket);

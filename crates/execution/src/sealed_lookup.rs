@@ -18,6 +18,11 @@ impl<'a> SealedLookup<'a> {
         self.state.seals.get_task()
     }
 
+    /// Returns whether the new owner of a bucket refuses ids until this shard has sealed them.
+    pub fn has_unsealed_residue(&self) -> bool {
+        self.state.seals.has_unsealed_residue()
+    }
+
     /// Returns the volumes that the validators of this shard must keep.
     pub fn get_volumes(&self) -> &'a Arc<Vec<Volume>> {
         self.state.seals.get_volumes()

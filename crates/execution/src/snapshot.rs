@@ -1,7 +1,10 @@
 //! When a shard takes a snapshot. Every validator chooses the same heights.
 
-use mojave_state::Journal;
-use mojave_types::{BlockHeader, Network, ShardId};
+use mojave_state::State;
+use mojave_types::{BlockHeader, Network, Parameters, ShardId};
+
+use crate::block::ExecutedBlock;
+use crate::moves::{IdAges, get_step_ms};
 
 /// The size of the write log that forces a snapshot. It bounds the memory of writes that make no entries.
 const MAX_WRITE_LOG_BYTES: u64 = 192 << 20;
@@ -14,6 +17,7 @@ pub struct SnapshotSchedule {
     start_time_ms: Option<u64>,
     entry_count: u64,
     deadline_ms: Option<u64>,
+    pub id_ages: IdAges,
 }
 
 /// Returns the index of the snapshot interval at `time_ms`. The intervals of the shards are staggered, so that
@@ -35,16 +39,23 @@ impl SnapshotSchedule {
         self.deadline_ms = Some(0);
     }
 
-    pub fn count_entries(&mut self, entry_count: usize) {
-        self.entry_count += entry_count as u64;
+    pub fn count_block(&mut self, parameters: &Parameters, block: &ExecutedBlock) {
+        self.entry_count += block.entries.len() as u64;
+        self.id_ages.add_block(parameters, block);
     }
 
     /// Returns whether a snapshot is due after `header`, the last of a commit.
-    pub fn finish_commit(&mut self, network: &Network, header: &BlockHeader, journal: &Journal) -> bool {
+    pub fn finish_commit(&mut self, network: &Network, header: &BlockHeader, state: &State) -> bool {
+        let State { journal, seals, .. } = state;
         let (parameters, ledger_time_ms) = (&network.genesis.parameters, header.ledger_time_ms);
         if journal.is_snapshot_requested() {
             // A shorter delay would make all shards of a plan flush at once.
             self.deadline_ms.get_or_insert(ledger_time_ms.saturating_add(parameters.snapshot_interval_ms));
+        }
+        if seals.is_residue_seal_due() {
+            // The other moves of its plan may switch meanwhile, and share the seal.
+            let deadline_ms = ledger_time_ms.saturating_add(get_step_ms(parameters));
+            self.deadline_ms = Some(deadline_ms.min(self.deadline_ms.unwrap_or(u64::MAX)));
         }
         let start_time_ms = *self.start_time_ms.get_or_insert(ledger_time_ms);
         let get_index = |time_ms| get_interval_index(network, header.shard, time_ms);

@@ -1,7 +1,7 @@
 //! The replicated state outside buckets that release 0.1.0 did not have. Its row exists once it differs from genesis.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_control::SystemControl;
+use mojave_control::{SaleForecast, SystemControl};
 use mojave_state::State;
 use mojave_state::keys::{RowKey, decode_row};
 use mojave_types::storage::StateReader;
@@ -43,10 +43,23 @@ impl SystemRow {
 
     /// Adds the row to the snapshot being taken.
     pub fn write_row(&self, network: &Network, shard: ShardId, state: &mut State) {
-        let (key, bytes) = (RowKey::for_system_state(), encode(self));
-        if bytes != state.rows.get_uncached(key).unwrap_or_else(|| encode(&Self::for_genesis(network, shard)))
-        {
-            state.write_unversioned_row(key, Some(bytes));
-        }
+        write_changed_row(state, RowKey::for_system_state(), self, &Self::for_genesis(network, shard));
+    }
+}
+
+pub fn load_sale_forecast(store: &dyn StateReader) -> SaleForecast {
+    store.get(RowKey::for_sale_forecast().as_bytes()).map(|row| decode_row(&row)).unwrap_or_default()
+}
+
+/// Adds `sales` to the snapshot being taken.
+pub fn write_sale_forecast(state: &mut State, sales: &SaleForecast) {
+    write_changed_row(state, RowKey::for_sale_forecast(), sales, &SaleForecast::default());
+}
+
+/// A missing row stands for `initial_value`.
+fn write_changed_row<T: BorshSerialize>(state: &mut State, key: RowKey, value: &T, initial_value: &T) {
+    let bytes = encode(value);
+    if bytes != state.rows.get_uncached(key).unwrap_or_else(|| encode(initial_value)) {
+        state.write_unversioned_row(key, Some(bytes));
     }
 }

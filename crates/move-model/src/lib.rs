@@ -36,6 +36,10 @@ pub enum Weakening {
     NoMinimumMoveId,
     /// A shard keeps all copies of the bucket under one key prefix, so deleting an old one erases the current one.
     SharedPartition,
+    /// The handoff does not declare the ids of a residue sealed.
+    UnsealedResidue,
+    /// A shard drops the sealed range of a residue if the bucket has moved on.
+    NoRangeForwarding,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +51,8 @@ pub struct MoveModel {
     pub max_credit_count: u8,
     /// Whether a client sends, and keeps resending, one debit.
     pub has_request: bool,
+    /// From this move on, the request's id is so old that the source leaves its record in a residue.
+    pub first_residue_move: Option<u8>,
     pub weakening: Option<Weakening>,
 }
 
@@ -63,6 +69,8 @@ pub enum Action {
     Stage(Shard),
     /// The source sends its backlog of changed rows.
     SendBacklog(Shard),
+    /// A quorum of a former owner attests to the volume of its residue.
+    SealResidue(Shard),
     Deliver {
         source: Shard,
         destination: Shard,
@@ -80,8 +88,7 @@ pub const CONSERVATION: &str =
 pub const CONSISTENT_CUT: &str = "no message is executed in an earlier epoch than it was sent in";
 pub const EXPECTED_MESSAGES: &str =
     "no message arrives in a state that the implementation asserts to be impossible";
-pub const COMPLETION: &str =
-    "at quiescence the bucket is active, all credits are applied and no move is left";
+pub const COMPLETION: &str = "at quiescence the bucket is active, all credits are applied, the request is not refused and no move is left";
 
 impl MoveModel {
     /// Lists the actions that validators take by themselves.
@@ -100,6 +107,7 @@ impl MoveModel {
             if shard.incoming.as_ref().is_some_and(|incoming| !incoming.is_ready) {
                 actions.push(Action::Stage(index));
             }
+            actions.extend(shard.residue.map(|_| Action::SealResidue(index)));
             let senders = (0..SHARD_COUNT).filter(|source| !state.channels[*source][index].is_empty());
             actions.extend(senders.map(|source| Action::Deliver { source, destination: index }));
         }
@@ -140,7 +148,7 @@ impl Model for MoveModel {
             if state.oracle.sent_credit_count < self.max_credit_count {
                 actions.push(Action::SendCredit(index));
             }
-            if self.has_request && shard.active.is_some_and(|rows| !rows.has_record) {
+            if self.has_request && shard.active.is_some_and(|rows| rows.find_record() == Some(false)) {
                 actions.push(Action::SubmitRequest(index));
             }
         }
@@ -148,7 +156,8 @@ impl Model for MoveModel {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut state = state.clone();
-        Step { state: &mut state, weakening: self.weakening }.apply_action(action);
+        Step { state: &mut state, weakening: self.weakening, first_residue_move: self.first_residue_move }
+            .apply_action(action);
         Some(state)
     }
 
@@ -156,7 +165,10 @@ impl Model for MoveModel {
         vec![
             Property::always(SINGLE_OWNER, |_, state: &State| state.list_active_rows().count() <= 1),
             Property::always(CURRENT_STATE, |_, state: &State| {
-                state.list_active_rows().all(|rows| rows == state.oracle.rows)
+                let has_executed = state.oracle.execution_count > 0;
+                (state.list_active_rows()).all(|rows| {
+                    rows.balance == state.oracle.balance && rows.find_record() != Some(!has_executed)
+                })
             }),
             Property::always(AT_MOST_ONCE, |_, state: &State| state.oracle.execution_count <= 1),
             Property::always(CONSERVATION, |_, state: &State| {

@@ -11,6 +11,7 @@ use crate::{Action, Weakening};
 pub struct Step<'a> {
     pub state: &'a mut State,
     pub weakening: Option<Weakening>,
+    pub first_residue_move: Option<MoveId>,
 }
 
 impl Step<'_> {
@@ -42,9 +43,15 @@ impl Step<'_> {
             }
             Action::SubmitRequest(shard) => {
                 self.state.oracle.execution_count += 1;
-                self.state.oracle.rows.has_record = true;
                 self.change_balance(shard, -1);
-                self.write_row(shard, Write::Record);
+                let is_frozen = self.state.shards[shard].active.is_some_and(|rows| rows.is_frozen);
+                self.write_row(shard, if is_frozen { Write::LateRecord } else { Write::Record });
+            }
+            Action::SealResidue(shard) => {
+                if let Some(has_record) = self.state.shards[shard].residue.take() {
+                    let owner = self.state.shards[shard].owner;
+                    self.send_message(shard, owner, Message::SealedRange(has_record));
+                }
             }
         }
     }
@@ -92,7 +99,8 @@ impl Step<'_> {
                     current.phase = ControlPhase::CaughtUp;
                 }
             }
-            Message::Handoff(id) => self.activate_bucket(shard, id),
+            Message::Handoff(id, is_sealed) => self.activate_bucket(shard, id, is_sealed),
+            Message::SealedRange(has_record) => self.route_sealed_range(shard, has_record),
             Message::Activated(id) => self.finish_move(shard, id),
         }
     }
@@ -135,12 +143,15 @@ impl Step<'_> {
     }
 
     fn prepare_move(&mut self, shard: Shard, route: Move) {
-        let Some(rows) = self.state.shards[shard].active else {
+        let Some(rows) = &mut self.state.shards[shard].active else {
             self.state.oracle.has_unexpected_message = true;
             return;
         };
-        let phase = SourcePhase::Exporting(rows);
-        let outgoing = OutgoingMove { destination: route.destination, phase, backlog: Vec::new() };
+        let has_residue = !rows.is_sealed && self.first_residue_move.is_some_and(|id| id <= route.id);
+        rows.is_frozen |= has_residue;
+        let phase = SourcePhase::Exporting(Rows { has_record: rows.has_record && !has_residue, ..*rows });
+        let outgoing =
+            OutgoingMove { destination: route.destination, phase, backlog: Vec::new(), has_residue };
         self.state.shards[shard].outgoing.insert(route.id, outgoing);
     }
 
@@ -165,6 +176,13 @@ impl Step<'_> {
     }
 
     fn hand_off_bucket(&mut self, shard: Shard, route: Move) {
+        let state = &mut self.state.shards[shard];
+        let has_residue = state.outgoing.get(&route.id).is_some_and(|outgoing| outgoing.has_residue);
+        let rows = state.active.unwrap_or_default();
+        if has_residue {
+            state.residue = Some(rows.has_record);
+        }
+        let is_sealed = rows.is_sealed || has_residue && !self.has_weakening(Weakening::UnsealedResidue);
         match self.state.shards[shard].outgoing.get_mut(&route.id) {
             Some(outgoing) if outgoing.phase == SourcePhase::CaughtUp => {
                 outgoing.phase = SourcePhase::HandedOff
@@ -174,7 +192,7 @@ impl Step<'_> {
         if !self.has_weakening(Weakening::LateCut) {
             self.state.shards[shard].active = None;
         }
-        self.send_message(shard, route.destination, Message::Handoff(route.id));
+        self.send_message(shard, route.destination, Message::Handoff(route.id, is_sealed));
     }
 
     fn finish_move(&mut self, shard: Shard, id: MoveId) {
@@ -203,13 +221,13 @@ impl Step<'_> {
         shard.incoming.take_if(|incoming| incoming.route.id < min_id);
     }
 
-    fn activate_bucket(&mut self, shard: Shard, id: MoveId) {
+    fn activate_bucket(&mut self, shard: Shard, id: MoveId, is_sealed: bool) {
         let Some(incoming) = self.state.shards[shard].incoming.take_if(|incoming| incoming.route.id == id)
         else {
             self.state.oracle.has_unexpected_message = true;
             return;
         };
-        self.state.shards[shard].active = Some(incoming.rows);
+        self.state.shards[shard].active = Some(Rows { is_sealed, ..incoming.rows });
         (0..incoming.parked_count).for_each(|_| self.route_credit(shard));
         self.send_message(shard, incoming.route.source, Message::Activated(id));
         if incoming.route.source != CONTROL_SHARD {
@@ -233,7 +251,7 @@ impl Step<'_> {
         } else if let Some(incoming) = &mut state.incoming {
             if skips_parking {
                 incoming.rows.balance += 1;
-                self.state.oracle.rows.balance += 1;
+                self.state.oracle.balance += 1;
                 self.state.oracle.applied_credit_count += 1;
             } else {
                 incoming.parked_count += 1;
@@ -243,8 +261,24 @@ impl Step<'_> {
         }
     }
 
+    fn route_sealed_range(&mut self, shard: Shard, has_record: bool) {
+        let state = &mut self.state.shards[shard];
+        let (owner, write) = (state.owner, Write::SealedRange(has_record));
+        if state.active.is_some() {
+            self.write_row(shard, write);
+        } else if owner != shard {
+            if !self.has_weakening(Weakening::NoRangeForwarding) {
+                self.send_message(shard, owner, Message::SealedRange(has_record));
+            }
+        } else if let Some(incoming) = &mut state.incoming {
+            incoming.rows.apply_write(write);
+        } else {
+            self.state.oracle.has_unexpected_message = true;
+        }
+    }
+
     fn change_balance(&mut self, shard: Shard, change: i8) {
-        self.state.oracle.rows.balance += change;
+        self.state.oracle.balance += change;
         let balance = self.state.shards[shard].active.map_or(0, |rows| rows.balance);
         self.write_row(shard, Write::Balance(balance + change));
     }

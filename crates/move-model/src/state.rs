@@ -14,6 +14,13 @@ pub type Epoch = u8;
 pub struct Rows {
     pub balance: i8,
     pub has_record: bool,
+    /// Whether the request's id is frozen, so that its record would be a late one.
+    pub is_frozen: bool,
+    pub has_late_record: bool,
+    /// Whether the id counts as sealed, so that `has_record` is not read.
+    pub is_sealed: bool,
+    /// Once the sealed range is known, whether its volume has the record.
+    pub volume: Option<bool>,
 }
 
 /// The new value of one row.
@@ -21,6 +28,8 @@ pub struct Rows {
 pub enum Write {
     Balance(i8),
     Record,
+    LateRecord,
+    SealedRange(bool),
 }
 
 impl Rows {
@@ -28,6 +37,17 @@ impl Rows {
         match write {
             Write::Balance(balance) => self.balance = balance,
             Write::Record => self.has_record = true,
+            Write::LateRecord => self.has_late_record = true,
+            Write::SealedRange(has_record) => self.volume = Some(has_record),
+        }
+    }
+
+    /// Returns whether the request has executed, or `None` if it must be refused.
+    pub fn find_record(&self) -> Option<bool> {
+        match (self.has_late_record, self.is_sealed) {
+            (true, _) => Some(true),
+            (false, true) => self.volume,
+            (false, false) => Some(self.has_record),
         }
     }
 }
@@ -50,8 +70,11 @@ pub enum Message {
     Ready(MoveId),
     Delta(MoveId, Write),
     CaughtUp(MoveId),
-    Handoff(MoveId),
+    /// It tells whether the id counts as sealed.
+    Handoff(MoveId, bool),
     Activated(MoveId),
+    /// It tells whether the volume has the record.
+    SealedRange(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,6 +94,8 @@ pub struct OutgoingMove {
     pub phase: SourcePhase,
     /// The newest value of each row that changed since the snapshot and was not sent.
     pub backlog: Vec<Write>,
+    /// Whether the export omits the frozen record.
+    pub has_residue: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -90,6 +115,8 @@ pub struct ShardState {
     pub active: Option<Rows>,
     pub outgoing: BTreeMap<MoveId, OutgoingMove>,
     pub incoming: Option<IncomingMove>,
+    /// Present from a handoff with a residue until its seal: whether it has the record.
+    pub residue: Option<bool>,
     /// A manifest with a lower id belongs to a finished move.
     pub min_move_id: MoveId,
 }
@@ -118,8 +145,8 @@ pub struct ControlState {
 /// Only the properties read it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Oracle {
-    /// The bucket as if it had never moved.
-    pub rows: Rows,
+    /// The balance as if the bucket had never moved.
+    pub balance: i8,
     pub sent_credit_count: u8,
     pub applied_credit_count: u8,
     pub execution_count: u8,
@@ -164,7 +191,7 @@ impl State {
         };
         self.control.current.is_none()
             && self.shards.iter().all(is_finished)
-            && self.shards[control_shard.owner].active.is_some()
+            && self.shards[control_shard.owner].active.is_some_and(|rows| rows.find_record().is_some())
             && self.oracle.applied_credit_count == self.oracle.sent_credit_count
     }
 }

@@ -32,11 +32,14 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         ChannelMessage::Epoch { .. } | ChannelMessage::ConfiguredEpoch { .. } => {
             Some(Counter::CrashesAtEpoch)
         }
-        ChannelMessage::Handoff { .. } | ChannelMessage::SealBounds { .. } => Some(Counter::CrashesAtHandoff),
+        ChannelMessage::Handoff { .. }
+        | ChannelMessage::SealBounds { .. }
+        | ChannelMessage::SealedRange { .. } => Some(Counter::CrashesAtHandoff),
         ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
         ChannelMessage::Abort { .. } | ChannelMessage::ExportLost { .. } => Some(Counter::CrashesAtAbort),
         ChannelMessage::Receipt(_)
         | ChannelMessage::Load(_)
+        | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::SupportedVersions(_)
         | ChannelMessage::EventCancelled(_)
         | ChannelMessage::CancellationConfirmed => None,

@@ -97,7 +97,7 @@ impl FrozenRecord {
         Ok(())
     }
 
-    /// Returns the range whose volume must be read, or `None` if the record is known without that.
+    /// Returns the range whose volume must be read, or `None` if the record is known without that or is not sealed yet.
     pub fn find_missing_range(&self, state: &State) -> Option<SealedRange> {
         self.get(state, state.witnesses.find_fetched_record(self.bucket, self.key)).err()?;
         let partition = self.late_key.get_partition();
@@ -108,7 +108,8 @@ impl FrozenRecord {
             range = Some(decode_row(value));
             false
         });
-        range
+        // The range of a residue may arrive after later ones.
+        range.filter(|range: &SealedRange| range.start_ms <= self.key.id.timestamp_ms())
     }
 
     /// Returns the sealed record, or its absence, that `witness` proves. Returns `None` if it proves neither.

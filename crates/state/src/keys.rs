@@ -153,6 +153,10 @@ impl RowKey {
         Self::for_table(Partition::SHARD, SEALS_TABLE)
     }
 
+    pub(crate) fn for_residues() -> Self {
+        Self::for_seals().get_successor()
+    }
+
     pub fn for_event(partition: Partition, event: EventId) -> Self {
         Self::for_table(partition, EVENT_TABLE).append_event(event)
     }
@@ -210,6 +214,10 @@ impl RowKey {
 
     pub fn for_restore() -> Self {
         Self::for_table(Partition::SHARD, RESTORE_TABLE)
+    }
+
+    pub fn for_sale_forecast() -> Self {
+        Self::for_system_state().get_successor()
     }
 
     pub fn for_cancelled_event(event: EventId) -> Self {

@@ -42,6 +42,6 @@ pub use preload::BucketRows;
 pub use records::RecordStore;
 pub use row_scan::RangeRows;
 pub use rows::RowStore;
-pub use seals::{SealBounds, Seals};
+pub use seals::{SealBounds, Seals, encode_range_row};
 pub use state::State;
 pub use values::RecordValue;

@@ -147,10 +147,16 @@ impl SyncService {
                 self.downloader.handle_page(from, subject, first_index, chunks, now)
             }
             Message::Chunk { subject, index, bytes } => {
-                self.downloader.handle_chunk(from, subject, index, bytes, now)
+                let relayed_copy = self.downloader.handle_chunk(from, subject, index, bytes, now);
+                if let Some((id, bytes)) = subject.get_move_id().zip(relayed_copy) {
+                    self.server.relay_chunk(id, index, bytes);
+                }
             }
             Message::Unavailable { subject, index } => {
                 self.downloader.handle_unavailable(from, subject, index, now)
+            }
+            Message::GetChunk { subject: Subject::Move(_), .. } if from.shard == self.config.id.shard => {
+                self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
             Message::GetOffer { .. } | Message::GetManifest { .. } | Message::GetChunk { .. } => {
                 // The peer may need the snapshot that this validator delays as a backup exporter.

@@ -9,7 +9,7 @@ use mojave_types::{Attestation, Height, Micros, MoveId, MoveTask};
 use crate::catalog::Catalog;
 use crate::chunk::Selection;
 use crate::config::Config;
-use crate::download::{Download, Downloader};
+use crate::download::{Download, Downloader, Relays};
 use crate::ingestion::{Work, ingest_bucket_chunks};
 use crate::message::Subject;
 use crate::metadata::StagedBucket;
@@ -73,7 +73,8 @@ impl Stager {
     ) {
         let previous_stages = std::mem::take(&mut self.stages);
         for task in tasks {
-            let MoveTask::Stage { id, source, exporters, needs_attestation, is_required, .. } = *task else {
+            let MoveTask::Stage { id, source, exporters, relays, needs_attestation, is_required, .. } = *task
+            else {
                 continue;
             };
             let previous = previous_stages.get(&id).copied();
@@ -89,6 +90,8 @@ impl Stager {
                     may_hold_rows: !catalog.staged_partitions.insert(partition),
                     // The other sources may not have flushed yet.
                     first_sources: sources.filter(|peer| exporters.contains(peer.index)).collect(),
+                    relays: (needs_attestation && !relays.is_empty())
+                        .then(|| Relays::new(self.config.id, relays, self.config.get_backup_export_delay())),
                     is_urgent: false,
                 };
                 downloader.start(download, now);

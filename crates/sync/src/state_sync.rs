@@ -175,6 +175,7 @@ impl StateSync {
             manifest: Vec::new(),
             may_hold_rows: true,
             first_sources: self.config.list_peers(self.config.id.shard).collect(),
+            relays: None,
             is_urgent: true,
         };
         downloader.start(download, now);

@@ -205,7 +205,7 @@ pub struct ControlView {
     pub ownership: Ownership,
     pub next_plan_number: u64,
     pub is_planner_paused: bool,
-    /// Indexed by bucket. Loads from an outdated report are 0.
+    /// Indexed by bucket. Loads from an outdated report are 0. A sale that opens soon adds its expected cost.
     pub loads: Vec<BucketLoad>,
     pub moves: Vec<MoveStatus>,
     pub pinned: Vec<BucketId>,
@@ -251,22 +251,26 @@ pub struct ManifestId {
 pub enum MoveTask {
     /// Serve `partition` from the snapshot at `height`. `needs_attestation` holds while this validator's
     /// `Attestation::Exported` is still useful, and `needs_loss_report` while its `Attestation::ExportLost` is.
+    /// Records with id times below `records_from_ms` stay on this shard.
     Export {
         id: MoveId,
         destination: ShardId,
         partition: Partition,
         height: Height,
+        records_from_ms: u64,
         needs_attestation: bool,
         needs_loss_report: bool,
     },
     /// Download the bucket into `Partition::for_move(id)`. `needs_attestation` holds while this validator's
     /// `Attestation::Staged` is still useful. Once `is_required`, no further block may be executed without the copy.
-    /// `exporters` are the validators of `source` that attested to `manifest`.
+    /// `exporters` are the validators of `source` that attested to `manifest`, and `relays` those of this shard that share
+    /// the download.
     Stage {
         id: MoveId,
         source: ShardId,
         manifest: ManifestId,
         exporters: ValidatorSet,
+        relays: ValidatorSet,
         needs_attestation: bool,
         is_required: bool,
     },

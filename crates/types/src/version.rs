@@ -99,6 +99,15 @@ pub struct ProtocolConfig {
     pub abandons_stale_seals: bool,
     /// Whether the size of a bucket includes its late records.
     pub counts_late_records: bool,
+    /// Whether a move leaves a bucket's old records on the source, which seals them after the handoff.
+    pub leaves_residues: bool,
+    /// Whether the validators of a destination share the download of a bucket. It decides no block, but an older release
+    /// relays no chunk.
+    pub relays_chunks: bool,
+    /// Whether a destination waits longer for its last eligible validators, the longer the copy has taken.
+    pub scales_staging_grace: bool,
+    /// Whether the loads in the control state include those expected of sales that open soon.
+    pub forecasts_sales: bool,
     /// The largest segment of a channel. A block that sends more makes several, which several authors can order.
     pub segment_limit_bytes: usize,
     /// Whether segments are relayed before their block is certified. It decides no block, but a committee must switch
@@ -127,6 +136,10 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     halts_on_undecodable_message: false,
     abandons_stale_seals: false,
     counts_late_records: false,
+    leaves_residues: false,
+    relays_chunks: false,
+    scales_staging_grace: false,
+    forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
     has_tentative_blocks: false,
@@ -147,6 +160,10 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     halts_on_undecodable_message: true,
     abandons_stale_seals: false,
     counts_late_records: false,
+    leaves_residues: false,
+    relays_chunks: false,
+    scales_staging_grace: false,
+    forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
     has_tentative_blocks: false,
@@ -156,6 +173,10 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V3,
     abandons_stale_seals: true,
     counts_late_records: true,
+    leaves_residues: true,
+    relays_chunks: true,
+    scales_staging_grace: true,
+    forecasts_sales: true,
     segment_limit_bytes: 24 << 10,
     has_early_relay: true,
     has_tentative_blocks: true,

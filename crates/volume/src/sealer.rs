@@ -14,6 +14,8 @@ use crate::output::{JobResult, Outbox, Progress, SealCursor};
 const MAX_STEP_RECORDS: usize = 12_000;
 /// Starting a scan costs about as much as reading this many records.
 const SCAN_COST_RECORDS: usize = 500;
+/// The time between the steps of an urgent seal, which then writes about 80 MB/s.
+const URGENT_STEP_INTERVAL: Micros = 12_000;
 
 /// Returns the key before all records of `partition` from `time_ms` on.
 fn create_scan_key(partition: Partition, time_ms: u64) -> Vec<u8> {
@@ -53,6 +55,7 @@ fn run_step(
 struct Build {
     task: Arc<SealTask>,
     started_at: Micros,
+    previous_step_at: Micros,
     /// The time and the input of the next step. It is `None` while a step runs.
     next_step: Option<(Micros, Option<Box<VolumeWriter>>, SealCursor)>,
 }
@@ -82,16 +85,22 @@ impl Sealer {
         self.waiting.iter().chain(self.build.as_ref().map(|build| &build.task)).map(|task| task.height)
     }
 
-    pub fn poll(&mut self, flushed_height: Height, outbox: &mut Outbox, now: Micros) {
+    pub fn poll(&mut self, flushed_height: Height, is_urgent: bool, outbox: &mut Outbox, now: Micros) {
         if self.build.is_none()
             && let Some(task) = self.waiting.take_if(|task| task.height <= flushed_height)
         {
-            self.build =
-                Some(Build { task, started_at: now, next_step: Some((now, None, SealCursor::default())) });
+            let next_step = Some((now, None, SealCursor::default()));
+            self.build = Some(Build { task, started_at: now, previous_step_at: now, next_step });
+        }
+        if is_urgent
+            && let Some(Build { previous_step_at, next_step: Some((due_at, ..)), .. }) = &mut self.build
+        {
+            *due_at = previous_step_at.saturating_add(URGENT_STEP_INTERVAL).min(*due_at);
         }
         if let Some(build) = &mut self.build
             && let Some((_, writer, cursor)) = build.next_step.take_if(|(due_at, ..)| *due_at <= now)
         {
+            build.previous_step_at = now;
             let (task, state, store) = (build.task.clone(), self.state.clone(), self.store.clone());
             outbox.run(move || {
                 let writer = writer.unwrap_or_else(|| Box::new(VolumeWriter::new(&*store)));

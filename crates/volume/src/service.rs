@@ -42,6 +42,8 @@ pub struct VolumeService {
     inherited_height: Option<Height>,
     /// False while the disk has no space for repairs.
     pub may_repair: bool,
+    /// True while a bucket that has moved away waits for a seal of this shard.
+    pub is_seal_urgent: bool,
     /// That of the last poll.
     flushed_height: Height,
 }
@@ -66,6 +68,7 @@ impl VolumeService {
             pending_root: None,
             inherited_height: None,
             may_repair: true,
+            is_seal_urgent: false,
             flushed_height: Height(0),
         }
     }
@@ -248,7 +251,7 @@ impl VolumeService {
         self.outbox.deadline = None;
         self.lookups.poll(&mut self.outbox, now);
         self.server.poll(&mut self.outbox);
-        self.sealer.poll(flushed_height, &mut self.outbox, now);
+        self.sealer.poll(flushed_height, self.is_seal_urgent, &mut self.outbox, now);
         self.inventory.poll(&mut self.outbox, now);
         if self.may_repair {
             self.repair.poll(&mut self.outbox, now);

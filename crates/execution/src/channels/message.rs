@@ -1,11 +1,12 @@
 //! The contents of a segment: the sender's epoch, then messages, each after its length as four bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_control::LoadReport;
+use mojave_control::{LoadReport, UpcomingSale};
 use mojave_state::{BucketSummary, SealBounds};
+use mojave_types::volume::SealedRange;
 use mojave_types::{
-    AccountId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt, SystemConfig,
-    ValidatorSet, decode, encode_into,
+    AccountId, BucketId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt,
+    SystemConfig, ValidatorSet, decode, encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -80,6 +81,13 @@ pub enum Message {
         id: MoveId,
         bounds: SealBounds,
     },
+    /// From a former owner of `bucket` to the current one: the records that a move left behind are sealed.
+    SealedRange {
+        bucket: BucketId,
+        range: SealedRange,
+    },
+    /// To the control shard.
+    UpcomingSale(UpcomingSale),
 }
 
 impl Message {

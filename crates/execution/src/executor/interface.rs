@@ -71,7 +71,10 @@ impl Executor {
 
     /// Returns the bulk work that the newest state asks of `validator`.
     pub fn list_move_tasks(&self, validator: ValidatorIndex) -> Vec<MoveTask> {
-        self.source.list_tasks(validator).chain(self.destination.list_tasks(validator)).collect()
+        let relays =
+            Some(self.get_header().eligible).filter(|_| self.protocol.relays_chunks).unwrap_or_default();
+        let exports = self.source.list_tasks(&self.state.seals, validator);
+        exports.chain(self.destination.list_tasks(validator, relays)).collect()
     }
 
     /// Returns the leaves of the newest header's `channels_root`.

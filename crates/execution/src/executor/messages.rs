@@ -10,6 +10,7 @@ use super::Executor;
 use crate::block::ExecutionError;
 use crate::cancellations::store_cancellation;
 use crate::channels::{Message, parse_segment};
+use crate::moves::route_sealed_range;
 
 impl Executor {
     pub(super) fn execute_bundle(&mut self, bundle: &Bundle) -> Result<(), ExecutionError> {
@@ -105,11 +106,16 @@ impl Executor {
             Message::Abort { id, route } if route.source == self.shard => source.abort_move(state, id),
             Message::Abort { id, route } => destination.discard_moves(state, route.bucket, MoveId(id.0 + 1)),
             Message::Manifest { id, route, manifest, exporters } => {
-                destination.start_staging(state, id, route, manifest, exporters);
+                let started_at_ms =
+                    self.protocol.scales_staging_grace.then_some(self.block.header.ledger_time_ms);
+                destination.start_staging(state, id, route, manifest, exporters, started_at_ms);
             }
             Message::Ready { id } => source.start_catch_up(id),
             Message::Delta { id, suffix, value } => destination.apply_delta(state, id, &suffix, value),
             Message::SealBounds { id, bounds } => destination.apply_seal_bounds(state, id, bounds),
+            Message::SealedRange { bucket, range } => {
+                route_sealed_range(state, &mut self.channels, destination, &self.ownership, (bucket, range));
+            }
             Message::CaughtUp { id } => self.update_control(|control, _| control.apply_caught_up(id)),
             Message::Handoff { id, summary } => {
                 let parameters = &self.network.genesis.parameters;
@@ -121,6 +127,9 @@ impl Executor {
             }
             Message::ExportLost { id } => {
                 self.run_control(|control, time_ms, effects| control.abort_move(id, time_ms, effects))?;
+            }
+            Message::UpcomingSale(sale) => {
+                self.update_control(|control, time_ms| control.apply_upcoming_sale(sale, time_ms));
             }
             Message::Load(report) => {
                 self.update_control(|control, time_ms| control.apply_load_report(sender, report, time_ms));

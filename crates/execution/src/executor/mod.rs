@@ -23,12 +23,12 @@ use crate::cancellations::CancellationQueue;
 use crate::channels::{Channels, Message};
 use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
-use crate::moves::{MigrationDestination, MigrationSource};
+use crate::moves::{MigrationDestination, MigrationSource, create_residues, route_sealed_range};
 use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
 use crate::snapshot::{SnapshotSchedule, get_interval_index};
-use crate::system_row::SystemRow;
+use crate::system_row::{SystemRow, load_sale_forecast, write_sale_forecast};
 use crate::version_reports::VersionReports;
 
 /// The most parked receipts that one commit applies.
@@ -80,6 +80,7 @@ impl Executor {
         let system = SystemRow::load(&network, shard, &*store);
         if let Some((control, system)) = control.as_mut().zip(system.control) {
             Arc::make_mut(control).system = system;
+            Arc::make_mut(control).sales = Arc::new(load_sale_forecast(&*store));
         }
         let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
         let seals = Seals::load(&network, shard, &*store);
@@ -262,12 +263,14 @@ impl Executor {
                 self.source.count_export(state, channels, network.committee_size, author, id, manifest);
             }
             Attestation::Staged { id } => {
-                self.destination.count_staged_copy(network, self.block.header.ledger_time_ms, author, id);
+                self.destination.count_staged_copy(network, &self.block.header, author, id);
             }
             Attestation::Sealed { height, root } => {
                 if state.seals.count_attestation(author, height, root) >= network.committee_size.quorum() {
                     let State { seals, buckets, rows, journal, .. } = state;
-                    seals.finish_seal(buckets, rows, journal, self.shard, root);
+                    for range in seals.finish_seal(buckets, rows, journal, self.shard, root) {
+                        route_sealed_range(state, channels, &mut self.destination, &self.ownership, range);
+                    }
                 }
             }
             Attestation::ExportLost { id } => {
@@ -295,7 +298,9 @@ impl Executor {
     fn send_reports(&mut self) {
         let (parameters, ledger_time_ms) =
             (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
-        if let Some(report) = self.load.take_report(&mut self.state.buckets, parameters, ledger_time_ms) {
+        if let Some(report) =
+            self.load.take_report(&mut self.state.buckets, parameters, self.protocol, ledger_time_ms)
+        {
             self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
         }
         self.version_reports.forward_reports(&mut self.state, &mut self.channels, self.shard);
@@ -313,7 +318,7 @@ impl Executor {
     fn finish_block(&mut self) {
         self.source.capture_changed_rows(&mut self.state, &mut self.channels);
         let block = self.block.finish_block(&mut self.state, &mut self.channels);
-        self.snapshots.count_entries(block.entries.len());
+        self.snapshots.count_block(&self.network.genesis.parameters, &block);
         self.finished_blocks.push(block);
         self.publish_version();
     }
@@ -329,9 +334,13 @@ impl Executor {
     /// Runs after the last block of a commit.
     fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
         let header = self.block.get_finished_header();
-        let has_new_exports = self.source.start_exports(header.height);
-        if !has_new_exports && !self.snapshots.finish_commit(&self.network, header, &self.state.journal) {
+        let exported = self.source.start_exports(header.height);
+        if exported.is_empty() && !self.snapshots.finish_commit(&self.network, header, &self.state) {
             return None;
+        }
+        if self.protocol.leaves_residues {
+            let (parameters, ages) = (&self.network.genesis.parameters, &self.snapshots.id_ages);
+            create_residues(&mut self.state, parameters, header.ledger_time_ms, ages, &exported);
         }
         self.snapshots = SnapshotSchedule::default();
         let system = SystemRow {
@@ -341,6 +350,7 @@ impl Executor {
             cancellations: self.cancellations.clone(),
         };
         system.write_row(&self.network, self.shard, &mut self.state);
+        self.control.iter().for_each(|control| write_sale_forecast(&mut self.state, &control.sales));
         let State { buckets, journal, seals, .. } = &mut self.state;
         let row = ShardRow {
             header: header.clone(),

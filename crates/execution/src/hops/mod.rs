@@ -3,12 +3,13 @@
 mod ledger_state;
 mod records;
 
+use mojave_control::UpcomingSale;
 use mojave_crypto::Digest;
 use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
-    AccountId, Amount, BucketId, Entry, EventId, RECEIPT_COST, REQUEST_COST, Receipt, ReceiptBody, Refusal,
-    RequestKey, SignedRequest, Step,
+    AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, Operation, RECEIPT_COST, REQUEST_COST,
+    Receipt, ReceiptBody, Refusal, RequestKey, SeatRange, SignedRequest, Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger};
@@ -64,6 +65,9 @@ impl HopExecutor<'_> {
         let entry = Entry { key, digest, account, step, status, balance_change, balance, seats: Vec::new() };
         self.ledger.block.entries.push(&entry);
 
+        if let (Operation::IssueTickets { range, .. }, Status::Settled) = (&request.operation, status) {
+            self.announce_sale(bucket, range);
+        }
         self.records.start_request(status);
         let counterparty = receipt.as_ref().map(|receipt| receipt.account);
         if let Some(AddressedReceipt { account, body }) = receipt {
@@ -76,6 +80,19 @@ impl HopExecutor<'_> {
         }
         self.records.finish_request(self.ledger.state, bucket, key, digest, counterparty);
         Ok(())
+    }
+
+    /// The announcement is only a hint for the planner, so it never adds to a backlog.
+    #[cold]
+    fn announce_sale(&mut self, bucket: BucketId, &SeatRange { opens_at_ms, seat_count, .. }: &SeatRange) {
+        let ShardLedger { state, channels, .. } = &mut self.ledger;
+        if self.environment.protocol.forecasts_sales
+            && opens_at_ms > self.environment.ledger_time_ms
+            && !channels.is_congested(CONTROL_SHARD)
+        {
+            let sale = UpcomingSale { bucket, opens_at_ms, seat_count };
+            channels.send_message(state, CONTROL_SHARD, Message::UpcomingSale(sale));
+        }
     }
 
     #[cold]

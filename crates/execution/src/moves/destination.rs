@@ -7,8 +7,8 @@ use mojave_state::keys::{RowKey, decode_row};
 use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, Receipt,
-    ShardEvent, ValidatorIndex, ValidatorSet, encode,
+    BlockHeader, BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters,
+    Receipt, ShardEvent, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
@@ -24,6 +24,8 @@ enum Phase {
     Live,
     /// The bucket is active. The move ends when no receipt is parked.
     Activated,
+    /// It precedes `Staging` until a quorum has staged the copy, under a protocol that scales the grace period.
+    Downloading { started_at_ms: u64 },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -39,16 +41,19 @@ struct IncomingMove {
 }
 
 impl IncomingMove {
-    fn get_task(&self, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
+    fn get_task(&self, id: MoveId, validator: ValidatorIndex, relays: ValidatorSet) -> Option<MoveTask> {
         let is_required = self.phase == Phase::Ready;
-        matches!(self.phase, Phase::Staging { .. } | Phase::Ready).then_some(MoveTask::Stage {
-            id,
-            source: self.route.source,
-            manifest: self.manifest,
-            exporters: self.exporters,
-            needs_attestation: !is_required && !self.attesters.contains(validator),
-            is_required,
-        })
+        matches!(self.phase, Phase::Downloading { .. } | Phase::Staging { .. } | Phase::Ready).then_some(
+            MoveTask::Stage {
+                id,
+                source: self.route.source,
+                manifest: self.manifest,
+                exporters: self.exporters,
+                relays,
+                needs_attestation: !is_required && !self.attesters.contains(validator),
+                is_required,
+            },
+        )
     }
 
     /// Returns the bucket and the partition of the copy from its first delta until its handoff.
@@ -63,7 +68,7 @@ impl IncomingMove {
     fn get_deadline_ms(&self) -> Option<u64> {
         match self.phase {
             Phase::Staging { deadline_ms } => deadline_ms,
-            Phase::Ready | Phase::Live | Phase::Activated => None,
+            Phase::Downloading { .. } | Phase::Ready | Phase::Live | Phase::Activated => None,
         }
     }
 }
@@ -82,8 +87,12 @@ impl MigrationDestination {
         self.moves.keys().copied().collect()
     }
 
-    pub fn list_tasks(&self, validator: ValidatorIndex) -> impl Iterator<Item = MoveTask> {
-        self.moves.iter().filter_map(move |(id, incoming)| incoming.get_task(*id, validator))
+    pub fn list_tasks(
+        &self,
+        validator: ValidatorIndex,
+        relays: ValidatorSet,
+    ) -> impl Iterator<Item = MoveTask> {
+        self.moves.iter().filter_map(move |(id, incoming)| incoming.get_task(*id, validator, relays))
     }
 
     /// Returns the copies that are part of the state although their bucket is not active yet.
@@ -107,6 +116,7 @@ impl MigrationDestination {
         route: BucketMove,
         manifest: ManifestId,
         exporters: ValidatorSet,
+        started_at_ms: Option<u64>,
     ) {
         if id < state.buckets[route.bucket].min_move_id {
             return;
@@ -116,7 +126,9 @@ impl MigrationDestination {
             route,
             manifest,
             exporters,
-            phase: Phase::Staging { deadline_ms: None },
+            phase: started_at_ms.map_or(Phase::Staging { deadline_ms: None }, |started_at_ms| {
+                Phase::Downloading { started_at_ms }
+            }),
             attesters: ValidatorSet::default(),
             parked_count: 0,
             applied_count: 0,
@@ -135,22 +147,35 @@ impl MigrationDestination {
         }
     }
 
+    /// A validator without the copy stops executing at `Ready`. So once a quorum has it, an eligible one gets half of the
+    /// time that they took, and any other the grace period.
     pub fn count_staged_copy(
         &mut self,
         network: &Network,
-        ledger_time_ms: u64,
+        header: &BlockHeader,
         author: ValidatorIndex,
         id: MoveId,
     ) {
-        let grace_ms = network.genesis.parameters.staging_grace_ms;
+        let (now_ms, size) = (header.ledger_time_ms, network.committee_size);
         let Some(incoming) = self.moves.get_mut(&id) else { return };
-        let Phase::Staging { deadline_ms } = &mut incoming.phase else { return };
+        let (copy_ms, previous_deadline_ms) = match incoming.phase {
+            Phase::Downloading { started_at_ms } => (now_ms - started_at_ms, None),
+            Phase::Staging { deadline_ms } => (0, deadline_ms),
+            Phase::Ready | Phase::Live | Phase::Activated => return,
+        };
         incoming.attesters.insert(author);
-        if incoming.attesters == network.committee_size.members() {
-            *deadline_ms = Some(ledger_time_ms);
-        } else if incoming.attesters.len() >= network.committee_size.quorum() {
-            deadline_ms.get_or_insert(ledger_time_ms.saturating_add(grace_ms));
+        if incoming.attesters.len() < size.quorum() {
+            return;
         }
+        let after_grace_ms = now_ms.saturating_add(network.genesis.parameters.staging_grace_ms);
+        let deadline_ms = if incoming.attesters == size.members() {
+            now_ms
+        } else if header.eligible.is_subset(incoming.attesters) {
+            after_grace_ms.min(previous_deadline_ms.unwrap_or(u64::MAX))
+        } else {
+            previous_deadline_ms.unwrap_or(after_grace_ms.max(now_ms + copy_ms / 2))
+        };
+        incoming.phase = Phase::Staging { deadline_ms: Some(deadline_ms) };
     }
 
     pub fn get_staging_deadline_ms(&self) -> Option<u64> {

@@ -1,7 +1,9 @@
 //! Moves of buckets between shards. `docs/moves.md` explains the protocol.
 
 mod destination;
+mod residues;
 mod source;
 
 pub use self::destination::MigrationDestination;
+pub use self::residues::{IdAges, create_residues, estimate_copied_bytes, get_step_ms, route_sealed_range};
 pub use self::source::MigrationSource;

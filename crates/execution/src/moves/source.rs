@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_state::keys::{BALANCE_TABLE, RowKey, get_backlog_partition, parse_partition};
 use mojave_state::planted_bugs::{self, PlantedBug};
-use mojave_state::{BucketSummary, BucketTable, State};
+use mojave_state::{BucketSummary, BucketTable, Seals, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BlockHeader, BucketMove, CONTROL_SHARD, CommitteeSize, Height, ManifestId, MoveId, MoveTask, Parameters,
-    ValidatorIndex, ValidatorSet, decode, encode,
+    BlockHeader, BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, Height, ManifestId, MoveId, MoveTask,
+    Parameters, ValidatorIndex, ValidatorSet, decode, encode,
 };
 
 use crate::channels::{Channels, Message};
@@ -60,12 +60,13 @@ struct OutgoingMove {
 }
 
 impl OutgoingMove {
-    fn get_task(&self, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
+    fn get_task(&self, seals: &Seals, id: MoveId, validator: ValidatorIndex) -> Option<MoveTask> {
         (self.phase != Phase::Prepared).then_some(MoveTask::Export {
             id,
             destination: self.route.destination,
             partition: self.partition,
             height: self.snapshot_height,
+            records_from_ms: seals.get_residue_end_ms(self.partition),
             needs_attestation: self.exporters.is_some() && !self.attesters.contains(validator),
             needs_loss_report: self.phase == Phase::Copying && !self.loss_reporters.contains(validator),
         })
@@ -108,8 +109,8 @@ pub struct MigrationSource {
 }
 
 impl MigrationSource {
-    pub fn list_tasks(&self, validator: ValidatorIndex) -> impl Iterator<Item = MoveTask> {
-        self.moves.iter().filter_map(move |(id, outgoing)| outgoing.get_task(*id, validator))
+    pub fn list_tasks(&self, seals: &Seals, validator: ValidatorIndex) -> impl Iterator<Item = MoveTask> {
+        self.moves.iter().filter_map(move |(id, outgoing)| outgoing.get_task(seals, *id, validator))
     }
 
     /// Returns the partitions that the moves keep in the state, whether or not their bucket is active.
@@ -140,14 +141,14 @@ impl MigrationSource {
         self.moves.insert(id, outgoing);
     }
 
-    /// Binds the moves that this commit prepared to its last block, at `height`. Returns whether there are any.
-    pub fn start_exports(&mut self, height: Height) -> bool {
-        let mut has_started = false;
+    /// Binds the moves that this commit prepared to its last block, at `height`. Returns their buckets.
+    pub fn start_exports(&mut self, height: Height) -> Vec<BucketId> {
+        let mut buckets = Vec::new();
         for outgoing in self.moves.values_mut().filter(|outgoing| outgoing.phase == Phase::Prepared) {
             (outgoing.phase, outgoing.snapshot_height) = (Phase::Copying, height);
-            has_started = true;
+            buckets.push(outgoing.route.bucket);
         }
-        has_started
+        buckets
     }
 
     pub fn count_export(
@@ -315,7 +316,7 @@ impl MigrationSource {
         let outgoing = self.moves.get_mut(&id).expect("only a caught-up move is switched");
         outgoing.phase = Phase::HandedOff;
         let route = outgoing.route;
-        let summary = BucketSummary {
+        let mut summary = BucketSummary {
             watermark_ms: state.buckets.get_watermark_ms(
                 route.bucket,
                 header.ledger_time_ms,
@@ -323,7 +324,7 @@ impl MigrationSource {
             ),
             ..state.buckets[route.bucket].summary
         };
-        let bounds = state.seals.get_bounds(outgoing.partition);
+        let bounds = state.seals.hand_off_records(outgoing.partition, &mut summary);
         if bounds.frozen_before_ms > 0 {
             channels.send_message(state, route.destination, Message::SealBounds { id, bounds });
         }
@@ -342,7 +343,9 @@ impl MigrationSource {
     }
 
     pub fn abort_move(&mut self, state: &mut State, id: MoveId) {
-        if self.moves.remove(&id).is_some_and(|outgoing| outgoing.has_backlog()) {
+        let Some(outgoing) = self.moves.remove(&id) else { return };
+        state.seals.cancel_residue(outgoing.partition);
+        if outgoing.has_backlog() {
             state.journal.drop_partition(get_backlog_partition(id));
         }
     }

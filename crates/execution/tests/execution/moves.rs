@@ -209,6 +209,22 @@ fn ready_waits_for_a_quorum_and_then_for_the_grace_period() {
 }
 
 #[test]
+fn grace_period_grows_with_the_time_of_the_copy() {
+    for (version, expected_ms) in [(ProtocolVersion::V2, 300), (ProtocolVersion::V3, 5000)] {
+        let mut test = TestNetwork::with_protocol(3, version);
+        let id = test.start_move(BUCKET, 2);
+        assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+        test.now_ms += 9995;
+        test.commit_from(2, [0, 1, 2].map(attest).to_vec());
+        let deadline_ms = test.now_ms + expected_ms;
+        assert_eq!(test.get_executor(2).get_tick_deadline_ms(), Some(deadline_ms));
+        assert_eq!(test.commit_from(2, vec![attest(3)])[0].sent.len(), 1);
+        test.verify_history();
+    }
+}
+
+#[test]
 fn late_ready_of_an_aborted_move_does_not_advance_the_next() {
     let mut test = TestNetwork::new(3);
     let [_, wallet, _, _, to] = test.get_wallets();
@@ -302,4 +318,25 @@ fn many_parked_receipts_are_applied_over_several_blocks() {
     assert_eq!(test.get_balance(to), INITIAL_BALANCE + 21_000);
     assert_eq!(test.get_control_view().moves, []);
     test.verify_history();
+}
+
+#[test]
+fn issued_seats_count_as_load_shortly_before_their_sale_opens() {
+    for (version, expected_cost) in [(ProtocolVersion::V2, 0), (ProtocolVersion::V3, 200)] {
+        let mut test = TestNetwork::with_protocol(3, version);
+        let issuer = test.get_wallet(1);
+        let terms = TicketTerms { face_price: 1, royalty_bps: 0, resale_cap: 1 };
+        let range = SeatRange { first_seat: 0, seat_count: 6000, terms, opens_at_ms: test.now_ms + 600_000 };
+        assert_eq!(test.run(issuer, Operation::IssueTickets { event_number: 1, range }), Status::Settled);
+        for (delay_ms, cost_per_s) in [(400_000, 0), (100_000, expected_cost), (100_000, 0)] {
+            test.now_ms += delay_ms;
+            test.wait_for_snapshots();
+            test.sync_secondary(0);
+            test.commit(0, vec![Item::Tick]);
+            test.now_ms += 10_000;
+            test.commit(0, vec![Item::Tick]);
+            assert_eq!(test.get_control_view().loads[issuer.bucket().index()].cost_per_s, cost_per_s);
+        }
+        test.verify_history();
+    }
 }

@@ -11,23 +11,26 @@ use rand::{RngExt, SeedableRng};
 use crate::harness::*;
 
 /// A network and the volumes of all its shards.
-struct SealingNetwork {
-    test: TestNetwork,
+pub struct SealingNetwork {
+    pub test: TestNetwork,
     volumes: SharedVolumeStore,
 }
 
 impl SealingNetwork {
     fn new(record_retention_ms: u64) -> Self {
-        let test =
-            TestNetwork::with_parameters(3, Parameters { record_retention_ms, ..Parameters::default() });
+        Self::with_parameters(Parameters { record_retention_ms, ..Parameters::default() })
+    }
+
+    pub fn with_parameters(parameters: Parameters) -> Self {
+        let test = TestNetwork::with_parameters(3, parameters);
         Self { test, volumes: MemoryDisk::default().open().volumes }
     }
 
-    fn has_pending_seal(&mut self, shard: u16) -> bool {
+    pub fn has_pending_seal(&mut self, shard: u16) -> bool {
         self.test.get_executor(shard).borrow_sealed().get_pending_seal().is_some()
     }
 
-    fn start_seal(&mut self, shard: u16) {
+    pub fn start_seal(&mut self, shard: u16) {
         assert!((0..20).any(|_| (self.test.wait_for_snapshots(), self.has_pending_seal(shard)).1));
     }
 
@@ -55,7 +58,7 @@ impl SealingNetwork {
         Item::Attestation(first)
     }
 
-    fn finish_seal(&mut self, shard: u16) {
+    pub fn finish_seal(&mut self, shard: u16) {
         let item = self.build_volume(shard);
         self.test.commit_from(shard, (1..4).map(|index| (ValidatorIndex(index), item.clone())).collect());
     }
@@ -64,6 +67,21 @@ impl SealingNetwork {
         self.start_seal(shard);
         self.finish_seal(shard);
         (0..2).for_each(|_| self.test.wait_for_snapshots());
+    }
+
+    /// Finishes all moves, and seals their residues.
+    pub fn seal_residues(&mut self) {
+        self.test.drain();
+        for shard in 0..3 {
+            while self.test.get_executor(shard).borrow_sealed().has_unsealed_residue() {
+                self.test.now_ms += 1000;
+                self.test.drain();
+                if self.has_pending_seal(shard) {
+                    self.finish_seal(shard);
+                }
+            }
+        }
+        self.test.drain();
     }
 
     fn fetch_witness(&mut self, key: RequestKey, account: AccountId) -> Option<RecordWitness> {
@@ -78,7 +96,7 @@ impl SealingNetwork {
         executor.borrow_sealed().find_witness(&Item::Prove { key, account }).cloned()
     }
 
-    fn submit_with(
+    pub fn submit_with(
         &mut self,
         witness: Option<RecordWitness>,
         signed: &SignedRequest,
@@ -89,13 +107,13 @@ impl SealingNetwork {
         block.refusals.first().map_or_else(|| Ok(block.entries.get(0)), |refused| Err(refused.refusal))
     }
 
-    fn submit(&mut self, signed: &SignedRequest) -> Result<Entry, Refusal> {
+    pub fn submit(&mut self, signed: &SignedRequest) -> Result<Entry, Refusal> {
         let witness = self.fetch_witness(signed.request.key, signed.request.key.account);
         self.submit_with(witness, signed)
     }
 
     /// Returns two transfers of 7 from wallet 0 to wallet 1, of which the first has settled.
-    fn sign_transfers(&mut self) -> [SignedRequest; 2] {
+    pub fn sign_transfers(&mut self) -> [SignedRequest; 2] {
         let [sender, to] = self.test.get_wallets();
         let transfers = [(); 2].map(|()| self.test.sign(sender, Operation::Transfer { to, amount: 7 }));
         assert_eq!(self.test.settle(&transfers[0]).status, Settled);
@@ -103,7 +121,7 @@ impl SealingNetwork {
     }
 
     /// Returns the table of each expiring row in the newest snapshot.
-    fn list_expiring_tables(&self, shard: usize) -> Vec<u8> {
+    pub fn list_expiring_tables(&self, shard: usize) -> Vec<u8> {
         let replica = &self.test.shards[shard].primary;
         let rows = replica.read_partitions(&replica.live_partitions).0;
         rows.iter()
@@ -115,7 +133,7 @@ impl SealingNetwork {
     }
 }
 
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 #[test]
 fn sealed_record_leaves_the_state_and_each_old_id_still_executes_once() {
@@ -246,10 +264,25 @@ fn seal_needs_the_same_root_from_a_quorum() {
 /// Seals stay pending across moves, restarts, state syncs and the expiry of their records.
 #[test]
 fn random_seals_moves_and_old_requests_pass_the_history_check() {
+    assert_eq!(run_random_seals(Parameters::default().snapshot_interval_entries), 0);
+}
+
+/// With few entries per snapshot, every move leaves a residue.
+#[test]
+fn random_seals_and_moves_with_residues_pass_the_history_check() {
+    assert!(run_random_seals(100) > 20);
+}
+
+/// Returns how many requests were refused because their residue was not sealed yet.
+fn run_random_seals(snapshot_interval_entries: u64) -> usize {
+    let mut unavailable_count = 0;
     let (mut witnessed_counts, mut volume_count) = ([0; 2], 0);
     for seed in 0..16 {
         let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-        let mut network = SealingNetwork::new(if seed % 2 == 0 { DAY_MS } else { 600_000 });
+        let record_retention_ms = if seed % 2 == 0 { DAY_MS } else { 600_000 };
+        let parameters =
+            Parameters { record_retention_ms, snapshot_interval_entries, ..Parameters::default() };
+        let mut network = SealingNetwork::with_parameters(parameters);
         let (wallets, event) = (network.test.get_wallets::<4>(), network.test.get_genesis_event());
         let mut requests = Vec::new();
         for seat in 0..400 {
@@ -281,6 +314,10 @@ fn random_seals_moves_and_old_requests_pass_the_history_check() {
                     Ok(entry) => {
                         witnessed_counts[usize::from(entry.step == Step::Replay)] += u32::from(has_witness)
                     }
+                    Err(Refusal::RecordUnavailable) => {
+                        unavailable_count += 1;
+                        continue;
+                    }
                     Err(refusal) => assert_eq!(refusal, Refusal::OutcomeUnknown),
                 }
                 let (height, query) = (
@@ -291,6 +328,10 @@ fn random_seals_moves_and_old_requests_pass_the_history_check() {
                 assert!(network.test.read_at(owner, height, query).is_some());
             }
         }
+        network.seal_residues();
+        for signed in &requests {
+            assert_ne!(network.submit(signed), Err(Refusal::RecordUnavailable));
+        }
         volume_count += network.volumes.list_roots().len();
         network.test.verify_history();
     }
@@ -298,4 +339,5 @@ fn random_seals_moves_and_old_requests_pass_the_history_check() {
         witnessed_counts.iter().all(|count| *count > 200) && volume_count > 100,
         "{witnessed_counts:?}, {volume_count}"
     );
+    unavailable_count
 }

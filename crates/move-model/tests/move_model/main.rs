@@ -15,6 +15,7 @@ fn create_model(
         max_abort_count,
         max_credit_count,
         has_request: true,
+        first_residue_move: None,
         weakening: None,
     }
 }
@@ -27,7 +28,12 @@ fn assert_correct(model: MoveModel) {
 
 /// Asserts that `weakening` breaks `property` within `max_plan_count` plans and one abort.
 fn assert_broken(weakening: Weakening, max_plan_count: u8, property: &'static str) {
-    let model = MoveModel { weakening: Some(weakening), ..create_model(1, max_plan_count, 1, 1) };
+    let needs_residue = matches!(weakening, Weakening::UnsealedResidue | Weakening::NoRangeForwarding);
+    let model = MoveModel {
+        weakening: Some(weakening),
+        first_residue_move: needs_residue.then_some(0),
+        ..create_model(1, max_plan_count, 1, 1)
+    };
     let checker = model.checker().finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
     let counterexample = checker.assert_any_discovery(property).into_actions();
     println!("{weakening:?}: {} steps: {counterexample:?}", counterexample.len());
@@ -99,4 +105,23 @@ fn each_move_needs_its_own_partition() {
     // From A to B to A, `Activated` precedes the second manifest on one channel. It takes a third shard to overtake it.
     assert_correct(MoveModel { weakening: Some(Weakening::SharedPartition), ..create_model(1, 2, 1, 1) });
     assert_broken(Weakening::SharedPartition, 3, COMPLETION);
+}
+
+/// Covers a sealed range that chases the bucket, overtakes a handoff, or returns to the shard that sealed it.
+#[test]
+fn three_plans_with_a_residue_keep_every_property() {
+    for (first_owner, first_residue_move) in [(0, 0), (1, 0), (1, 1)] {
+        let model = create_model(first_owner, 3, 1, 0);
+        assert_correct(MoveModel { first_residue_move: Some(first_residue_move), ..model });
+    }
+}
+
+#[test]
+fn handoff_must_declare_a_residue_sealed() {
+    assert_broken(Weakening::UnsealedResidue, 1, AT_MOST_ONCE);
+}
+
+#[test]
+fn sealed_range_of_a_residue_needs_forwarding() {
+    assert_broken(Weakening::NoRangeForwarding, 2, COMPLETION);
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod model;
+mod sales;
 mod stalls;
 mod steps;
 
@@ -77,6 +78,27 @@ fn ramp_moves_few_buckets_at_a_time_and_each_at_most_once() {
     assert!(worst_ratio < 1.4, "peak ratio {worst_ratio}");
     assert!(promoter_count * 10 >= move_count * 9);
     assert_eq!(model.started.iter().map(|route| route.bucket).collect::<BTreeSet<_>>().len(), move_count);
+}
+
+/// The on-sale at 300,000 requests/s, on machines so busy that moves are slow.
+#[test]
+fn ramp_that_outruns_the_smallest_plans_gets_no_large_one() {
+    for (move_ms, max_ratio) in [(1500, 1.27), (4000, 1.42), (7000, 1.55)] {
+        let mut model = Model::with_zipf_wallets(16, 1_150_000.0);
+        model.move_ms = move_ms;
+        let mut worst_ratio: f64 = 0.0;
+        for _ in 0..120 {
+            model.costs.iter_mut().for_each(|cost| *cost *= 0.9995);
+            model.add_promoter_cost(128, 1800.0);
+            model.run(1000);
+            worst_ratio = worst_ratio.max(model.compute_peak_ratio());
+        }
+        let (move_count, concurrent_count) = (model.started.len(), model.max_concurrent_count);
+        println!(
+            "moves of {move_ms} ms: peak {worst_ratio:.2}, {move_count} moves, at most {concurrent_count} at once"
+        );
+        assert!(worst_ratio < max_ratio && concurrent_count <= 20 && move_count <= 128);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The real control state and planner, fed with Poisson load reports.
 
-use mojave_control::{ControlEffect, ControlState, LoadReport};
+use mojave_control::{ControlEffect, ControlState, LoadReport, UpcomingSale};
 use mojave_planner::{Planner, PlannerConfig, build_plan};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
@@ -10,7 +10,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const STEP_MS: u64 = 250;
-const MOVE_MS: u64 = 1500;
 const COST_PER_EVENT: f64 = 3.0;
 
 pub struct Model {
@@ -18,6 +17,8 @@ pub struct Model {
     /// The expected cost per second of each bucket.
     pub costs: Vec<f64>,
     pub sizes: Vec<u64>,
+    /// The time from a plan to its switch.
+    pub move_ms: u64,
     /// A shard that neither reports nor completes moves.
     pub down_shard: Option<ShardId>,
     /// A shard that reports but never completes a move to it.
@@ -42,6 +43,7 @@ impl Model {
             network,
             costs: vec![total_cost / BUCKET_COUNT as f64; BUCKET_COUNT],
             sizes: vec![500_000; BUCKET_COUNT],
+            move_ms: 1500,
             down_shard: None,
             stuck_shard: None,
             started: Vec::new(),
@@ -73,6 +75,14 @@ impl Model {
     pub fn add_promoter_cost(&mut self, bucket_count: usize, total_cost: f64) {
         for bucket in self.list_promoter_buckets(bucket_count) {
             self.costs[bucket.index()] += total_cost / bucket_count as f64;
+        }
+    }
+
+    /// Announces `seat_count` seats in each of `buckets`, which open after `delay_ms`.
+    pub fn announce_sale(&mut self, buckets: &[BucketId], seat_count: u32, delay_ms: u64) {
+        for &bucket in buckets {
+            let sale = UpcomingSale { bucket, opens_at_ms: self.now_ms + delay_ms, seat_count };
+            self.state.apply_upcoming_sale(sale, self.now_ms);
         }
     }
 
@@ -134,7 +144,7 @@ impl Model {
                     [self.down_shard, self.stuck_shard].contains(&Some(status.route.destination));
                 match status.phase {
                     MovePhase::Switched => self.state.apply_activated(status.id, self.now_ms),
-                    _ if is_blocked || self.now_ms < status.started_at_ms + MOVE_MS => {}
+                    _ if is_blocked || self.now_ms < status.started_at_ms + self.move_ms => {}
                     _ => self.state.apply_caught_up(status.id),
                 }
             }

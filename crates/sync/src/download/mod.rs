@@ -4,7 +4,9 @@
 
 mod chunks;
 mod manifest;
+mod relays;
 mod requests;
+mod source;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -12,9 +14,10 @@ use std::sync::Arc;
 
 use mojave_types::{Micros, ValidatorId};
 
+pub use self::relays::{MAX_RELAYED_CHUNK_COUNT, Relays};
 use self::requests::RequestTable;
 pub use self::transfer::Download;
-use self::transfer::Transfer;
+use self::transfer::{ChunkVerdict, Transfer};
 use crate::config::{Config, compute_deadline};
 use crate::ingestion::{Work, WorkResult};
 use crate::message::{ChunkInfo, Subject};
@@ -109,7 +112,7 @@ impl Downloader {
         }
     }
 
-    /// A chunk counts however late it is, so no timeout can prevent progress.
+    /// A chunk counts however late it is, so no timeout can prevent progress. Returns it if it must be relayed.
     pub fn handle_chunk(
         &mut self,
         from: ValidatorId,
@@ -117,20 +120,27 @@ impl Downloader {
         index: u32,
         bytes: Vec<u8>,
         now: Micros,
-    ) {
+    ) -> Option<Vec<u8>> {
         let was_requested = self.requests.record_reply(from, (subject, index), now);
         let has_room = was_requested || self.count_held_bytes() < self.config.tuning.max_buffered_bytes;
-        let Some(transfer) = self.transfers.get_mut(&subject).filter(|_| has_room) else { return };
-        let previous_bytes = transfer.chunks.count_received_bytes();
-        if !transfer.accept_chunk(from, index, bytes, now) {
-            tracing::warn!(source = %from, ?subject, index, "a downloaded chunk does not match its digest");
-            let cancelled = self.requests.cancel_requests(|source, other| (source, other) == (from, subject));
-            for index in cancelled.into_iter().map(|(_, index)| index).chain([index]) {
-                transfer.chunks.retry_chunk(index);
+        let transfer = self.transfers.get_mut(&subject).filter(|_| has_room)?;
+        let size_bytes = bytes.len() as u64;
+        match transfer.accept_chunk(from, index, bytes, now) {
+            ChunkVerdict::Accepted { relayed_copy } => {
+                self.staged_bytes += subject.get_move_id().map_or(0, |_| size_bytes);
+                return relayed_copy;
             }
-        } else if subject.get_move_id().is_some() {
-            self.staged_bytes += (transfer.chunks.count_received_bytes() - previous_bytes) as u64;
+            ChunkVerdict::Ignored => {}
+            ChunkVerdict::Corrupt => {
+                tracing::warn!(source = %from, ?subject, index, "a downloaded chunk does not match its digest");
+                let cancelled =
+                    self.requests.cancel_requests(|source, other| (source, other) == (from, subject));
+                for index in cancelled.into_iter().map(|(_, index)| index).chain([index]) {
+                    transfer.chunks.retry_chunk(index);
+                }
+            }
         }
+        None
     }
 
     pub fn handle_unavailable(
@@ -223,26 +233,33 @@ impl Downloader {
         }
     }
 
-    /// Serves the urgent downloads and then the others in order. Each may request less than half of the buffer, so one
-    /// with slow sources does not stop the rest.
+    /// Serves the urgent downloads, then the chunks that others may wait for, and then the relayed ones, each in order.
+    /// A download may request less than half of the buffer, so one with slow sources does not stop the rest.
     fn request_chunks(&mut self, pacer: &mut Pacer, now: Micros, outbox: &mut Outbox) {
         let buffer_bytes = self.config.tuning.max_buffered_bytes;
-        let requested_sizes = self.requests.count_requested_bytes();
+        let mut requested_sizes = self.requests.count_requested_bytes();
         let mut used_bytes = self.count_held_bytes() + requested_sizes.values().sum::<usize>();
-        for is_urgent in [true, false] {
+        for (is_urgent, is_relayed) in [(true, false), (false, false), (false, true)] {
             for (subject, transfer) in
                 self.transfers.iter_mut().filter(|(_, transfer)| transfer.is_urgent == is_urgent)
             {
-                let mut requested_bytes = requested_sizes.get(subject).copied().unwrap_or(0);
+                let requested_bytes = requested_sizes.entry(*subject).or_default();
+                // A relay's own pacer limits its replies, and a request may wait there in vain.
                 while !transfer.chunks.unrequested.is_empty()
                     && used_bytes < buffer_bytes
-                    && requested_bytes <= buffer_bytes * 3 / 8
-                    && pacer.poll_credit(Direction::Download, now, outbox)
-                    && let Some(size_bytes) = transfer.request_chunk(&mut self.requests, now, outbox)
+                    && *requested_bytes <= buffer_bytes * 3 / 8
+                    && (is_relayed || pacer.poll_credit(Direction::Download, now, outbox))
+                    && let Some(request) = match is_relayed {
+                        true => transfer.find_relayed_request(&self.requests, now, outbox),
+                        false => transfer.find_direct_request(&self.requests, now, outbox),
+                    }
                 {
-                    pacer.spend_bytes(Direction::Download, size_bytes, now, outbox);
+                    let size_bytes = transfer.request_chunk(request, &mut self.requests, now, outbox);
+                    if !is_relayed {
+                        pacer.spend_bytes(Direction::Download, size_bytes, now, outbox);
+                    }
                     used_bytes += size_bytes;
-                    requested_bytes += size_bytes;
+                    *requested_bytes += size_bytes;
                 }
             }
         }

@@ -69,6 +69,11 @@ impl RequestTable {
         outbox.poll_timer(peer.avoided_until, now) && (has_room || peer.requests.is_empty())
     }
 
+    /// Returns whether a request to `source` has timed out since its last reply.
+    pub fn has_timed_out(&self, source: ValidatorId) -> bool {
+        self.peers.get(&source).is_some_and(|peer| peer.miss_count > 0)
+    }
+
     pub fn insert_request(&mut self, source: ValidatorId, key: ChunkKey, size_bytes: usize, now: Micros) {
         self.peers.entry(source).or_default().requests.insert(key, Request { size_bytes, sent_at: now });
         self.unanswered_since.get_or_insert(now);

@@ -7,7 +7,9 @@ use mojave_types::{Micros, ValidatorId};
 
 use super::chunks::ChunkTable;
 use super::manifest::ManifestAssembler;
+use super::relays::{MAX_RELAYED_CHUNK_COUNT, Relays, Route};
 use super::requests::RequestTable;
+use super::source::{Source, choose_source};
 use crate::chunk::{KeyRange, Selection};
 use crate::ingestion::Work;
 use crate::message::{ChunkInfo, Message, Subject};
@@ -29,15 +31,17 @@ pub struct Download {
     /// Whether chunks must be compared with the store before they are requested.
     pub may_hold_rows: bool,
     pub first_sources: Vec<ValidatorId>,
+    pub relays: Option<Relays>,
     pub is_urgent: bool,
 }
 
-#[derive(Default)]
-struct Source {
-    is_backup: bool,
-    is_corrupt: bool,
-    failed_at: Micros,
-    retry_at: Micros,
+pub enum ChunkVerdict {
+    /// It has the chunk if the committee may ask this validator for it.
+    Accepted {
+        relayed_copy: Option<Vec<u8>>,
+    },
+    Ignored,
+    Corrupt,
 }
 
 pub struct Transfer {
@@ -46,6 +50,8 @@ pub struct Transfer {
     selection: Selection,
     may_hold_rows: bool,
     sources: BTreeMap<ValidatorId, Source>,
+    /// They are not asked once execution waits for the download.
+    relays: Option<Relays>,
     /// When the backup sources are asked too.
     backups_start_at: Micros,
     /// Whether the backup sources are asked for chunks from the start.
@@ -63,13 +69,15 @@ pub struct Transfer {
 
 impl Transfer {
     pub fn new(download: Download, serial: u64, backups_start_at: Micros, now: Micros) -> Self {
-        let Download { subject, selection, manifest, may_hold_rows, first_sources, is_urgent } = download;
+        let Download { subject, selection, manifest, may_hold_rows, first_sources, relays, is_urgent } =
+            download;
         let mut transfer = Self {
             subject,
             serial,
             selection,
             may_hold_rows,
             sources: first_sources.into_iter().map(|id| (id, Source::default())).collect(),
+            relays,
             backups_start_at,
             manifest: ManifestAssembler::new(manifest),
             needs_all_links: false,
@@ -146,6 +154,7 @@ impl Transfer {
             self.backups_start_at =
                 self.backups_start_at.saturating_add(size_bytes / MIN_SCANNED_BYTES_PER_MICROSECOND);
             self.progressed_at = now;
+            self.relays.iter_mut().for_each(|relays| _ = relays.started_at.get_or_insert(now));
         }
         if !self.may_hold_rows {
             self.chunks.compare_with_empty_store(&self.manifest.chunks);
@@ -159,64 +168,94 @@ impl Transfer {
         }
     }
 
+    fn find_source(&mut self, id: ValidatorId) -> Option<&mut Source> {
+        let relay = self.relays.as_mut().and_then(|relays| relays.members.get_mut(&id));
+        self.sources.get_mut(&id).or(relay)
+    }
+
     /// Notes that `from` has not delivered the chunk at `index`.
     pub fn record_failure(&mut self, from: ValidatorId, index: u32, retry_at: Micros, now: Micros) {
         self.chunks.retry_chunk(index);
-        self.sources.entry(from).and_modify(|source| (source.failed_at, source.retry_at) = (now, retry_at));
-    }
-
-    /// Verifies a chunk and keeps it if it is missing. Returns false if it is corrupt, and then ignores its source.
-    pub fn accept_chunk(&mut self, from: ValidatorId, index: u32, bytes: Vec<u8>, now: Micros) -> bool {
-        if let Some(source) = self.sources.get_mut(&from).filter(|source| !source.is_corrupt)
-            && self.chunks.is_missing(index)
-        {
-            let expected = &self.manifest.chunks[index as usize];
-            if bytes.len() != expected.size_bytes as usize || hash_bulk(&bytes) != expected.digest {
-                (source.is_corrupt, self.refused_at) = (true, now);
-                return false;
-            }
-            self.chunks.insert_verified(index, bytes);
-            self.progressed_at = now;
+        if let Some(source) = self.find_source(from) {
+            (source.failed_at, source.retry_at) = (now, retry_at);
         }
-        true
     }
 
-    /// Returns the source for the chunk at `index`. All destinations prefer the same one, which then reads the chunk
-    /// once. Sources that failed since the last progress come last, the earliest failure first, so that every source
-    /// is asked whatever the timers are.
-    fn choose_source(
-        &self,
+    /// Verifies a chunk and keeps it if it is missing. After a corrupt one, its source is ignored.
+    pub fn accept_chunk(
+        &mut self,
+        from: ValidatorId,
         index: u32,
+        bytes: Vec<u8>,
+        now: Micros,
+    ) -> ChunkVerdict {
+        let expected = self.manifest.chunks.get(index as usize).filter(|_| self.chunks.is_missing(index));
+        let expected = expected.map(|chunk| (chunk.size_bytes as usize, chunk.digest));
+        let Some((source, expected)) =
+            self.find_source(from).filter(|source| !source.is_corrupt).zip(expected)
+        else {
+            return ChunkVerdict::Ignored;
+        };
+        if (bytes.len(), hash_bulk(&bytes)) != expected {
+            (source.is_corrupt, self.refused_at) = (true, now);
+            return ChunkVerdict::Corrupt;
+        }
+        let relayed_copy = (self.relays.is_some() && index < MAX_RELAYED_CHUNK_COUNT).then(|| bytes.clone());
+        self.chunks.insert_verified(index, bytes);
+        self.progressed_at = now;
+        ChunkVerdict::Accepted { relayed_copy }
+    }
+
+    fn get_chunk_number(&self, index: u32) -> u64 {
+        u64::from(self.subject.get_move_id().map_or(0, |id| id.0)) << 32 | u64::from(index)
+    }
+
+    fn choose_route(&self, index: u32, requests: &RequestTable, now: Micros, outbox: &mut Outbox) -> Route {
+        let relays = self.relays.as_ref().filter(|_| !self.is_urgent && index < MAX_RELAYED_CHUNK_COUNT);
+        relays.map_or(Route::Direct, |relays| {
+            relays.choose_route(self.get_chunk_number(index), requests, self.progressed_at, now, outbox)
+        })
+    }
+
+    /// Returns the first unrequested chunk that this validator must fetch itself, if a source has room for it.
+    pub fn find_direct_request(
+        &self,
         requests: &RequestTable,
         now: Micros,
         outbox: &mut Outbox,
-    ) -> Option<ValidatorId> {
+    ) -> Option<(u32, ValidatorId)> {
+        let is_direct =
+            |index: &u32| matches!(self.choose_route(*index, requests, now, outbox), Route::Direct);
+        let index = self.chunks.unrequested.iter().copied().find(is_direct)?;
         let uses_backups = self.needs_all_links || outbox.poll_timer(self.backups_start_at, now);
-        let usable = self.sources.iter().filter(|(id, source)| {
-            !source.is_corrupt
-                && (uses_backups || !source.is_backup)
-                && outbox.poll_timer(source.retry_at, now)
-                && requests.poll_window(**id, now, outbox)
-        });
-        let chunk_number =
-            u64::from(self.subject.get_move_id().map_or(0, |id| id.0)) << 32 | u64::from(index);
-        let rank_source = |(id, source): &(&ValidatorId, &Source)| {
-            let recent_failure = Some(source.failed_at).filter(|time| *time >= self.progressed_at);
-            (recent_failure, compute_rendezvous_weight(chunk_number, id.index.0))
-        };
-        usable.min_by_key(rank_source).map(|(id, _)| *id)
+        let sources = self.sources.iter().filter(|(_, source)| uses_backups || !source.is_backup);
+        let chunk_number = self.get_chunk_number(index);
+        Some((index, choose_source(sources, chunk_number, requests, self.progressed_at, now, outbox)?))
     }
 
-    /// Requests the first unrequested chunk if a source has room, and returns its size.
+    /// Returns the first unrequested chunk whose relay has room for it.
+    pub fn find_relayed_request(
+        &self,
+        requests: &RequestTable,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) -> Option<(u32, ValidatorId)> {
+        self.chunks.unrequested.range(..MAX_RELAYED_CHUNK_COUNT).find_map(|&index| {
+            let Route::Relayed(relay) = self.choose_route(index, requests, now, outbox) else { return None };
+            Some((index, relay?))
+        })
+    }
+
+    /// Requests the chunk at `index` from `source`, and returns its size.
     pub fn request_chunk(
         &mut self,
+        (index, source): (u32, ValidatorId),
         requests: &mut RequestTable,
         now: Micros,
         outbox: &mut Outbox,
-    ) -> Option<usize> {
-        let (subject, index) = (self.subject, *self.chunks.unrequested.first()?);
-        let source = self.choose_source(index, requests, now, outbox)?;
-        self.chunks.unrequested.pop_first();
+    ) -> usize {
+        let subject = self.subject;
+        self.chunks.unrequested.remove(&index);
         let KeyRange { start, end } = KeyRange::for_chunk(&self.manifest.chunks, index as usize);
         let sections = match subject {
             Subject::Snapshot(_) => {
@@ -228,7 +267,7 @@ impl Transfer {
         let size_bytes = self.manifest.chunks[index as usize].size_bytes as usize;
         requests.insert_request(source, (subject, index), size_bytes, now);
         outbox.send(source, Message::GetChunk { subject, index, start_key: start, sections });
-        Some(size_bytes)
+        size_bytes
     }
 
     /// Returns what the next job must do. Received chunks wait until `run_bytes` of them make one table, unless
@@ -253,11 +292,4 @@ impl Transfer {
             has_small_bucket,
         })
     }
-}
-
-/// A multiplicative hash, which spreads chunks evenly over any subset of the sources.
-fn compute_rendezvous_weight(chunk_number: u64, source_index: u8) -> u64 {
-    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    let mix = |value: u64| (value ^ value >> 32).wrapping_mul(GOLDEN_RATIO);
-    mix(mix(mix(chunk_number) ^ u64::from(source_index)))
 }

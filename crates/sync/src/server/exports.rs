@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::storage::Partition;
+use mojave_types::storage::{Partition, Watermarks};
 use mojave_types::{Attestation, Height, ManifestId, MoveId, MoveTask, ShardId};
 
 use crate::catalog::Catalog;
@@ -17,6 +17,7 @@ struct Export {
     destination: ShardId,
     partition: Partition,
     height: Height,
+    records_from_ms: u64,
     /// An export whose task has ended is served while its snapshot is retained for other reasons.
     is_listed: bool,
     needs_attestation: bool,
@@ -34,8 +35,15 @@ impl Exports {
             (export.is_listed, export.needs_attestation, export.needs_loss_report) = (false, false, false);
         }
         for task in tasks {
-            let MoveTask::Export { id, destination, partition, height, needs_attestation, needs_loss_report } =
-                *task
+            let MoveTask::Export {
+                id,
+                destination,
+                partition,
+                height,
+                records_from_ms,
+                needs_attestation,
+                needs_loss_report,
+            } = *task
             else {
                 continue;
             };
@@ -44,6 +52,7 @@ impl Exports {
                 destination,
                 partition,
                 height,
+                records_from_ms,
                 is_listed: true,
                 needs_attestation,
                 has_attested: previous.is_some_and(|export| export.has_attested),
@@ -87,7 +96,14 @@ impl Exports {
             });
         };
         let snapshot = catalog.snapshots.get(&export.height)?;
-        let selection = Selection::for_bucket(export.partition, snapshot.record.scope.watermarks.clone());
+        let Watermarks { watermark_ms, record_watermarks_ms } = &*snapshot.record.scope.watermarks;
+        let sealed = record_watermarks_ms.iter().find(|(partition, _)| *partition == export.partition);
+        let records_from_ms = export.records_from_ms.max(sealed.map_or(0, |(_, time_ms)| *time_ms));
+        let watermarks = Watermarks {
+            watermark_ms: *watermark_ms,
+            record_watermarks_ms: vec![(export.partition, records_from_ms)],
+        };
+        let selection = Selection::for_bucket(export.partition, watermarks.into());
         Some(ServedRows { checkpoint: snapshot.checkpoint.clone(), selection })
     }
 

@@ -4,6 +4,7 @@ mod budgets;
 mod cache;
 mod exports;
 mod leases;
+mod relay;
 mod scanner;
 mod uploader;
 
@@ -14,12 +15,14 @@ use mojave_types::{Height, Micros, MoveId, MoveTask, ValidatorId};
 use self::budgets::Budgets;
 use self::exports::Exports;
 use self::leases::Leases;
+use self::relay::Relay;
 use self::scanner::Scanner;
-use self::uploader::{ChunkRequest, Uploader};
+use self::uploader::{ChunkOrigin, ChunkRequest, Uploader};
 use crate::catalog::Catalog;
 use crate::checkpoint::ServedRows;
 use crate::chunk::Selection;
 use crate::config::Config;
+use crate::download::MAX_RELAYED_CHUNK_COUNT;
 use crate::message::{Message, Offer, Subject};
 use crate::output::{Outbox, ScanStep, SnapshotRead};
 use crate::pacer::Pacer;
@@ -30,6 +33,7 @@ pub struct Server {
     exports: Exports,
     leases: Leases,
     scanner: Scanner,
+    relay: Relay,
     uploader: Uploader,
     budgets: Budgets,
 }
@@ -40,6 +44,7 @@ impl Server {
             exports: Exports::default(),
             leases: Leases::new(config.tuning.lease_timeout),
             scanner: Scanner::default(),
+            relay: Relay::default(),
             uploader: Uploader::new(config.tuning.clone()),
             budgets: Budgets::new(config.tuning.max_served_bytes_per_s),
             config,
@@ -53,6 +58,12 @@ impl Server {
     pub fn set_tasks(&mut self, tasks: &[MoveTask]) {
         self.exports.set_tasks(tasks);
         self.uploader.cache.retain_moves(|id| self.exports.is_listed(id));
+        self.relay.set_tasks(tasks);
+    }
+
+    /// Offers the committee a verified chunk of a bucket that this validator is downloading.
+    pub fn relay_chunk(&mut self, id: MoveId, index: u32, bytes: Vec<u8>) {
+        self.relay.insert_chunk(id, index, bytes, &mut self.uploader);
     }
 
     pub fn forget_attestations(&mut self) {
@@ -110,9 +121,18 @@ impl Server {
                     }
                     Subject::Move(_) => None,
                 };
-                match rows.map(|rows| ChunkRequest { rows, start_key, received_at: now }) {
-                    Some(request) => self.uploader.add_request(from, subject, index, request),
-                    None => outbox.send(from, Message::Unavailable { subject, index: Some(index) }),
+                let is_relayable = from.shard == self.config.id.shard && index < MAX_RELAYED_CHUNK_COUNT;
+                let relayed_id = subject.get_move_id().filter(|id| is_relayable && self.relay.is_listed(*id));
+                let relayed = relayed_id.and_then(|id| self.relay.find_chunk(id, index));
+                match (relayed.or(rows.map(|rows| ChunkOrigin::Stored { rows, start_key })), relayed_id) {
+                    (Some(origin), _) => self.uploader.add_request(
+                        from,
+                        subject,
+                        index,
+                        ChunkRequest { origin, received_at: now },
+                    ),
+                    (None, Some(id)) => self.relay.add_request(from, id, index, now),
+                    (None, None) => outbox.send(from, Message::Unavailable { subject, index: Some(index) }),
                 }
             }
             _ => {}
@@ -178,6 +198,7 @@ impl Server {
         }
         let chunk_bytes = self.config.tuning.chunk_bytes;
         self.scanner.scan_snapshots(&self.budgets.limiters, chunk_bytes, now, outbox);
+        self.relay.poll(self.config.tuning.request_timeout / 2, now, outbox);
         self.uploader.poll(&mut self.budgets.limiters, pacer, now, outbox);
         self.scanner.scan_moves(|id| self.exports.find_rows(id, catalog), chunk_bytes, outbox);
     }

@@ -19,9 +19,17 @@ const MAX_REPLY_COUNT: usize = 64;
 /// One turn in this many ignores the order of moves, so that a faulty peer of an early move cannot stop the later ones.
 const UNORDERED_TURN_INTERVAL: u64 = 8;
 
+pub enum ChunkOrigin {
+    Stored {
+        rows: ServedRows,
+        start_key: Vec<u8>,
+    },
+    /// This validator has downloaded it.
+    Relayed(ChunkSlot),
+}
+
 pub struct ChunkRequest {
-    pub rows: ServedRows,
-    pub start_key: Vec<u8>,
+    pub origin: ChunkOrigin,
     pub received_at: Micros,
 }
 
@@ -86,7 +94,7 @@ impl Uploader {
 
     /// Refuses the requests whose checkpoint is about to be deleted.
     pub fn retain_checkpoints(&mut self, is_kept: impl Fn(CheckpointId) -> bool, outbox: &mut Outbox) {
-        self.refuse_requests(outbox, |_, request, _| !is_kept(request.rows.checkpoint.id));
+        self.refuse_requests(outbox, |_, request, _| matches!(&request.origin, ChunkOrigin::Stored { rows, .. } if !is_kept(rows.checkpoint.id)));
     }
 
     /// Returns the earliest move that a peer requests, or the largest subject.
@@ -158,8 +166,14 @@ impl Uploader {
         if client.requests.is_empty() {
             self.clients.remove(&peer);
         }
-        let (ChunkRequest { rows, start_key, .. }, chunk_bytes) = (request, self.tuning.chunk_bytes);
+        let chunk_bytes = self.tuning.chunk_bytes;
         budgets.spend(peer, chunk_bytes as u64, now);
+        let (rows, start_key) = match request.origin {
+            ChunkOrigin::Stored { rows, start_key } => (rows, start_key),
+            ChunkOrigin::Relayed(slot) => {
+                return self.replies.push_back(Reply { to: peer, subject, index, slot });
+            }
+        };
         let cache_key = subject.get_move_id().map(|id| (id, start_key.clone()));
         let slot = cache_key.as_ref().and_then(|key| self.cache.get_slot(key)).unwrap_or_else(|| {
             let slot = ChunkSlot::default();

@@ -52,6 +52,7 @@ impl Exports {
             destination: DESTINATION,
             partition: Partition(index),
             height: Height(1),
+            records_from_ms: 0,
             needs_attestation,
             needs_loss_report: true,
         };
@@ -64,6 +65,7 @@ impl Exports {
             source: SOURCE,
             manifest: *manifest,
             exporters: ValidatorSet::full(4),
+            relays: ValidatorSet::default(),
             needs_attestation: true,
             is_required,
         };

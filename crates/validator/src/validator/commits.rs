@@ -125,6 +125,7 @@ impl Validator {
         self.mempool.follow_execution(executor, now);
         let sealed = executor.borrow_sealed();
         self.sealed.volumes.set_tasks(sealed.get_pending_seal(), sealed.get_volumes());
+        self.sealed.volumes.is_seal_urgent = sealed.has_unsealed_residue();
         self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
         self.sync.set_move_tasks(executor.get_height(), executor.list_move_tasks(self.config.id.index), now);
     }

@@ -115,11 +115,15 @@ impl TestNetwork {
         state.commits.push(commit);
         state.primary.flush_snapshot();
         for task in state.primary.executor.list_move_tasks(ValidatorIndex(0)) {
-            if let MoveTask::Export { id, partition, height, .. } = task
+            if let MoveTask::Export { id, partition, height, records_from_ms, .. } = task
                 && !self.exports.contains_key(&id)
             {
                 assert_eq!(height, state.primary.executor.get_height());
-                self.exports.insert(id, state.primary.read_partitions(&[partition]));
+                let record_watermarks_ms = vec![(partition, records_from_ms)];
+                let residue = storage::Watermarks { watermark_ms: 0, record_watermarks_ms };
+                let mut rows = state.primary.read_partitions(&[partition]);
+                rows.0.retain(|(key, _)| !residue.is_expired(key));
+                self.exports.insert(id, rows);
             }
         }
         if state.secondary.pending_flushes.len() > 1 {
@@ -268,9 +272,14 @@ impl TestNetwork {
 
     /// Reads the newest state on the shard that executes the query's bucket, or else on the control shard.
     pub fn read(&mut self, query: Query) -> Answer {
+        self.try_read(query).unwrap()
+    }
+
+    /// Like `read`, but returns `None` for a record that needs a witness.
+    pub fn try_read(&mut self, query: Query) -> Option<Answer> {
         let shard = query.get_bucket().map_or(0, |bucket| self.find_active_shard(bucket).unwrap());
         let height = self.get_executor(shard).get_height();
-        self.read_at(shard, height, query).unwrap()
+        self.read_at(shard, height, query)
     }
 
     /// Drains the network, and lets the next snapshot of every shard pass.

@@ -19,8 +19,9 @@ impl Run {
         self.test.replay_blocks(limits, |count| self.rng.random_range(0..count))
     }
 
-    /// Returns every answer about the accounts and requests of the run whose bucket is active.
-    fn read_everything(&mut self) -> Vec<(Query, Answer)> {
+    /// Returns every answer about the accounts and requests of the run whose bucket is active. A record that
+    /// a move has left behind has no answer, since these runs finish no seal.
+    fn read_everything(&mut self) -> Vec<(Query, Option<Answer>)> {
         let mut queries = Vec::new();
         for &account in &self.accounts {
             queries.extend([
@@ -38,7 +39,7 @@ impl Run {
             queries.extend(accounts.map(|account| Query::Record { key: request.key, account }));
         }
         queries.retain(|query| self.test.find_active_shard(query.get_bucket().unwrap()).is_some());
-        queries.into_iter().map(|query| (query.clone(), self.test.read(query))).collect()
+        queries.into_iter().map(|query| (query.clone(), self.test.try_read(query))).collect()
     }
 
     /// Restores from all blocks, and expects the same answers before the first new block.
@@ -53,9 +54,13 @@ impl Run {
             let retention_ms = self.test.network.genesis.parameters.record_retention_ms;
             let watermark_ms = self.test.get_executor(owner).get_header().ledger_time_ms - retention_ms;
             if matches!(query, Query::Record { key, .. } if key.id.timestamp_ms() < watermark_ms) {
-                expected = Answer::Refused(Refusal::OutcomeUnknown);
+                expected = Some(Answer::Refused(Refusal::OutcomeUnknown));
             }
-            assert_eq!(self.test.read(query.clone()), expected, "{query:?}");
+            let answer = self.test.read(query.clone());
+            match expected {
+                Some(expected) => assert_eq!(answer, expected, "{query:?}"),
+                None => assert!(matches!(answer, Answer::Record(_)), "{query:?}"),
+            }
         }
         self.start_shards();
     }

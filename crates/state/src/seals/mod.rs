@@ -4,6 +4,8 @@
 //! table. Every later snapshot therefore has the same frozen rows, from which each validator builds the same volume.
 //! The records are *sealed*, and leave the state, once 2f+1 validators have attested to that volume.
 
+mod residues;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -11,8 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_types::storage::{Partition, StateReader};
 use mojave_types::volume::{SealSource, SealTask, SealedRange, Volume};
-use mojave_types::{BlockHeader, Height, Network, ShardId, ValidatorIndex, encode};
+use mojave_types::{BlockHeader, BucketId, Height, Network, ShardId, ValidatorIndex, encode};
 
+use self::residues::Residues;
 use crate::bucket::BucketTable;
 use crate::journal::Journal;
 use crate::keys::{RowKey, decode_row};
@@ -59,6 +62,13 @@ pub struct Seals {
     interval_count: u8,
     /// While older records than usual are unsealed: the end of the previous seal.
     catch_up_ms: Option<u64>,
+    #[borsh(skip)]
+    residues: Residues,
+}
+
+/// Returns the row of `partition` through which a witness of an id in `range` is verified.
+pub fn encode_range_row(partition: Partition, range: &SealedRange) -> (RowKey, Vec<u8>) {
+    (RowKey::for_sealed_range(partition, range.end_ms.saturating_sub(1)), encode(range))
 }
 
 impl Seals {
@@ -73,7 +83,8 @@ impl Seals {
                 .then_some(genesis.created_at_ms),
             ..Self::default()
         };
-        store.get(RowKey::for_seals().as_bytes()).map_or(initial, |row| decode_row(&row))
+        let seals = store.get(RowKey::for_seals().as_bytes()).map_or(initial, |row| decode_row(&row));
+        Self { residues: Residues::load(store), ..seals }
     }
 
     /// Returns false only if no bucket has frozen the ids of `time_ms`.
@@ -123,16 +134,28 @@ impl Seals {
             start_ms.saturating_add(2 * CATCH_UP_SPAN_MS) < ledger_time_ms
                 && buckets.list_active().map(get_unsealed_bytes).sum::<u64>() > MAX_UNSEALED_BYTES
         });
-        if self.pending.is_some() || self.interval_count < INTERVALS_PER_SEAL && self.catch_up_ms.is_none() {
-            return;
+        // A residue goes first, unless continuous moves have already cost a periodic seal.
+        let is_periodic_seal_due = match self.has_unsealed_residue() {
+            true => self.interval_count >= 2 * INTERVALS_PER_SEAL,
+            false => self.interval_count >= INTERVALS_PER_SEAL || self.catch_up_ms.is_some(),
+        };
+        if self.pending.is_none() && is_periodic_seal_due {
+            self.start_periodic_seal(buckets, header, retention_ms);
         }
+        if self.pending.is_none() {
+            self.start_residue_seal(header.height, watermark_ms);
+        }
+    }
+
+    fn start_periodic_seal(&mut self, buckets: &BucketTable, header: &BlockHeader, retention_ms: u64) {
+        let ledger_time_ms = header.ledger_time_ms;
         self.interval_count = 0;
         let remaining_span_count =
             self.catch_up_ms.map(|start_ms| (ledger_time_ms - start_ms) / CATCH_UP_SPAN_MS);
         self.catch_up_ms = self.catch_up_ms.map(|start_ms| start_ms + CATCH_UP_SPAN_MS);
         let end_ms = self.catch_up_ms.unwrap_or(std::mem::replace(&mut self.next_end_ms, ledger_time_ms));
 
-        let (mut sources, mut source_bytes) = (Vec::new(), Vec::new());
+        let mut sources = Vec::new();
         for bucket in buckets.list_active() {
             let (partition, record_end_ms) =
                 (buckets[bucket].partition, buckets[bucket].summary.record_end_ms);
@@ -144,19 +167,31 @@ impl Seals {
             if record_end_ms <= start_ms {
                 continue;
             }
-            let (bounds, unsealed_bytes) =
-                (self.bounds.entry(partition).or_default(), get_unsealed_bytes(bucket));
+            let bounds = self.bounds.entry(partition).or_default();
+            let unsealed_bytes = buckets[bucket].summary.record_bytes.iter().sum();
             let size_bytes = std::mem::replace(&mut bounds.next_seal_bytes, unsealed_bytes);
             if start_ms < end_ms {
                 bounds.frozen_before_ms = bounds.frozen_before_ms.max(end_ms);
-                sources.push(SealSource { bucket, partition, start_ms });
-                source_bytes.push(remaining_span_count.map_or(size_bytes, |count| unsealed_bytes / count));
+                self.max_frozen_before_ms = self.max_frozen_before_ms.max(end_ms);
+                let size_bytes = remaining_span_count.map_or(size_bytes, |count| unsealed_bytes / count);
+                sources.push((SealSource { bucket, partition, start_ms }, size_bytes));
             }
         }
+        self.start_seal(header.height, end_ms, ledger_time_ms.saturating_sub(retention_ms), sources);
+    }
+
+    /// Starts a seal unless `sources`, each with the size of its records, is empty.
+    fn start_seal(
+        &mut self,
+        height: Height,
+        end_ms: u64,
+        watermark_ms: u64,
+        sources: Vec<(SealSource, u64)>,
+    ) {
         if !sources.is_empty() {
-            self.max_frozen_before_ms = self.max_frozen_before_ms.max(end_ms);
+            let (sources, source_bytes) = sources.into_iter().unzip();
             self.pending = Some(PendingSeal {
-                task: Arc::new(SealTask { height: header.height, end_ms, sources }),
+                task: Arc::new(SealTask { height, end_ms, sources }),
                 source_bytes,
                 watermark_ms,
                 attested_roots: BTreeMap::new(),
@@ -174,7 +209,8 @@ impl Seals {
         pending.attested_roots.values().filter(|attested| **attested == root).count()
     }
 
-    /// Ends the pending seal of `shard` with the volume `root`. A bucket that has moved away is sealed by its new owner.
+    /// Ends the pending seal of `shard` with the volume `root`. Returns the ranges of residues, for the buckets' owners.
+    /// The records that a bucket has taken along are sealed again by its new owner.
     pub fn finish_seal(
         &mut self,
         buckets: &mut BucketTable,
@@ -182,22 +218,21 @@ impl Seals {
         journal: &mut Journal,
         shard: ShardId,
         root: Digest,
-    ) {
+    ) -> Vec<(BucketId, SealedRange)> {
+        let mut residue_ranges = Vec::new();
         let Some(PendingSeal { task, source_bytes, retained_partitions, .. }) = self.pending.take() else {
-            return;
+            return residue_ranges;
         };
         let (height, end_ms) = (task.height, task.end_ms);
         for (&SealSource { bucket, partition, start_ms }, size_bytes) in task.sources.iter().zip(source_bytes)
         {
+            let range = SealedRange { start_ms, end_ms, shard, root };
             if !buckets.is_active(bucket) || buckets[bucket].partition != partition {
+                residue_ranges.extend(self.finish_residue(partition, range).map(|range| (bucket, range)));
                 continue;
             }
-            let range = SealedRange { start_ms, end_ms, shard, root };
-            rows.write_unversioned(
-                journal,
-                RowKey::for_sealed_range(partition, end_ms - 1),
-                Some(encode(&range)),
-            );
+            let (key, value) = encode_range_row(partition, &range);
+            rows.write_unversioned(journal, key, Some(value));
             let (bounds, summary) =
                 (self.bounds.entry(partition).or_default(), buckets.get_summary_mut(bucket));
             let size_bytes = if summary.record_end_ms <= end_ms { u64::MAX } else { size_bytes };
@@ -207,6 +242,11 @@ impl Seals {
         }
         retained_partitions.into_iter().for_each(|partition| journal.drop_partition(partition));
         Arc::make_mut(&mut self.volumes).push(Volume { height, end_ms, root });
+        if !residue_ranges.is_empty() {
+            // It drops their partitions.
+            journal.request_snapshot();
+        }
+        residue_ranges
     }
 
     /// Gives up a pending seal that has held the store's watermark for half of `retention_ms`, since it may never get a
@@ -218,12 +258,17 @@ impl Seals {
         }
     }
 
-    /// Keeps the sources of the pending seal that `journal` would drop, and returns all that are kept so.
+    /// Keeps the unsealed residues and the sources of the pending seal that `journal` would drop, and returns them.
     pub fn retain_sources(&mut self, journal: &mut Journal) -> Vec<Partition> {
-        let Some(pending) = &mut self.pending else { return Vec::new() };
-        let partitions = pending.task.sources.iter().map(|source| source.partition);
-        pending.retained_partitions.extend(partitions.filter(|partition| journal.cancel_drop(*partition)));
-        pending.retained_partitions.iter().copied().collect()
+        let mut kept = self.retain_residues(journal);
+        if let Some(pending) = &mut self.pending {
+            let partitions = pending.task.sources.iter().map(|source| source.partition);
+            pending
+                .retained_partitions
+                .extend(partitions.filter(|partition| journal.cancel_drop(*partition)));
+            kept.extend(&pending.retained_partitions);
+        }
+        kept
     }
 
     /// Returns the highest watermark that the store may apply.
@@ -239,6 +284,7 @@ impl Seals {
     ) -> Vec<(Partition, u64)> {
         self.bounds.retain(|partition, _| live_partitions.binary_search(partition).is_ok());
         journal.write_log.append(&RowKey::for_seals(), Some(&encode(self)));
+        self.residues.write_row(journal);
         self.bounds.iter().map(|(partition, bounds)| (*partition, bounds.sealed_before_ms)).collect()
     }
 }

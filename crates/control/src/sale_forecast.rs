@@ -1,0 +1,74 @@
+//! The load that sales are expected to bring when they open, so that the planner spreads their buckets beforehand.
+//!
+//! Anyone can issue seats, so the forecast is bounded by the measured load, and cannot hide a shard that is really hot.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{BucketId, BucketLoad, RECEIPT_COST};
+
+/// A sale counts from this long before its opening.
+const LEAD_TIME_MS: u64 = 120_000;
+/// It is assumed to sell out in this time. An order costs its own hop and its delivery.
+const SALE_DURATION_S: u64 = 60;
+const COST_PER_SEAT: u64 = 2 * RECEIPT_COST as u64;
+/// A bucket keeps the opening times with the most seats.
+const MAX_OPENINGS_PER_BUCKET: usize = 4;
+/// All forecasts together are at most this share of the measured load.
+const MAX_TOTAL_PERCENT: u64 = 60;
+/// That of one bucket is at most this fraction of a shard's mean load, so it displaces no other bucket.
+const MIN_BUCKETS_PER_SHARD: u64 = 16;
+/// The limits of a quieter network are those of this cost per second.
+const MIN_MEASURED_COST: u64 = 25_000;
+
+/// A range of seats that is not open yet, from an issuer in `bucket`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpcomingSale {
+    pub bucket: BucketId,
+    pub opens_at_ms: u64,
+    pub seat_count: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SaleForecast {
+    /// By bucket and opening time.
+    seat_counts: BTreeMap<(BucketId, u64), u32>,
+}
+
+impl SaleForecast {
+    pub fn add_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
+        let UpcomingSale { bucket, opens_at_ms, seat_count } = sale;
+        let total = self.seat_counts.entry((bucket, opens_at_ms)).or_default();
+        *total = total.saturating_add(seat_count);
+        self.seat_counts.extract_if((bucket, 0)..=(bucket, ledger_time_ms), |_, _| true).for_each(drop);
+        let openings = self.seat_counts.range((bucket, 0)..=(bucket, u64::MAX));
+        if openings.clone().count() > MAX_OPENINGS_PER_BUCKET
+            && let Some((&key, _)) = openings.rev().min_by_key(|(_, seat_count)| **seat_count)
+        {
+            self.seat_counts.remove(&key);
+        }
+    }
+
+    /// Adds the sales that open soon after `ledger_time_ms` to the measured `loads`, which are indexed by bucket.
+    pub fn add_costs(&self, loads: &mut [BucketLoad], shard_count: usize, ledger_time_ms: u64) {
+        let mut seat_counts: BTreeMap<BucketId, u64> = BTreeMap::new();
+        for (&(bucket, opens_at_ms), seat_count) in &self.seat_counts {
+            if (1..=LEAD_TIME_MS).contains(&opens_at_ms.saturating_sub(ledger_time_ms)) {
+                *seat_counts.entry(bucket).or_default() += u64::from(*seat_count);
+            }
+        }
+        let measured_cost =
+            loads.iter().map(|load| u64::from(load.cost_per_s)).sum::<u64>().max(MIN_MEASURED_COST);
+        let max_bucket_cost = measured_cost / shard_count as u64 / MIN_BUCKETS_PER_SHARD;
+        let compute_cost =
+            |seat_count: &u64| (seat_count * COST_PER_SEAT / SALE_DURATION_S).min(max_bucket_cost);
+        let total_cost = seat_counts.values().map(compute_cost).sum::<u64>().max(1);
+        let percent = (measured_cost * MAX_TOTAL_PERCENT / total_cost).min(100);
+        for (bucket, seat_count) in &seat_counts {
+            if let Some(load) = loads.get_mut(bucket.index()) {
+                let cost = u32::try_from(compute_cost(seat_count) * percent / 100).unwrap_or(u32::MAX);
+                load.cost_per_s = load.cost_per_s.saturating_add(cost);
+            }
+        }
+    }
+}

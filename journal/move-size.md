@@ -1,0 +1,59 @@
+# Making a move small
+
+## Problem
+
+On 40 machines whose links carry about 40 MB/s, a sale began on a shard with 850 MB of unsealed records in the promoter's 128 buckets. Ten validators of a
+destination each copied every bucket, so the source's ten machines had to send about 7 GB, with some 15 MB/s to spare on each. That is the 50 s which the plan
+took, and requests timed out meanwhile. At 300,000 requests/s even a bucket of ordinary wallets has about 1.5 MB of records, beside 0.5 MB of accounts.
+
+The bytes that the source sends are (accounts + record rate × unsealed time) × copies. The unsealed time was 90 to 165 s, and there were 10 copies.
+
+## Options
+
+The figures are estimates for that plan of 100 buckets, with 30 million wallets. Only the last two rows were built.
+
+| Option | The source sends | Verdict |
+|---|---|---|
+| Seal by size too | 1.5 to 2.2 GB | The floor is the minimum age of an id, plus the time between snapshots, plus the build: 22 to 34 s of records. It shortens that age for good on every busy shard, and multiplies the volumes. |
+| Seal first, and then copy | 0.7 GB | The plan waits 4 to 10 s for 850 MB to be scanned and written, on the CPUs of the shard that is saturated. |
+| Switch first, and copy the records afterwards | 0.7 GB, and 6 GB later | The links stay full for 50 s, and old ids wait as long. It needs a second staging with its own attestations. |
+| Move only the senders' records, which alone prevent a double payment | 0.9 GB | No resend waits. But the export must still scan everything, and a busy payer's bucket stays large. |
+| **Leave old records on the source, which seals them after the switch** | 0.7 GB | They would have been sealed within minutes anyway, and never cross a link. The new owner refuses their ids until then. |
+| **And let the destination share one copy** | 0.07 GB | It needs no new message. The other nine copies are spread over all machines. |
+
+## Residues
+
+**The handoff lies.** It declares the residue sealed before it is. A sealed id without a witness was already refused with a retry hint, so the new owner needs no new
+state, and can seal, move or lose the bucket as usual. The range follows as a message that is routed like a receipt. The model has both rules, and a counterexample for each.
+
+**The seal starts after the handoff, not with the move.** Its quorum needs the backup exporters, which flush 2 to 4 s late, so an earlier start would rarely end before the
+switch. It would compete with the copy, and an abort would have to undo it.
+
+**The age of the boundary is measured.** A fixed 5 s is unstable: on a shard that is 6 s behind, every credit would become a late record, which costs a read of the store and is never
+sealed, so the shard would fall further behind. The histogram of ages is reset by each snapshot and used only at one, so it is deterministic without being stored.
+
+**Small buckets leave nothing.** Below 256 KiB the gain is less than the accounts, and the price is the same: a refusal for a second or two, and then a witness, for ids between 5 and 90 s old.
+
+## Relays
+
+| Choice | Why |
+|---|---|
+| Members pull, and a relay holds a request for up to 250 ms | A push can arrive before its manifest entry, and has no flow control. Announcing chunks costs a round trip and a new message. |
+| One more relay may ask the source every 2 s | If all fell back after a timeout, a slow source would get ten times the load just when it is slow. A refusal shows that the relay is alive, so only silence promotes the next one at once. |
+| Only eligible validators relay | A withholding one would cost each of its chunks a timeout. |
+| Only the first 8 MiB of a bucket | One large bucket is limited by each destination's own link, and a faulty relay could trickle its share for minutes. |
+| Requests to relays bypass the download pacer | Refused ones used up the credit that the relay's own share needs. The nine senders' pacers already add up to one rate. |
+
+## The planner
+
+In its model, moves of 7 s on the ramp at 300,000/s reproduce the large plan: 5% per plan falls behind, until the shard counts as a step. A plan now also removes all that is above 1.25 times
+the mean, and a slow rise is confirmed after 2 s instead of 1.5 s of excess, which took over 10 s at a ratio of 1.15.
+
+| A move takes | Peak ratio, before and after | Largest plan, before and after |
+|---|---|---|
+| 1.5 s | 1.34, 1.25 | 9, 9 |
+| 4 s | 1.44, 1.37 | 9, 10 |
+| 7 s | 1.72, 1.52 | 42, 18 |
+
+**A known opening time enters as load.** The control state adds a forecast to the costs in its view. The planner, the plan check and the wire format then need no new concept; a separate list would have needed
+a new query and an exception to the test for useless plans. Unbounded, a free `IssueTickets` could have raised the mean until no real shard looked hot.
