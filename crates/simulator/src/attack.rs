@@ -18,6 +18,7 @@ use crate::cluster::FIRST_DISCARDING_CONNECTION;
 use crate::disturbances::Disturbances;
 use crate::fault::Fault;
 use crate::invariants::fairness::FairnessMonitor;
+use crate::invariants::fetches::FetchMonitor;
 use crate::invariants::latency::LatencyMonitor;
 use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::invariants::log_age::LogAgeMonitor;
@@ -60,6 +61,7 @@ pub fn run_attack(world: &mut World) -> Result<(), String> {
         let secret_key = derive_key(&get_key_name(FAULTY_ACCOUNT, 0));
         FaultyClient::new(network.clone(), get_account_id(FAULTY_ACCOUNT), secret_key, seed)
     };
+    world.fetches = vec![FetchMonitor::default(); network.shard_count()];
     let attack = Attack {
         faulty_client: world.cluster.scenario.has_faulty_client.then(create_client),
         secret_keys: network.shards().map(|shard| derive_key(&get_key_name(shard.index(), 0))).collect(),
@@ -114,6 +116,7 @@ impl Attack<'_> {
             .iter()
             .position(|node| node.is_honest())
             .expect("most validators are correct");
+        self.world.fetches.clear();
         self.world.inject_fault(Fault::Crash(node))?;
         self.check_invariants()?;
         self.world.cluster.end_coalition();
@@ -207,13 +210,14 @@ impl Attack<'_> {
     }
 
     fn check_invariants(&mut self) -> Result<(), String> {
-        let world = &*self.world;
-        let now = world.cluster.agenda.now;
         let has_outage = self.disturbances.has_outage();
-        let is_steady = now >= world.workload.traffic_paused_until && !has_outage;
         if has_outage {
             self.latency = LatencyMonitor::default();
+            self.world.fetches.iter_mut().for_each(FetchMonitor::suspend);
         }
+        let world = &*self.world;
+        let now = world.cluster.agenda.now;
+        let is_steady = now >= world.workload.traffic_paused_until && !has_outage;
         for node in world.cluster.nodes.iter().filter(|node| node.is_honest()) {
             let id @ ValidatorId { shard, .. } = node.id();
             let correct =
@@ -226,6 +230,8 @@ impl Attack<'_> {
                 foreign_block_count: world.chains.count_blocks() - world.get_height(shard).0,
             };
             check_validator_usage(id, &node.usage, &exposure)?;
+            world.fetches.get(shard.index()).map_or(Ok(()), |fetches| fetches.check_replies(id, now))?;
+            world.searches[node.index].check_duration(id, self.disturbances.get_connection_time())?;
             if let Some(status) = node.get_status(&world.cluster.agenda).filter(|_| is_steady) {
                 self.log_ages[node.index].observe_log(id, &node.disk.open().log, status.round)?;
                 self.progress[node.index].observe_position(

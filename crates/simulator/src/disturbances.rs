@@ -1,6 +1,8 @@
 //! What an attacker who also controls the network and some clients does to correct validators: outages and hot spots.
 //! They favor the coalition's victim.
 
+use std::collections::BTreeMap;
+
 use mojave_types::{Height, Micros, ShardId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -69,6 +71,11 @@ impl Disturbances {
         self.outages.is_some()
     }
 
+    /// Returns since when, or from when on, all correct validators can reach each other.
+    pub fn get_connection_time(&self) -> Micros {
+        self.outages.as_ref().map_or(self.recovered_at, |outages| outages.ends_at)
+    }
+
     /// Returns whether the rounds of an outage may still be uncommitted.
     pub fn has_recent_outage(&self, now: Micros) -> bool {
         self.has_outage() || now < self.recovered_at + SECOND
@@ -81,7 +88,8 @@ impl Disturbances {
             let start = cluster.agenda.now + delay;
             let hold = Hold {
                 period: start..start + duration,
-                seed: cluster.rng.random_bool(0.5).then(|| cluster.rng.random()),
+                seed: cluster.rng.random_bool(0.7).then(|| cluster.rng.random()),
+                release_times: (delay > 0).then(BTreeMap::new),
             };
             tracing::info!(node, ?hold);
             cluster.links.holds.insert(node, hold);
@@ -109,6 +117,10 @@ impl Disturbances {
     /// Starts the next outage if `can_start`, and checks the recovery from the last.
     pub fn poll(&mut self, can_start: bool, world: &mut World) -> Result<(), String> {
         let now = world.get_time();
+        if let Some(outages) = &mut self.outages {
+            let release_times = world.cluster.links.holds.values().map(Hold::get_release_time);
+            outages.ends_at = release_times.fold(outages.ends_at, Micros::max);
+        }
         if let Some(outages) = self.outages.as_mut().filter(|outages| outages.ends_at < now) {
             // The next block shows that the shard runs again.
             let height = *outages.final_height.get_or_insert(world.get_height(ShardId(0)) + 1);
@@ -125,6 +137,7 @@ impl Disturbances {
                 );
             }
             tracing::debug!(elapsed = now - outages.ends_at, outages.duration, "caught up");
+            world.cluster.links.holds.clear();
             (self.outages, self.recovered_at) = (None, now);
             self.next_outage_at = now + world.cluster.rng.random_range(SECOND..8 * SECOND);
         }

@@ -29,16 +29,29 @@ pub struct Bottleneck {
 #[derive(Debug)]
 pub struct Hold {
     pub period: Range<Micros>,
-    /// It selects a quarter of the kinds. Without it, the replies to fetches are held.
+    /// It selects one to four quarters of the kinds. Without it, the replies to fetches are held.
     pub seed: Option<u64>,
+    /// If set, the period of each kind starts with its first message, and so meets every step of a peer's recovery.
+    pub release_times: Option<BTreeMap<MessageKind, Micros>>,
 }
 
 impl Hold {
-    pub fn get_delay(&self, message: &PeerMessage, now: Micros) -> Micros {
+    pub fn compute_delay(&mut self, message: &PeerMessage, now: Micros) -> Micros {
         let kind = MessageKind::classify(message, self.seed.is_none());
-        let is_selected = |seed| ChaCha20Rng::seed_from_u64(seed ^ u64::from(kind.0)).random_ratio(1, 4);
-        let is_held = self.period.contains(&now) && self.seed.map_or(kind == MessageKind::REPLY, is_selected);
-        if is_held { self.period.end - now } else { 0 }
+        let is_selected = |seed: u64| {
+            ChaCha20Rng::seed_from_u64(seed ^ u64::from(kind.0)).random_ratio(1 + (seed % 4) as u32, 4)
+        };
+        if now < self.period.start || !self.seed.map_or(kind == MessageKind::REPLY, is_selected) {
+            return 0;
+        }
+        let Range { start, end } = self.period;
+        let times = self.release_times.as_mut();
+        times.map_or(end, |times| *times.entry(kind).or_insert(now + end - start)).saturating_sub(now)
+    }
+
+    /// Returns when the last message that was held so far leaves.
+    pub fn get_release_time(&self) -> Micros {
+        self.release_times.iter().flat_map(BTreeMap::values).copied().fold(self.period.end, Micros::max)
     }
 }
 

@@ -61,6 +61,7 @@ impl Cluster {
         self.transmit_after(0, sender, shard, to, frame);
     }
 
+    /// Like [`Self::transmit`], and returns the validators that the frame will reach.
     pub fn transmit_after(
         &mut self,
         hold_time: Micros,
@@ -68,16 +69,13 @@ impl Cluster {
         shard: ShardId,
         to: ValidatorSet,
         frame: &Frame,
-    ) {
-        let from = self.nodes[sender].id();
+    ) -> ValidatorSet {
+        let (from, mut reached) = (self.nodes[sender].id(), ValidatorSet::default());
         for index in to.iter() {
             for recipient in self.list_recipients(ValidatorId { shard, index }, sender) {
                 let is_open = self.links.is_open(sender, recipient);
-                let mut delays = self.links.draw_deliveries().filter(|_| is_open).peekable();
-                if delays.peek().is_none() {
-                    tracing::trace!(%from, %shard, %index, "lost");
-                }
-                for delay in delays {
+                for delay in self.links.draw_deliveries().filter(|_| is_open) {
+                    reached.insert(index);
                     let queue_delay = self.links.queue_frame(sender, recipient, frame.len(), self.agenda.now);
                     let input = Input::Peer(from, frame.clone());
                     self.agenda.schedule_after(
@@ -86,7 +84,11 @@ impl Cluster {
                     );
                 }
             }
+            if !reached.contains(index) {
+                tracing::trace!(%from, %shard, %index, "lost");
+            }
         }
+        reached
     }
 
     pub fn send_to_client(&mut self, node: NodeIndex, client: usize, message: ServerMessage) {

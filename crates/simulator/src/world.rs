@@ -13,7 +13,9 @@ use crate::chains::Chains;
 use crate::client_host::ClientHost;
 use crate::cluster::Cluster;
 use crate::fault::{Fault, NodeIndex};
+use crate::invariants::fetches::FetchMonitor;
 use crate::invariants::ledger_time::LedgerTimeMonitor;
+use crate::invariants::searches::SearchMonitor;
 use crate::leader_scheduler::LeaderScheduler;
 use crate::random_faults::draw_fault;
 use crate::scenario::Scenario;
@@ -43,6 +45,10 @@ pub struct World {
     pub(crate) leader_scheduler: Option<LeaderScheduler>,
     pub(crate) step_faults: Option<StepFaults>,
     pub(crate) ledger_time: LedgerTimeMonitor,
+    /// Per shard, and empty outside the fault phase of a coalition.
+    pub(crate) fetches: Vec<FetchMonitor>,
+    /// Per node.
+    pub(crate) searches: Vec<SearchMonitor>,
 }
 
 impl World {
@@ -56,6 +62,8 @@ impl World {
             leader_scheduler: None,
             step_faults: None,
             ledger_time: LedgerTimeMonitor::default(),
+            fetches: Vec::new(),
+            searches: vec![SearchMonitor::default(); cluster.nodes.len()],
             cluster,
         }
     }
@@ -203,11 +211,36 @@ impl World {
         if !scheduler
             .is_some_and(|scheduler| scheduler.intercept_message(&mut self.cluster, from, to, &message))
         {
-            let hold = self.cluster.links.holds.get(&node);
-            let delay = hold.map_or(0, |hold| hold.get_delay(&message, self.cluster.agenda.now));
-            self.cluster.transmit_after(delay, node, shard, to, &frame);
+            let hold = self.cluster.links.holds.get_mut(&node);
+            let delay = hold.map_or(0, |hold| hold.compute_delay(&message, self.cluster.agenda.now));
+            let reached = self.cluster.transmit_after(delay, node, shard, to, &frame);
+            self.observe_requests(node, (to, reached), &message);
         }
         Ok(())
+    }
+
+    /// Shows a message of `node` to the monitors of fetches and searches.
+    fn observe_requests(
+        &mut self,
+        node: NodeIndex,
+        recipients: (ValidatorSet, ValidatorSet),
+        message: &PeerMessage,
+    ) {
+        let (sender, now) = (&self.cluster.nodes[node], self.cluster.agenda.now);
+        match (message, self.fetches.get_mut(sender.id().shard.index())) {
+            (PeerMessage::Consensus(message), Some(fetches)) => {
+                if let Message::Proposal(proposal) = message {
+                    fetches.observe_vertex(&proposal.vertex);
+                }
+                if sender.is_honest() {
+                    fetches.observe_message(sender.id().index, recipients, message, now);
+                }
+            }
+            (PeerMessage::Sync(mojave_sync::Message::GetOffer { search_id, .. }), _) => {
+                self.searches[node].observe_request(*search_id, now)
+            }
+            _ => {}
+        }
     }
 
     /// Returns whether `node` runs an old release, and the operator has planned an activation without it.

@@ -8,8 +8,8 @@ use mojave_validator::PeerMessage;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::extremes::Extreme;
-use super::kinds::MessageKind;
+use super::kinds::{MessageKind, Service};
+use super::variation::Variation;
 use crate::sampling::{choose_one, draw_size};
 
 const MAX_DELAY_STEP_COUNT: usize = 2048;
@@ -56,11 +56,9 @@ struct Rule {
     delay: Delay,
     /// The further copies, and the steps between two.
     repeats: (u64, u64),
-    /// Successive messages to one recipient alternate between these. `None` keeps the true values.
-    extremes: [Option<Extreme>; 2],
+    /// `None` keeps the true values.
+    variation: Option<Variation>,
     previous_delay: Micros,
-    /// The recipients whose next message has the second of `extremes`.
-    odd_recipients: ValidatorSet,
 }
 
 /// The probability with which each dimension is altered for a kind.
@@ -71,18 +69,26 @@ pub struct DeliveryTactics {
     audience_probability: f64,
     delay_probability: f64,
     repeat_probability: f64,
-    extreme_probability: f64,
+    variation_probability: f64,
+    /// In the order of `Service::ALL`. A quorum needs every correct validator only if all kinds of a service are withheld.
+    service_audiences: [Audience; Service::ALL.len()],
 }
 
 impl DeliveryTactics {
     pub fn draw(rng: &mut impl Rng) -> Self {
+        use Audience::*;
+        let withholding_probability = choose_one(&[0.0, 0.5, 1.0], rng);
         Self {
+            service_audiences: Service::ALL.map(|_| match rng.random_bool(withholding_probability) {
+                true => choose_one(&[Nobody, Nobody, Nobody, AllButVictim], rng),
+                false => All,
+            }),
             seed: rng.random(),
             groups_replies: rng.random(),
             audience_probability: choose_one(&[0.0, 0.2, 0.5], rng),
             delay_probability: choose_one(&[0.0, 0.2, 0.5], rng),
             repeat_probability: choose_one(&[0.0, 0.5, 1.0], rng),
-            extreme_probability: choose_one(&[0.0, 0.5, 1.0], rng),
+            variation_probability: choose_one(&[0.0, 0.5, 1.0, 1.0], rng),
         }
     }
 
@@ -99,15 +105,12 @@ impl DeliveryTactics {
         // Requests time out, so the timing of replies matters most.
         let delay_probability = if kind == MessageKind::REPLY { 0.8 } else { self.delay_probability };
         let repeats = (draw_size(MAX_REPEAT_COUNT, rng) as u64, draw_size(32, rng) as u64);
-        let extremes =
-            [(); 2].map(|()| choose_one(&[None, Some(Extreme::Lowest), Some(Extreme::Highest)], rng));
         Rule {
             audience: if rng.random_bool(self.audience_probability) { audience } else { All },
             delay: if rng.random_bool(delay_probability) { delay } else { Delay::Fixed { step_count: 0 } },
             repeats: if rng.random_bool(self.repeat_probability) { repeats } else { (0, 0) },
-            extremes: if rng.random_bool(self.extreme_probability) { extremes } else { [None; 2] },
+            variation: rng.random_bool(self.variation_probability).then(|| Variation::draw(rng)),
             previous_delay: 0,
-            odd_recipients: ValidatorSet::default(),
         }
     }
 }
@@ -133,20 +136,15 @@ impl DeliveryRules {
         )
     }
 
-    /// Divides the recipients `to` by the values that they get in `message`.
-    pub fn assign_extremes(
-        &mut self,
-        message: &PeerMessage,
-        to: ValidatorSet,
-    ) -> [(ValidatorSet, Option<Extreme>); 2] {
-        let rule = self.get_rule(message);
-        let odd = rule.odd_recipients.0;
-        rule.odd_recipients.0 ^= to.0;
-        [(ValidatorSet(to.0 & !odd), rule.extremes[0]), (ValidatorSet(to.0 & odd), rule.extremes[1])]
+    pub fn find_variation(&mut self, message: &PeerMessage) -> Option<&mut Variation> {
+        self.get_rule(message).variation.as_mut()
     }
 
     /// Returns the audience of `message`, and the delay of each copy.
     pub fn plan_delivery(&mut self, message: &PeerMessage, step_interval: Micros) -> (Audience, Vec<Micros>) {
+        let service_audience = Service::classify(message)
+            .map(|service| self.tactics.service_audiences[service as usize])
+            .filter(|audience| *audience != Audience::All);
         let rule = self.get_rule(message);
         let delay = match rule.delay {
             Delay::Fixed { step_count } => step_count * step_interval,
@@ -157,6 +155,7 @@ impl DeliveryRules {
         let Rule { audience, repeats: (repeat_count, step_count), .. } = *rule;
         let is_small = || borsh::object_length(message).is_ok_and(|size| size <= MAX_REPEATED_BYTES);
         let repeat_count = if repeat_count > 0 && is_small() { repeat_count } else { 0 };
-        (audience, (0..=repeat_count).map(|index| delay + index * step_count * step_interval).collect())
+        let delays = (0..=repeat_count).map(|index| delay + index * step_count * step_interval);
+        (service_audience.unwrap_or(audience), delays.collect())
     }
 }

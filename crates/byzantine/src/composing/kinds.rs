@@ -35,3 +35,29 @@ impl MessageKind {
         Self(u16::from_be_bytes(tags))
     }
 }
+
+/// The kinds of messages that together contribute one thing to a committee.
+#[derive(Clone, Copy)]
+pub enum Service {
+    Voting,
+    Certification,
+    Verification,
+    Relay,
+}
+
+impl Service {
+    pub const ALL: [Self; 4] = [Self::Voting, Self::Certification, Self::Verification, Self::Relay];
+
+    pub fn classify(message: &PeerMessage) -> Option<Self> {
+        match message {
+            PeerMessage::Consensus(Message::Votes(_)) => Some(Self::Voting),
+            PeerMessage::BlockSignature(_)
+            | PeerMessage::TentativeSignature(_)
+            | PeerMessage::BundleSignature(_)
+            | PeerMessage::Certificate(_) => Some(Self::Certification),
+            PeerMessage::BatchesVerified(_) => Some(Self::Verification),
+            PeerMessage::Bundle { .. } | PeerMessage::ChannelPull(_) => Some(Self::Relay),
+            _ => None,
+        }
+    }
+}

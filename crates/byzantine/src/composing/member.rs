@@ -133,13 +133,14 @@ impl Strategy for Member {
         }
         if tactics.ignores_requests && is_reply(&message) {
             context.fault_count += 1;
-        } else if let Some(rules) = &mut context.delivery_rules {
-            for (to, extreme) in rules.assign_extremes(&message, to) {
-                if !to.is_empty() {
-                    let mut message = message.clone();
-                    extreme.inspect(|extreme| extreme.alter_message(&mut message, observations));
-                    context.send(shard, to, message);
-                }
+        } else if let Some(rules) = &mut context.delivery_rules
+            && let Some(variation) = rules.find_variation(&message)
+        {
+            let index = context.coalition.get_victim(shard, context.network.committee_size);
+            for (to, message) in
+                variation.vary_message(message, to, ValidatorId { shard, index }, observations)
+            {
+                context.send(shard, to, message);
             }
         } else {
             context.send(shard, to, message);

@@ -2,13 +2,14 @@
 
 mod batches;
 mod delivery;
-mod extremes;
+mod distortion;
 mod floods;
 mod kinds;
 mod member;
 mod observations;
 mod padding;
 mod tactics;
+mod variation;
 mod vertices;
 
 pub(crate) use delivery::{Audience, DeliveryRules};
