@@ -102,6 +102,7 @@ impl Replay<'_, '_> {
         let (system, header) = (self.context.system, self.context.logs.get_header(position.block));
         let conditions = Conditions {
             time_ms: header.ledger_time_ms,
+            account_time_ms: self.get_account_time_ms(position.block),
             protocol: system.get_protocol(header.epoch),
             is_cancellation_known: &|event| {
                 system.find_cancellation(header.shard, event).is_some_and(|first| first <= position)
@@ -158,6 +159,14 @@ impl Replay<'_, '_> {
         let retention_ms = self.context.network.genesis.parameters.record_retention_ms;
         let to_watermark = |carried_ms: u64| carried_ms.max(time_ms).saturating_sub(retention_ms);
         (to_watermark(self.carried_time_ms.0), to_watermark(self.carried_time_ms.1))
+    }
+
+    /// Returns the highest ledger time of any owner of the bucket up to `block`.
+    fn get_account_time_ms(&self, block: BlockIndex) -> u64 {
+        let header = self.context.logs.get_header(block);
+        let is_time_carried = self.context.system.get_protocol(header.epoch).has_final_expiry
+            && self.get_watermarks(block).1 > 0;
+        header.ledger_time_ms.max(if is_time_carried { self.carried_time_ms.1 } else { 0 })
     }
 
     fn get_activity(&self, account: AccountId, block: BlockIndex) -> Activity {
@@ -228,14 +237,12 @@ impl Replay<'_, '_> {
         if let Some((_, problem)) = problems.into_iter().find(|(is_present, _)| *is_present) {
             self.report(ViolationKind::InvalidRequestExecuted, position, format!("{problem}: {entry:?}"));
         }
-        let is_time_carried = self.context.system.get_protocol(header.epoch).has_final_expiry
-            && self.get_watermarks(position.block).1 > 0;
-        let account_time_ms = if is_time_carried { time_ms.max(self.carried_time_ms.1) } else { time_ms };
-        if expires_at_ms.is_some_and(|expires_at_ms| account_time_ms > expires_at_ms) {
+        if expires_at_ms.is_some_and(|expires_at_ms| self.get_account_time_ms(position.block) > expires_at_ms)
+        {
             return Effect::reject(RejectCode::Expired);
         }
         self.apply_hop(position, |bucket, conditions| {
-            bucket.execute_operation(entry.account, operation, is_permitted.unwrap_or(true), conditions)
+            bucket.execute_operation(entry.key, operation, is_permitted.unwrap_or(true), conditions)
         })
     }
 
@@ -282,7 +289,10 @@ impl Replay<'_, '_> {
                     .map(|record| record.map_or_else(Answer::Refused, Answer::Record))
                     .collect()
             }
-            _ => Vec::from_iter(answer_query(&mut self.bucket, query)),
+            _ => {
+                let account_time_ms = self.get_account_time_ms(block);
+                Vec::from_iter(answer_query(&mut self.bucket, query, account_time_ms))
+            }
         };
         if !candidates.contains(answer) {
             let location = self.context.logs.get_block(block).describe();

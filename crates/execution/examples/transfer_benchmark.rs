@@ -38,8 +38,13 @@ impl StateReader for WalletStore {
         if start[4..] != [ACCOUNT_TABLE] {
             return;
         }
-        let account =
-            Account { balance: self.0.initial_balance, key: KEY, recovery_key: None, is_frozen: false };
+        let account = Account {
+            balance: self.0.initial_balance,
+            key: KEY,
+            recovery_key: None,
+            is_frozen: false,
+            has_reserves: false,
+        };
         let value = encode(&account);
         for id in self.0.list_accounts(BucketId(u16::from_be_bytes([start[2], start[3]]))) {
             visit(&[start, &id.0].concat(), &value);

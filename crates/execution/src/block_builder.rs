@@ -6,6 +6,7 @@ use mojave_types::{BlockHeader, Height, ShardEvent, encode, hash_events};
 
 use crate::block::{EntryList, ExecutedBlock, RefusedItem};
 use crate::channels::Channels;
+use crate::expiry_ticks::ExpiryTicks;
 
 pub struct BlockBuilder {
     /// The epoch, time, eligibility and totals are those of the open block, and the rest is of the previous one.
@@ -13,6 +14,7 @@ pub struct BlockBuilder {
     pub entries: EntryList,
     pub events: Vec<ShardEvent>,
     pub refusals: Vec<RefusedItem>,
+    pub expiry_ticks: ExpiryTicks,
     /// The open block's header also covers this. Tentative signatures of different rounds then never add up.
     pub position_digest: Option<Digest>,
     /// The encoded size of the first `measured_event_count` events.
@@ -23,13 +25,14 @@ pub struct BlockBuilder {
 }
 
 impl BlockBuilder {
-    pub fn new(network_id: Digest, header: BlockHeader) -> Self {
+    pub fn new(network_id: Digest, header: BlockHeader, expiry_ticks: ExpiryTicks) -> Self {
         Self {
             finished_header: header.clone(),
             header,
             entries: EntryList::default(),
             events: Vec::new(),
             refusals: Vec::new(),
+            expiry_ticks,
             position_digest: None,
             event_bytes: 0,
             measured_event_count: 0,
@@ -69,6 +72,7 @@ impl BlockBuilder {
         }
         header.totals.held = state.buckets.get_held();
 
+        self.expiry_ticks.remove_passed_times(header.ledger_time_ms);
         (self.event_bytes, self.measured_event_count) = (0, 0);
         self.finished_header = header.clone();
         ExecutedBlock {

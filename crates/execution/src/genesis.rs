@@ -45,7 +45,7 @@ impl BucketContents {
 
     fn list_events(&self, population: &Population) -> impl Iterator<Item = (EventId, EventRow)> {
         let events = self.promoter_indexes.iter().filter_map(|index| population.get_promoter_event(*index));
-        events.map(|(event, range)| (event, EventRow { ranges: vec![range], is_cancelled: false }))
+        events.map(|(event, range)| (event, EventRow { ranges: vec![range], ..EventRow::default() }))
     }
 }
 
@@ -58,6 +58,7 @@ fn list_contents(network: &Network, shard: ShardId) -> BTreeMap<BucketId, Bucket
             key: account.key,
             recovery_key: account.recovery_key,
             is_frozen: false,
+            has_reserves: false,
         };
         buckets.entry(account.id.bucket()).or_default().listed_accounts.insert(account.id, row);
     }
@@ -137,7 +138,10 @@ impl Span {
                     visit_account(*listed_id, account);
                 }
                 let balance = population.initial_balance;
-                visit_account(id, &Account { balance, key, recovery_key: None, is_frozen: false });
+                visit_account(
+                    id,
+                    &Account { balance, key, recovery_key: None, is_frozen: false, has_reserves: false },
+                );
             }
         }
         if self.indexes.end == self.contents.count_derived_accounts() {

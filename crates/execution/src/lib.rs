@@ -10,6 +10,7 @@ mod block_builder;
 mod cancellations;
 mod channels;
 mod executor;
+mod expiry_ticks;
 pub mod genesis;
 mod hops;
 mod load;

@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mojave_control::ControlState;
-use mojave_ledger::{TicketRow, list_unsold_seats, read_event};
+use mojave_ledger::{
+    TicketRow, list_unsold_seats, load_buyer, load_reserves, read_event, read_sale, read_seat_map,
+};
 use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
-    AccountId, Answer, BUCKET_COUNT, BlockHeader, CONTROL_SHARD, Height, MAX_PAGE_SIZE, Ownership,
+    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, CONTROL_SHARD, Height, MAX_PAGE_SIZE, Ownership,
     Parameters, Query, Refusal, Ticket, TicketId,
 };
 
-use crate::hops::{RecordKeeper, RowReader};
+use crate::hops::{RecordKeeper, RowReader, get_account_time_ms};
 use crate::routing::check_route;
 
 /// The most readable heights. It bounds their memory while ledger time stands still.
@@ -38,12 +40,18 @@ fn get_page_size(limit: u16) -> usize {
     limit.min(MAX_PAGE_SIZE).into()
 }
 
+fn hide_reserves_flag(account: Account) -> Account {
+    Account { has_reserves: false, ..account }
+}
+
 /// Returns the work of `answer` that the `RowStore` does not count, in rows.
 fn count_other_rows(answer: &Answer) -> usize {
     const BUCKETS_PER_ROW: usize = 16;
+    const SEATS_PER_ROW: usize = 64;
     match answer {
         // An account has a balance row too.
         Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
+        Answer::SeatMap(seats) => 1 + seats.len() / SEATS_PER_ROW,
         Answer::Ownership(_) | Answer::Control(_) => BUCKET_COUNT / BUCKETS_PER_ROW,
         Answer::Account(_)
         | Answer::Record(_)
@@ -52,6 +60,9 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::Event(_)
         | Answer::UnsoldSeats(_)
         | Answer::PayoutBatch { .. }
+        | Answer::Sale(_)
+        | Answer::Buyer(_)
+        | Answer::Reserves(_)
         | Answer::Header(_)
         | Answer::Refused(_) => 1,
     }
@@ -111,6 +122,9 @@ impl VersionHistory {
                 return Some(Answer::Refused(refusal));
             }
         }
+        let get_time_ms = |reader: &RowReader<'_>, account| {
+            get_account_time_ms(reader.state, parameters, ledger_time_ms, account)
+        };
         let reader = &mut RowReader { state, height };
         Some(match *query {
             Query::Header => Answer::Header(Box::new(version.header.clone())),
@@ -119,9 +133,9 @@ impl VersionHistory {
                 Some(control) => Answer::Control(Box::new(control.build_view(ledger_time_ms))),
                 None => Answer::Refused(Refusal::WrongShard { owner: CONTROL_SHARD }),
             },
-            Query::Account(id) => {
-                Answer::Account(state.accounts.get_at(&state.buckets, &mut state.journal, height, id))
-            }
+            Query::Account(id) => Answer::Account(
+                state.accounts.get_at(&state.buckets, &mut state.journal, height, id).map(hide_reserves_flag),
+            ),
             Query::Record { key, account } => {
                 let bucket = account.bucket();
                 let is_pruned_at =
@@ -151,14 +165,31 @@ impl VersionHistory {
                     indexes.map(|page_index| reader.load_payout_page(payer, id, page_index)).collect();
                 Answer::PayoutBatch { batch, pages }
             }
+            Query::Sale(event) => Answer::Sale(read_sale(reader, event)),
+            Query::Buyer { event, account } => {
+                let time_ms = get_time_ms(reader, event.issuer);
+                Answer::Buyer(load_buyer(reader, event, account, time_ms))
+            }
+            Query::SeatMap { event, first_seat, limit } => {
+                let time_ms = get_time_ms(reader, event.issuer);
+                Answer::SeatMap(read_seat_map(reader, event, first_seat, get_page_size(limit), time_ms))
+            }
+            Query::Reserves(account) => {
+                let time_ms = get_time_ms(reader, account);
+                Answer::Reserves(load_reserves(reader, account, time_ms))
+            }
             Query::Event(event) => Answer::Event(read_event(reader, event)),
             Query::UnsoldSeats { event, first_seat, limit } => {
                 Answer::UnsoldSeats(list_unsold_seats(reader, event, first_seat, get_page_size(limit)))
             }
             Query::Accounts { bucket, after, limit } => {
                 let State { accounts, buckets, journal, .. } = state;
+                let page = accounts.list_at(buckets, journal, height, bucket, after, get_page_size(limit));
                 Answer::Accounts {
-                    accounts: accounts.list_at(buckets, journal, height, bucket, after, get_page_size(limit)),
+                    accounts: page
+                        .into_iter()
+                        .map(|(id, account)| (id, hide_reserves_flag(account)))
+                        .collect(),
                     bucket_total: buckets.get_held_at(journal, height, bucket),
                 }
             }

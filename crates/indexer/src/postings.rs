@@ -66,10 +66,16 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::CancelListing { ticket }
                 | Operation::TransferTicket { ticket, .. }
                 | Operation::RedeemTicket { ticket }
-                | Operation::RefundTicket { ticket },
+                | Operation::RefundTicket { ticket }
+                | Operation::RepriceListing { ticket, .. }
+                | Operation::RecallTicket { ticket, .. },
             ..
         } => vec![*ticket],
-        Step::Receipt(ReceiptBody::Order { event, .. }) => {
+        Step::Receipt(ReceiptBody::Scan { ticket, .. } | ReceiptBody::Recall { ticket, .. }) => vec![*ticket],
+        Step::Receipt(ReceiptBody::SeatRelease { event, seats }) => {
+            seats.iter().map(|seat| TicketId { event: *event, seat: *seat }).collect()
+        }
+        Step::Receipt(ReceiptBody::Order { event, .. } | ReceiptBody::SeatHold { event, .. }) => {
             entry.seats.iter().map(|seat| TicketId { event: *event, seat: *seat }).collect()
         }
         Step::Receipt(body) => body.list_tickets(),
@@ -83,7 +89,17 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::CancelEvent { .. }
                 | Operation::RotateKey { .. }
                 | Operation::FreezeAccount
-                | Operation::UnfreezeAccount,
+                | Operation::UnfreezeAccount
+                | Operation::ScanTicket { .. }
+                | Operation::SetSaleRules { .. }
+                | Operation::AdmitAccounts { .. }
+                | Operation::UpdateSeats { .. }
+                | Operation::SetRows { .. }
+                | Operation::HoldSeats { .. }
+                | Operation::ReleaseSeats { .. }
+                | Operation::HoldFunds { .. }
+                | Operation::CaptureFunds { .. }
+                | Operation::ReleaseEscrow { .. },
             ..
         }
         | Step::Replay => Vec::new(),
@@ -93,8 +109,10 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
 /// Returns the keys under which `entry` is found.
 pub(crate) fn list_posting_keys(entry: &Entry) -> impl Iterator<Item = PostingKey> {
     // Any account can send a rejected request about any ticket. A second scan comes from the holder.
-    let is_noise = matches!(entry.step, Step::Request { .. })
-        && matches!(entry.status, Status::Rejected(code) if code != RejectCode::TicketRedeemed);
+    let is_noise = matches!(
+        entry.step,
+        Step::Request { .. } | Step::Receipt(ReceiptBody::Scan { .. } | ReceiptBody::SeatRelease { .. })
+    ) && matches!(entry.status, Status::Rejected(code) if code != RejectCode::TicketRedeemed);
     let tickets = if is_noise { Vec::new() } else { list_entry_tickets(entry) };
     tickets.into_iter().map(PostingKey::for_ticket).chain([PostingKey::for_account(entry.account)])
 }

@@ -15,14 +15,15 @@ fn encode_request_key(entry: &Entry) -> Vec<u8> {
     [entry.key.id.0, entry.key.account.0].concat()
 }
 
-/// Returns whether `entry` emitted a return, or `None` if it does not show that: the refund of a free ticket.
+/// Returns whether `entry` emitted a return, or `None` if it does not show that: a refund or a capture of 0.
 fn has_emitted_return(entry: &Entry) -> Option<bool> {
     use ReceiptBody::*;
     let Step::Receipt(body) = &entry.step else { return Some(false) };
     match body {
         Credit { .. } | Ticket { .. } => Some(entry.status == Status::Saved),
-        Order { .. } => Some(entry.seats.is_empty()),
+        Order { .. } | Recall { .. } => Some(entry.seats.is_empty()),
         RefundClaim { seat, .. } => (seat.terms.face_price > 0).then_some(entry.balance_change == 0),
+        Capture { amount, .. } => (*amount > 0).then_some(entry.balance_change == 0),
         Open { .. }
         | Delivery { .. }
         | Refund { .. }
@@ -30,7 +31,13 @@ fn has_emitted_return(entry: &Entry) -> Option<bool> {
         | ReturnTicket { .. }
         | Royalty { .. }
         | Fee { .. }
-        | Cancellation { .. } => Some(false),
+        | Cancellation { .. }
+        | Scan { .. }
+        | SeatHold { .. }
+        | SeatRelease { .. }
+        | Captured { .. }
+        | Recalled { .. }
+        | RecallReturn { .. } => Some(false),
     }
 }
 

@@ -24,9 +24,22 @@ fn get_hop(entry: &Entry) -> Option<Hop> {
             | Ticket { .. }
             | Order { .. }
             | RefundClaim { .. }
-            | Cancellation { .. },
+            | Cancellation { .. }
+            | Scan { .. }
+            | SeatHold { .. }
+            | SeatRelease { .. }
+            | Capture { .. }
+            | Recall { .. },
         ) => 1,
-        Step::Receipt(Delivery { .. } | Refund { .. } | Return { .. } | ReturnTicket { .. }) => 2,
+        Step::Receipt(
+            Delivery { .. }
+            | Refund { .. }
+            | Return { .. }
+            | ReturnTicket { .. }
+            | Captured { .. }
+            | Recalled { .. }
+            | RecallReturn { .. },
+        ) => 2,
         Step::Receipt(Royalty { .. } | Fee { .. }) | Step::Replay => return None,
     };
     Some((entry.key, index))

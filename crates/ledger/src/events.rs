@@ -7,7 +7,9 @@ use mojave_types::{
     RejectCode, SeatRange,
 };
 
-use crate::rows::{CancellationQuota, EventRow, get_end_seat};
+use crate::managed_sale::ManagedSale;
+use crate::rows::{CancellationQuota, EventRow, get_end_seat, get_seat_numbers};
+use crate::seat_search::invalidate_bounds;
 use crate::state::{EventReader, LedgerState};
 use crate::step::{AddressedReceipt, Environment, require};
 
@@ -31,6 +33,16 @@ fn load_pages(state: &mut impl EventReader, event: EventId) -> Option<(EventRow,
 
 pub fn load_event(state: &mut impl EventReader, event: EventId) -> Option<EventRow> {
     load_pages(state, event).map(|(row, _)| row)
+}
+
+/// Stores `ranges` in place of those of `row`, which are at most as many, so that every old page is overwritten.
+pub fn replace_ranges(state: &mut impl LedgerState, event: EventId, row: &EventRow, ranges: &[SeatRange]) {
+    for (page_index, chunk) in (0..).zip(ranges.chunks(RANGES_PER_PAGE)) {
+        let flags = if page_index == 0 { row } else { &EventRow::default() };
+        if state.load_event_page(event, page_index).is_none_or(|page| page.ranges != chunk) {
+            state.write_event_page(event, page_index, &EventRow { ranges: chunk.to_vec(), ..*flags });
+        }
+    }
 }
 
 pub fn issue_tickets(
@@ -58,6 +70,12 @@ pub fn issue_tickets(
     state.write_event_page(event, page_index, &page);
     state.change_ticket_count(event.issuer, range.seat_count.into());
     state.count_issued_tickets(range.seat_count);
+    if row.has_sale_row {
+        let mut managed = ManagedSale::load(state, environment, event)?;
+        managed.sale.unsold_count += u64::from(range.seat_count);
+        managed.save(state);
+        invalidate_bounds(state, event, &managed.row, get_seat_numbers(&range));
+    }
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! The rules for accounts, tickets and sales that `docs/requests.md` defines.
+//! The rules for accounts, tickets and sales that `docs/requests.md` and `docs/sales.md` define.
 //!
 //! Each step reads and writes the rows of one account through [`LedgerState`]. The rules know no shard, channel or
 //! cache: the caller deduplicates requests, and carries receipts to their addressees.
@@ -6,21 +6,31 @@
 #![deny(clippy::disallowed_methods, clippy::wildcard_enum_match_arm)]
 
 mod events;
+mod managed_sale;
 mod operations;
 mod orders;
 mod payouts;
 mod receipts;
+mod refunds;
 mod requests;
+mod reserves;
 mod rows;
+mod sale_reads;
+mod sale_setup;
+mod seat_blocks;
+mod seat_search;
 mod seats;
 mod state;
 mod step;
 mod tickets;
 
+pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
 pub use receipts::{ReceiptEffects, apply_receipt};
 pub use requests::{Sender, authenticate_sender};
-pub use rows::{CancellationQuota, EventRow, RangeProgress, SeatPage, TicketRow};
+pub use reserves::load_reserves;
+pub use rows::{CancellationQuota, EventRow, RangeProgress, SaleKey, SeatPage, TicketRow};
+pub use sale_reads::{read_sale, read_seat_map};
 pub use seats::{list_unsold_seats, read_event};
 pub use state::{EventReader, LedgerState};
 pub use step::{AddressedReceipt, Environment};

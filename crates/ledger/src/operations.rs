@@ -2,16 +2,22 @@
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, EventId, Operation, ReceiptBody, RejectCode, SignedRequest, Status, TicketState,
+    Account, EventId, FundsHold, Operation, ReceiptBody, RejectCode, Request, ScanPermit, SignedRequest,
+    Status, TicketState,
 };
 
-use crate::events::{cancel_event, check_not_cancelled, issue_tickets};
+use crate::events::{cancel_event, issue_tickets};
+use crate::managed_sale::ManagedSale;
 use crate::payouts::claim_slot;
+use crate::refunds::{release_escrow, start_recall};
 use crate::requests::Sender;
+use crate::reserves::hold_funds;
 use crate::rows::TicketRow;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
-use crate::tickets::{load_held_ticket, load_usable_ticket, take_held_ticket};
+use crate::tickets::{
+    list_ticket, load_held_ticket, load_listed_ticket, load_redeemable_ticket, take_held_ticket,
+};
 
 /// What is left to do after a request's hop on its sender.
 #[must_use]
@@ -31,13 +37,13 @@ pub fn apply_request<S: LedgerState>(
     sender: &Sender<S::AccountHandle>,
 ) -> RequestEffects {
     let permission = sender.check_permission(signed);
-    let (status, receipt) = match permission
-        .and_then(|()| apply_operation(state, environment, sender, &signed.request.operation))
-    {
-        Ok(Some(receipt)) => (Status::Saved, Some(receipt)),
-        Ok(None) => (Status::Settled, None),
-        Err(code) => (Status::Rejected(code), None),
-    };
+    let (status, receipt) =
+        match permission.and_then(|()| apply_operation(state, environment, sender, &signed.request)) {
+            Ok(Some(receipt)) if receipt.body.is_outside_route() => (Status::Settled, Some(receipt)),
+            Ok(Some(receipt)) => (Status::Saved, Some(receipt)),
+            Ok(None) => (Status::Settled, None),
+            Err(code) => (Status::Rejected(code), None),
+        };
     let balance_change = receipt.as_ref().map_or(0, |receipt| -to_change(receipt.body.get_amount()));
     RequestEffects { status, balance_change, receipt }
 }
@@ -55,20 +61,22 @@ fn apply_operation<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
     sender: &Sender<S::AccountHandle>,
-    operation: &Operation,
+    request: &Request,
 ) -> Result<Option<AddressedReceipt>, RejectCode> {
     let emit_receipt = |account, body| Ok(Some(AddressedReceipt { account, body }));
-    match *operation {
+    let get_own_event = |number| EventId { issuer: sender.id, number };
+    match request.operation {
         Operation::Transfer { to, amount } => {
-            sender.check_funds(amount)?;
+            sender.check_funds(state, environment, amount)?;
             return emit_receipt(to, ReceiptBody::Credit { amount });
         }
         Operation::Payout { to, amount, ref slot } => {
-            claim_slot(state, sender.id, slot, sender.check_funds(amount))?;
+            let funds_check = sender.check_funds(state, environment, amount);
+            claim_slot(state, sender.id, slot, funds_check)?;
             return emit_receipt(to, ReceiptBody::Credit { amount });
         }
         Operation::Purchase { seller, event, ref seats, max_total } => {
-            sender.check_funds(max_total)?;
+            sender.check_funds(state, environment, max_total)?;
             return emit_receipt(
                 seller,
                 ReceiptBody::Order { event, seats: seats.clone(), payment: max_total },
@@ -88,27 +96,75 @@ fn apply_operation<S: LedgerState>(
             return emit_receipt(ticket.event.issuer, ReceiptBody::RefundClaim { event: ticket.event, seat });
         }
         Operation::IssueTickets { event_number, range } => {
-            issue_tickets(state, environment, EventId { issuer: sender.id, number: event_number }, range)?;
+            issue_tickets(state, environment, get_own_event(event_number), range)?;
         }
         Operation::CancelEvent { event_number } => {
-            return cancel_event(state, environment, EventId { issuer: sender.id, number: event_number });
+            return cancel_event(state, environment, get_own_event(event_number));
         }
         Operation::ListTicket { ticket, price } => {
             let terms = load_held_ticket(state, sender.id, ticket)?;
-            check_not_cancelled(state, ticket.event)?;
-            require(sender.id != ticket.event.issuer, RejectCode::NotAuthorized)?;
-            require(price <= terms.resale_cap, RejectCode::AboveResaleCap)?;
-            state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Listed { price } });
+            list_ticket(state, sender.id, ticket, terms, price)?;
+        }
+        Operation::RepriceListing { ticket, price } => {
+            let terms = load_listed_ticket(state, sender.id, ticket)?;
+            list_ticket(state, sender.id, ticket, terms, price)?;
         }
         Operation::CancelListing { ticket } => {
-            let row = load_usable_ticket(state, sender.id, ticket)?;
-            require(row.state != TicketState::Held, RejectCode::TicketNotListed)?;
-            state.write_ticket(sender.id, ticket, TicketRow { state: TicketState::Held, ..row });
+            let terms = load_listed_ticket(state, sender.id, ticket)?;
+            state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Held });
         }
         Operation::RedeemTicket { ticket } => {
-            let terms = load_held_ticket(state, sender.id, ticket)?;
-            check_not_cancelled(state, ticket.event)?;
+            let terms = load_redeemable_ticket(state, sender.id, ticket)?;
             state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Redeemed });
+        }
+        Operation::ScanTicket { ref token, gate } => {
+            let ScanPermit { holder, ticket, scanner, expires_at_ms } = token.permit;
+            require(sender.id == scanner, RejectCode::NotAuthorized)?;
+            return emit_receipt(
+                holder,
+                ReceiptBody::Scan { ticket, gate, expires_at_ms, public_key: token.public_key },
+            );
+        }
+        Operation::SetSaleRules { event_number, rules } => {
+            ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?
+                .set_rules(state, rules)?;
+        }
+        Operation::AdmitAccounts { event_number, ref accounts, is_admitted } => {
+            let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
+            managed.admit_accounts(state, accounts, is_admitted);
+        }
+        Operation::UpdateSeats { event_number, seats, face_price, opens_at_ms, is_withdrawn } => {
+            let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
+            managed.update_seats(state, seats, face_price, opens_at_ms, is_withdrawn)?;
+        }
+        Operation::SetRows { event_number, first_seat, ref row_lengths } => {
+            let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
+            managed.set_rows(state, first_seat, row_lengths)?;
+        }
+        Operation::HoldSeats { event, ref seats, max_total } => {
+            sender.check_funds(state, environment, max_total)?;
+            return emit_receipt(
+                event.issuer,
+                ReceiptBody::SeatHold { event, seats: seats.clone(), max_total },
+            );
+        }
+        Operation::ReleaseSeats { event, ref seats } => {
+            return emit_receipt(event.issuer, ReceiptBody::SeatRelease { event, seats: seats.clone() });
+        }
+        Operation::HoldFunds { to, amount, until_ms } => {
+            hold_funds(state, environment, sender, FundsHold { id: request.key.id, to, amount, until_ms })?;
+        }
+        Operation::CaptureFunds { payer, hold, amount } => {
+            return emit_receipt(payer, ReceiptBody::Capture { hold, amount });
+        }
+        Operation::RecallTicket { ticket, holder, refund, premium } => {
+            return emit_receipt(holder, start_recall(state, environment, sender, ticket, refund, premium)?);
+        }
+        Operation::ReleaseEscrow { event_number } => {
+            let amount = release_escrow(state, environment, sender.handle, get_own_event(event_number))?;
+            if amount > 0 {
+                return emit_receipt(environment.genesis.fee_account, ReceiptBody::Fee { amount });
+            }
         }
         Operation::RotateKey { key, recovery_key } => {
             let needs_recovery_key = sender.account.is_frozen || recovery_key.is_some();

@@ -5,10 +5,18 @@ use mojave_types::{
 };
 
 use crate::events::{check_not_cancelled, load_event};
+use crate::managed_sale::ManagedSale;
 use crate::seats::{choose_unsold_seats, mark_seats_sold};
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
 use crate::tickets::remove_ticket;
+
+pub struct Order<'a> {
+    pub buyer: AccountId,
+    pub event: EventId,
+    pub choice: &'a SeatChoice,
+    pub payment: Amount,
+}
 
 /// How a sale divides the buyer's payment.
 pub struct Sale {
@@ -20,8 +28,22 @@ pub struct Sale {
 }
 
 /// Returns `bps` of `amount`, rounded down. `bps` is at most `BASIS_POINTS`.
-fn compute_share(amount: Amount, bps: u16) -> Amount {
+pub fn compute_share(amount: Amount, bps: u16) -> Amount {
     (u128::from(amount) * u128::from(bps) / u128::from(BASIS_POINTS)) as Amount
+}
+
+pub fn sum_face_prices(seats: &[Seat]) -> u128 {
+    seats.iter().map(|seat| u128::from(seat.terms.face_price)).sum()
+}
+
+/// Returns the account of a seller that may sell.
+pub fn check_seller<S: LedgerState>(
+    state: &S,
+    handle: Option<S::AccountHandle>,
+) -> Result<S::AccountHandle, RejectCode> {
+    let handle = handle.ok_or(RejectCode::UnknownRecipient)?;
+    require(!state.get_account(handle).is_frozen, RejectCode::SeatUnavailable)?;
+    Ok(handle)
 }
 
 /// Removes the seats from `seller`, whose account is `handle` if it exists. An error changes nothing.
@@ -30,31 +52,36 @@ pub fn fill_order<S: LedgerState>(
     environment: &Environment<'_>,
     seller: AccountId,
     handle: Option<S::AccountHandle>,
-    event: EventId,
-    choice: &SeatChoice,
-    payment: Amount,
+    order: &Order<'_>,
 ) -> Result<Sale, RejectCode> {
-    let handle = handle.ok_or(RejectCode::UnknownRecipient)?;
-    require(!state.get_account(handle).is_frozen, RejectCode::SeatUnavailable)?;
-    if seller == event.issuer {
-        sell_unsold_seats(state, environment, event, choice, payment)
+    let handle = check_seller(state, handle)?;
+    if seller == order.event.issuer {
+        sell_unsold_seats(state, environment, handle, order)
     } else {
-        resell_tickets(state, environment, seller, event, choice, payment)
+        resell_tickets(state, environment, seller, order)
     }
 }
 
-fn sell_unsold_seats(
-    state: &mut impl LedgerState,
+fn sell_unsold_seats<S: LedgerState>(
+    state: &mut S,
     environment: &Environment<'_>,
-    event: EventId,
-    choice: &SeatChoice,
-    payment: Amount,
+    issuer: S::AccountHandle,
+    order: &Order<'_>,
 ) -> Result<Sale, RejectCode> {
+    let Order { event, choice, .. } = *order;
     let row = load_event(state, event).ok_or(RejectCode::UnknownEvent)?;
     require(!row.is_cancelled, RejectCode::EventCancelled)?;
+    if row.has_sale_row || matches!(choice, SeatChoice::Adjacent { .. } | SeatChoice::Held(_)) {
+        return ManagedSale::new(state, environment, event, row).sell_seats(
+            state,
+            environment,
+            issuer,
+            order,
+        );
+    }
     let seats = choose_unsold_seats(state, environment, event, &row, choice)?;
-    let total = seats.iter().map(|seat| u128::from(seat.terms.face_price)).sum();
-    let sale = divide_payment(state, environment, event, seats, total, 0, payment)?;
+    let (total, fee_bps) = (sum_face_prices(&seats), environment.genesis.parameters.fee_bps);
+    let sale = divide_payment(state, environment, order, seats, total, 0, fee_bps)?;
     mark_seats_sold(state, event, &row, choice, &sale.seats);
     Ok(sale)
 }
@@ -63,10 +90,9 @@ fn resell_tickets(
     state: &mut impl LedgerState,
     environment: &Environment<'_>,
     seller: AccountId,
-    event: EventId,
-    choice: &SeatChoice,
-    payment: Amount,
+    order: &Order<'_>,
 ) -> Result<Sale, RejectCode> {
+    let Order { event, choice, .. } = *order;
     check_not_cancelled(state, event)?;
     let SeatChoice::Named(numbers) = choice else { return Err(RejectCode::SeatUnavailable) };
     let (mut seats, mut total, mut royalty) = (Vec::new(), 0, 0);
@@ -78,7 +104,15 @@ fn resell_tickets(
         total += u128::from(price);
         royalty += u128::from(compute_share(price, row.terms.royalty_bps));
     }
-    let sale = divide_payment(state, environment, event, seats, total, royalty, payment)?;
+    let sale = divide_payment(
+        state,
+        environment,
+        order,
+        seats,
+        total,
+        royalty,
+        environment.genesis.parameters.fee_bps,
+    )?;
     for &seat in numbers {
         remove_ticket(state, seller, TicketId { event, seat });
     }
@@ -86,18 +120,19 @@ fn resell_tickets(
 }
 
 /// `royalty` is at most `total`.
-fn divide_payment(
+pub fn divide_payment(
     state: &impl LedgerState,
     environment: &Environment<'_>,
-    event: EventId,
+    order: &Order<'_>,
     seats: Vec<Seat>,
     total: u128,
     royalty: u128,
-    payment: Amount,
+    fee_bps: u16,
 ) -> Result<Sale, RejectCode> {
+    let Order { event, payment, .. } = *order;
     require(total <= u128::from(payment), RejectCode::PriceTooHigh)?;
     let (total, royalty) = (total as Amount, royalty as Amount);
-    let fee = compute_share(total, environment.genesis.parameters.fee_bps).min(total - royalty);
+    let fee = compute_share(total, fee_bps).min(total - royalty);
     // The buyer's channel does not matter here: a return would need it too.
     let is_congested = royalty > 0 && state.is_congested(event.issuer)
         || fee > 0 && state.is_congested(environment.genesis.fee_account);

@@ -1,13 +1,15 @@
 //! The hops that receipts cause.
 
-use mojave_types::{
-    Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode, Seat, Status, TicketState,
-};
+use mojave_types::{Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode, Status, TicketState};
 
-use crate::orders::{Sale, fill_order};
+use crate::managed_sale::{ManagedSale, list_numbers};
+use crate::orders::{Order, Sale, check_seller, fill_order};
+use crate::refunds::{accept_refund_claim, finish_recall, restore_escrow, take_recalled_ticket};
+use crate::reserves::capture_funds;
+use crate::rows::TicketRow;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
-use crate::tickets::add_ticket;
+use crate::tickets::{add_ticket, check_token_key, load_redeemable_ticket};
 
 /// What is left to do after a receipt's hop on its addressee.
 #[must_use]
@@ -15,7 +17,7 @@ pub struct ReceiptEffects {
     pub status: Status,
     /// The caller adds it to the addressee's balance.
     pub balance_change: i64,
-    /// The seats sold or delivered.
+    /// The seats sold, delivered, held or recalled.
     pub seats: Vec<u32>,
     /// The receipts that the hop emits, in order.
     pub receipts: Vec<AddressedReceipt>,
@@ -27,14 +29,18 @@ impl ReceiptEffects {
         Self { status, balance_change: to_change(credit), seats: Vec::new(), receipts: Vec::new() }
     }
 
+    /// Returns the last hop of a one-way operation that carries no value. `result` has its seats.
+    fn finish(result: Result<Vec<u32>, RejectCode>) -> Self {
+        match result {
+            Ok(seats) => Self { seats, ..Self::new(Status::Settled, 0) },
+            Err(code) => Self::new(Status::Rejected(code), 0),
+        }
+    }
+
     /// Returns a hop that continues with `body` to `sender`.
     fn reply(sender: AccountId, body: ReceiptBody) -> Self {
         Self { receipts: vec![AddressedReceipt { account: sender, body }], ..Self::new(Status::Saved, 0) }
     }
-}
-
-fn list_numbers(seats: &[Seat]) -> Vec<u32> {
-    seats.iter().map(|seat| seat.number).collect()
 }
 
 /// Applies `receipt`, which never fails. `handle` is the addressee's account if it exists.
@@ -50,9 +56,9 @@ pub fn apply_receipt<S: LedgerState>(
         ReceiptBody::Credit { amount } if handle.is_none() => {
             ReceiptEffects::reply(sender, ReceiptBody::Return { amount, code: RejectCode::UnknownRecipient })
         }
-        ReceiptBody::Credit { amount } | ReceiptBody::Refund { amount } => {
-            ReceiptEffects::new(Status::Settled, amount)
-        }
+        ReceiptBody::Credit { amount }
+        | ReceiptBody::Refund { amount }
+        | ReceiptBody::Captured { amount } => ReceiptEffects::new(Status::Settled, amount),
         ReceiptBody::Royalty { amount } | ReceiptBody::Fee { amount } => {
             ReceiptEffects::new(Status::Saved, amount)
         }
@@ -62,8 +68,7 @@ pub fn apply_receipt<S: LedgerState>(
             ReceiptEffects::new(Status::Rejected(RejectCode::AccountExists), 0)
         }
         ReceiptBody::Open { key, recovery_key } => {
-            let contents = Account { balance: 0, key, recovery_key, is_frozen: false };
-            state.create_account(account, &contents);
+            state.create_account(account, &Account::new(0, key, recovery_key));
             ReceiptEffects::new(Status::Settled, 0)
         }
         ReceiptBody::Ticket { event, seat } if handle.is_none() => ReceiptEffects::reply(
@@ -85,21 +90,78 @@ pub fn apply_receipt<S: LedgerState>(
             ReceiptEffects { seats: list_numbers(seats), ..ReceiptEffects::new(Status::Settled, change) }
         }
         ReceiptBody::Order { event, ref seats, payment } => {
-            match fill_order(state, environment, account, handle, event, seats, payment) {
+            let order = Order { buyer: sender, event, choice: seats, payment };
+            match fill_order(state, environment, account, handle, &order) {
                 Ok(sale) => describe_sale(environment, sender, event, sale),
                 Err(code) => ReceiptEffects::reply(sender, ReceiptBody::Return { amount: payment, code }),
             }
         }
-        ReceiptBody::RefundClaim { event, seat } => match accept_refund_claim(state, handle, event, seat) {
-            Ok(()) => {
-                let amount = seat.terms.face_price;
-                ReceiptEffects {
+        ReceiptBody::RefundClaim { event, seat } => {
+            match accept_refund_claim(state, environment, handle, event, seat) {
+                Ok(()) => {
+                    let amount = seat.terms.face_price;
+                    ReceiptEffects {
+                        balance_change: -to_change(amount),
+                        ..ReceiptEffects::reply(sender, ReceiptBody::Refund { amount })
+                    }
+                }
+                Err(code) => ReceiptEffects::reply(sender, ReceiptBody::ReturnTicket { event, seat, code }),
+            }
+        }
+        ReceiptBody::Scan { ticket, gate, expires_at_ms, ref public_key } => {
+            let time_ms = state.get_account_time_ms(environment, account);
+            let key_check = check_token_key(handle.map(|handle| state.get_account(handle)), public_key);
+            ReceiptEffects::finish(key_check.and_then(|()| {
+                let terms = load_redeemable_ticket(state, account, ticket)?;
+                require(time_ms <= expires_at_ms, RejectCode::TokenExpired)?;
+                state.write_ticket(
+                    account,
+                    ticket,
+                    TicketRow { terms, state: TicketState::Scanned { gate, time_ms } },
+                );
+                Ok(Vec::new())
+            }))
+        }
+        ReceiptBody::SeatHold { event, ref seats, max_total } => ReceiptEffects::finish(
+            check_seller(state, handle)
+                .and_then(|_| ManagedSale::load_uncancelled(state, environment, event))
+                .and_then(|managed| managed.hold_seats(state, sender, seats, max_total)),
+        ),
+        ReceiptBody::SeatRelease { event, ref seats } => ReceiptEffects::finish(
+            ManagedSale::load(state, environment, event)
+                .and_then(|managed| managed.release_seats(state, sender, seats))
+                .map(|()| Vec::new()),
+        ),
+        ReceiptBody::Capture { hold, amount } => {
+            match capture_funds(state, environment, (account, handle), sender, hold, amount) {
+                Ok(()) => ReceiptEffects {
                     balance_change: -to_change(amount),
-                    ..ReceiptEffects::reply(sender, ReceiptBody::Refund { amount })
+                    ..ReceiptEffects::reply(sender, ReceiptBody::Captured { amount })
+                },
+                Err(code) => ReceiptEffects::reply(sender, ReceiptBody::Return { amount: 0, code }),
+            }
+        }
+        ReceiptBody::Recall { ticket, refund, escrowed, .. } => {
+            let (event, amount) = (ticket.event, receipt.body.get_amount());
+            match take_recalled_ticket(state, account, ticket, refund) {
+                Ok(seat) => ReceiptEffects {
+                    balance_change: to_change(amount),
+                    seats: vec![seat.number],
+                    ..ReceiptEffects::reply(sender, ReceiptBody::Recalled { event, seat })
+                },
+                Err(code) => {
+                    ReceiptEffects::reply(sender, ReceiptBody::RecallReturn { event, amount, escrowed, code })
                 }
             }
-            Err(code) => ReceiptEffects::reply(sender, ReceiptBody::ReturnTicket { event, seat, code }),
-        },
+        }
+        ReceiptBody::Recalled { event, seat } => {
+            finish_recall(state, environment, event, seat);
+            ReceiptEffects::new(Status::Settled, 0)
+        }
+        ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
+            restore_escrow(state, environment, handle.expect("the sender exists"), event, escrowed);
+            ReceiptEffects::new(Status::Rejected(code), amount)
+        }
     }
 }
 
@@ -124,22 +186,4 @@ fn describe_sale(
         });
     }
     ReceiptEffects { seats: numbers, receipts, ..ReceiptEffects::new(Status::Saved, proceeds) }
-}
-
-/// Keeps the ticket as void if the issuer, `handle`, owes and has its face price.
-fn accept_refund_claim<S: LedgerState>(
-    state: &mut S,
-    handle: Option<S::AccountHandle>,
-    event: EventId,
-    seat: Seat,
-) -> Result<(), RejectCode> {
-    require(
-        state.load_event_page(event, 0).is_some_and(|row| row.is_cancelled),
-        RejectCode::EventNotCancelled,
-    )?;
-    let issuer = handle.map(|handle| state.get_account(handle));
-    let can_pay = issuer.is_some_and(|issuer| !issuer.is_frozen && issuer.balance >= seat.terms.face_price);
-    require(can_pay, RejectCode::IssuerCannotPay)?;
-    add_ticket(state, event.issuer, event, seat, TicketState::Void);
-    Ok(())
 }

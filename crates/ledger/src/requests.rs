@@ -2,6 +2,7 @@
 
 use mojave_types::{Account, AccountId, Amount, Operation, Refusal, RejectCode, SignedRequest};
 
+use crate::reserves::load_available_funds;
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
 
@@ -58,7 +59,19 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::TransferTicket { .. }
         | Operation::RedeemTicket { .. }
         | Operation::CancelEvent { .. }
-        | Operation::RefundTicket { .. } => false,
+        | Operation::RefundTicket { .. }
+        | Operation::ScanTicket { .. }
+        | Operation::RepriceListing { .. }
+        | Operation::SetSaleRules { .. }
+        | Operation::AdmitAccounts { .. }
+        | Operation::UpdateSeats { .. }
+        | Operation::SetRows { .. }
+        | Operation::HoldSeats { .. }
+        | Operation::ReleaseSeats { .. }
+        | Operation::HoldFunds { .. }
+        | Operation::CaptureFunds { .. }
+        | Operation::RecallTicket { .. }
+        | Operation::ReleaseEscrow { .. } => false,
     }
 }
 
@@ -68,8 +81,17 @@ impl<Handle> Sender<Handle> {
         self.account.recovery_key.is_some() && !self.is_recovery_signer
     }
 
-    pub(crate) fn check_funds(&self, amount: Amount) -> Result<(), RejectCode> {
-        require(amount <= self.account.balance, RejectCode::InsufficientFunds)
+    #[inline]
+    pub(crate) fn check_funds(
+        &self,
+        state: &mut impl LedgerState,
+        environment: &Environment<'_>,
+        amount: Amount,
+    ) -> Result<(), RejectCode> {
+        require(
+            amount <= load_available_funds(state, environment, self.id, &self.account),
+            RejectCode::InsufficientFunds,
+        )
     }
 
     #[inline]

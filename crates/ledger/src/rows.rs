@@ -1,19 +1,51 @@
 //! The stored forms of tickets, events and seats.
 
+use std::io;
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{SeatRange, Ticket, TicketId, TicketState, TicketTerms};
+use mojave_types::{
+    AccountId, Amount, EventId, FlagPair, SaleRules, SeatRange, SeatSpan, Ticket, TicketId, TicketState,
+    TicketTerms,
+};
 
 pub const SEATS_PER_PAGE: u32 = 512;
 
-/// An event, or one stored page of its ranges. Only page 0 says whether it is cancelled.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// An event, or one stored page of its ranges. Only page 0 has the flags, which are encoded in one byte.
+#[derive(Default)]
 pub struct EventRow {
     /// In ascending order of seats.
     pub ranges: Vec<SeatRange>,
     pub is_cancelled: bool,
+    /// Whether the event has a [`SaleRow`], which replaces the [`RangeProgress`] of its ranges.
+    pub has_sale_row: bool,
+}
+
+impl BorshSerialize for EventRow {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.ranges, FlagPair(self.is_cancelled, self.has_sale_row)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for EventRow {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (ranges, FlagPair(is_cancelled, has_sale_row)) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { ranges, is_cancelled, has_sale_row })
+    }
 }
 
 impl EventRow {
+    pub(crate) fn count_seats(&self) -> u64 {
+        self.ranges.iter().map(|range| u64::from(range.seat_count)).sum()
+    }
+
+    /// Returns the ranges that have one of `seats`.
+    pub(crate) fn find_ranges(&self, seats: &Range<u64>) -> &[SeatRange] {
+        let ranges =
+            &self.ranges[self.ranges.partition_point(|range| get_seat_numbers(range).end <= seats.start)..];
+        &ranges[..ranges.partition_point(|range| u64::from(range.first_seat).max(seats.start) < seats.end)]
+    }
+
     pub(crate) fn find_range(&self, seat: u32) -> Option<&SeatRange> {
         let index = self.ranges.partition_point(|range| get_end_seat(range) <= seat);
         self.ranges.get(index).filter(|range| range.first_seat <= seat)
@@ -42,9 +74,13 @@ impl SeatPage {
         self.0[index] & mask != 0
     }
 
-    pub(crate) fn mark_sold(&mut self, seat: u32) {
+    pub(crate) fn set_sold(&mut self, seat: u32, is_sold: bool) {
         let (index, mask) = Self::locate_bit(seat);
-        self.0[index] |= mask;
+        self.0[index] = if is_sold { self.0[index] | mask } else { self.0[index] & !mask };
+    }
+
+    pub(crate) fn get_word(&self, index: u32) -> u64 {
+        self.0[index as usize]
     }
 
     pub(crate) fn is_sold_out(&self) -> bool {
@@ -54,6 +90,50 @@ impl SeatPage {
 
 pub fn get_end_seat(range: &SeatRange) -> u32 {
     range.first_seat + range.seat_count
+}
+
+pub fn get_seat_numbers(range: &SeatRange) -> Range<u64> {
+    range.first_seat.into()..get_end_seat(range).into()
+}
+
+/// No seat has the number `u32::MAX`, so the span ends there at the latest.
+pub fn get_span_numbers(span: SeatSpan) -> Range<u64> {
+    span.first_seat.into()..span.first_seat.saturating_add(span.seat_count).into()
+}
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SaleRow {
+    pub rules: SaleRules,
+    pub escrow: Amount,
+    pub unsold_count: u64,
+    /// The tickets that became void since this row exists.
+    pub void_count: u64,
+}
+
+/// Identifies a row of a managed sale, or the reserves of an account. Its encoding is part of the stored key, and has
+/// at most 40 bytes.
+#[derive(Clone, Copy, BorshSerialize)]
+pub enum SaleKey {
+    Reserves(AccountId),
+    Sale(EventId),
+    Buyer(EventId, AccountId),
+    /// It has the index of the block.
+    SeatBlock(EventId, u32),
+    /// It has the level and the index of the node.
+    SearchNode(EventId, u8, u32),
+}
+
+impl SaleKey {
+    /// Returns the account under which the row is stored.
+    pub fn get_owner(self) -> AccountId {
+        match self {
+            Self::Reserves(account) => account,
+            Self::Sale(event)
+            | Self::Buyer(event, _)
+            | Self::SeatBlock(event, _)
+            | Self::SearchNode(event, ..) => event.issuer,
+        }
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

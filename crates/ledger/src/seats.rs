@@ -6,7 +6,7 @@
 use mojave_types::{Event, EventId, RejectCode, Seat, SeatChoice, SeatRange};
 
 use crate::events::load_event;
-use crate::rows::{EventRow, SEATS_PER_PAGE, get_end_seat};
+use crate::rows::{EventRow, RangeProgress, SEATS_PER_PAGE, SaleKey, SaleRow, get_end_seat};
 use crate::state::{EventReader, LedgerState};
 use crate::step::{Environment, require};
 
@@ -14,6 +14,7 @@ use crate::step::{Environment, require};
 fn collect_unsold_seats(
     state: &mut impl EventReader,
     event: EventId,
+    row: &EventRow,
     range: &SeatRange,
     first_seat: u32,
     limit: usize,
@@ -22,7 +23,11 @@ fn collect_unsold_seats(
     if seats.len() >= limit || first_seat >= get_end_seat(range) {
         return;
     }
-    let progress = state.load_range_progress(event, range.first_seat);
+    let progress = if row.has_sale_row {
+        RangeProgress::default()
+    } else {
+        state.load_range_progress(event, range.first_seat)
+    };
     if progress.sold_count == range.seat_count {
         return;
     }
@@ -37,7 +42,7 @@ fn collect_unsold_seats(
     }
 }
 
-/// Returns the seats that a primary sale of `choice` would sell.
+/// Returns the seats that a primary sale of `choice` would sell, in an event without a `SaleRow`.
 pub fn choose_unsold_seats(
     state: &mut impl EventReader,
     environment: &Environment<'_>,
@@ -63,12 +68,13 @@ pub fn choose_unsold_seats(
             require(open_ranges.peek().is_some(), RejectCode::SaleNotOpen)?;
             let mut numbers = Vec::new();
             for range in open_ranges {
-                collect_unsold_seats(state, event, range, 0, usize::from(*count), &mut numbers);
+                collect_unsold_seats(state, event, row, range, 0, usize::from(*count), &mut numbers);
                 let new_numbers = &numbers[seats.len()..];
                 seats.extend(new_numbers.iter().map(|&number| Seat { number, terms: range.terms }));
             }
             require(seats.len() == usize::from(*count), RejectCode::SeatUnavailable)?;
         }
+        SeatChoice::Adjacent { .. } | SeatChoice::Held(_) => unreachable!("these need a SaleRow"),
     }
     Ok(seats)
 }
@@ -84,7 +90,7 @@ pub fn mark_seats_sold(
     for seat in seats {
         let page_index = seat.number / SEATS_PER_PAGE;
         let mut page = state.load_seat_page(event, page_index);
-        page.mark_sold(seat.number);
+        page.set_sold(seat.number, true);
         state.write_seat_page(event, page_index, &page);
 
         let range = row.find_range(seat.number).expect("a chosen seat is issued");
@@ -99,14 +105,21 @@ pub fn mark_seats_sold(
     state.change_ticket_count(event.issuer, -(seats.len() as i64));
 }
 
-pub fn read_event(state: &mut impl EventReader, event: EventId) -> Option<Event> {
-    let EventRow { ranges, is_cancelled } = load_event(state, event)?;
+pub fn count_unsold_seats(state: &mut impl EventReader, event: EventId, row: &EventRow) -> u64 {
+    if row.has_sale_row {
+        return state.load_sale_row::<SaleRow>(SaleKey::Sale(event)).unsold_count;
+    }
     let count_unsold = |range: &SeatRange| {
         let progress = state.load_range_progress(event, range.first_seat);
         u64::from(range.seat_count - progress.sold_count)
     };
-    let unsold_count = ranges.iter().map(count_unsold).sum();
-    Some(Event { ranges, unsold_count, is_cancelled })
+    row.ranges.iter().map(count_unsold).sum()
+}
+
+pub fn read_event(state: &mut impl EventReader, event: EventId) -> Option<Event> {
+    let row = load_event(state, event)?;
+    let unsold_count = count_unsold_seats(state, event, &row);
+    Some(Event { ranges: row.ranges, unsold_count, is_cancelled: row.is_cancelled })
 }
 
 pub fn list_unsold_seats(
@@ -118,7 +131,7 @@ pub fn list_unsold_seats(
     let row = load_event(state, event).unwrap_or_default();
     let mut seats = Vec::new();
     for range in &row.ranges {
-        collect_unsold_seats(state, event, range, first_seat, limit, &mut seats);
+        collect_unsold_seats(state, event, &row, range, first_seat, limit, &mut seats);
     }
     seats
 }

@@ -1,8 +1,9 @@
 //! What the rules read and write. All rows of an event are under its issuer's account.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{Account, AccountId, EventId, PayoutBatch, PayoutBatchId, PayoutPage, TicketId};
 
-use crate::rows::{CancellationQuota, EventRow, RangeProgress, SeatPage, TicketRow};
+use crate::rows::{CancellationQuota, EventRow, RangeProgress, SaleKey, SeatPage, TicketRow};
 use crate::step::Environment;
 
 /// The rows of events, at the newest or at an earlier height.
@@ -12,6 +13,8 @@ pub trait EventReader {
     fn load_range_progress(&mut self, event: EventId, first_seat: u32) -> RangeProgress;
     /// Returns the page, or the default.
     fn load_seat_page(&mut self, event: EventId, page_index: u32) -> SeatPage;
+    /// Returns the row, or the default.
+    fn load_sale_row<T: BorshDeserialize + Default>(&mut self, key: SaleKey) -> T;
 }
 
 /// The newest state. The rules load a row that exists before they overwrite or delete it.
@@ -20,7 +23,7 @@ pub trait LedgerState: EventReader {
     type AccountHandle: Copy;
 
     fn get_account(&self, handle: Self::AccountHandle) -> Account;
-    /// Replaces the keys and the frozen flag. The balance in `account` is the current one.
+    /// Replaces the keys and the flags. The balance in `account` is the current one.
     fn update_account(&mut self, handle: Self::AccountHandle, account: &Account);
     /// Creates the absent account `id`. The balance in `account` is 0.
     fn create_account(&mut self, id: AccountId, account: &Account);
@@ -40,6 +43,8 @@ pub trait LedgerState: EventReader {
     fn write_event_page(&mut self, event: EventId, page_index: u8, row: &EventRow);
     fn write_range_progress(&mut self, event: EventId, first_seat: u32, progress: RangeProgress);
     fn write_seat_page(&mut self, event: EventId, page_index: u32, page: &SeatPage);
+    /// The default value deletes the row.
+    fn write_sale_row<T: BorshSerialize + Default + PartialEq>(&mut self, key: SaleKey, value: &T);
 
     fn load_cancellation_quota(&mut self, issuer: AccountId) -> CancellationQuota;
     fn write_cancellation_quota(&mut self, issuer: AccountId, quota: CancellationQuota);
@@ -55,6 +60,9 @@ pub trait LedgerState: EventReader {
     /// Returns the number of pages that all batches of `payer` have stored.
     fn load_payout_page_count(&mut self, payer: AccountId) -> u32;
     fn write_payout_page_count(&mut self, payer: AccountId, page_count: u32);
+
+    /// Asks for a block at the end of a hold, so that reads see it. No result depends on that block.
+    fn request_block_at(&mut self, time_ms: u64);
 
     /// Returns whether a receipt for `account` would join a backlog that is over its limit.
     fn is_congested(&self, account: AccountId) -> bool;

@@ -1,7 +1,11 @@
 //! Tickets under their holder's account.
 
-use mojave_types::{AccountId, EventId, RejectCode, Seat, TicketId, TicketState, TicketTerms};
+use mojave_crypto::PublicKey;
+use mojave_types::{
+    Account, AccountId, Amount, EventId, RejectCode, Seat, TicketId, TicketState, TicketTerms,
+};
 
+use crate::events::check_not_cancelled;
 use crate::rows::TicketRow;
 use crate::state::LedgerState;
 use crate::step::require;
@@ -15,7 +19,7 @@ pub fn load_usable_ticket(
     let row = state.load_ticket(holder, ticket).ok_or(RejectCode::TicketNotHeld)?;
     match row.state {
         TicketState::Held | TicketState::Listed { .. } => Ok(row),
-        TicketState::Redeemed => Err(RejectCode::TicketRedeemed),
+        TicketState::Redeemed | TicketState::Scanned { .. } => Err(RejectCode::TicketRedeemed),
         TicketState::Void => Err(RejectCode::TicketNotHeld),
     }
 }
@@ -57,4 +61,46 @@ pub fn take_held_ticket(
     let terms = load_held_ticket(state, holder, ticket)?;
     remove_ticket(state, holder, ticket);
     Ok(Seat { number: ticket.seat, terms })
+}
+
+pub fn load_listed_ticket(
+    state: &mut impl LedgerState,
+    holder: AccountId,
+    ticket: TicketId,
+) -> Result<TicketTerms, RejectCode> {
+    let row = load_usable_ticket(state, holder, ticket)?;
+    require(row.state != TicketState::Held, RejectCode::TicketNotListed)?;
+    Ok(row.terms)
+}
+
+/// Lists a loaded ticket with `terms` at `price`.
+pub fn list_ticket(
+    state: &mut impl LedgerState,
+    holder: AccountId,
+    ticket: TicketId,
+    terms: TicketTerms,
+    price: Amount,
+) -> Result<(), RejectCode> {
+    check_not_cancelled(state, ticket.event)?;
+    require(holder != ticket.event.issuer, RejectCode::NotAuthorized)?;
+    require(price <= terms.resale_cap, RejectCode::AboveResaleCap)?;
+    state.write_ticket(holder, ticket, TicketRow { terms, state: TicketState::Listed { price } });
+    Ok(())
+}
+
+/// Returns the terms of a ticket that may be redeemed.
+pub fn load_redeemable_ticket(
+    state: &mut impl LedgerState,
+    holder: AccountId,
+    ticket: TicketId,
+) -> Result<TicketTerms, RejectCode> {
+    let terms = load_held_ticket(state, holder, ticket)?;
+    check_not_cancelled(state, ticket.event)?;
+    Ok(terms)
+}
+
+/// Checks that a token signed by `public_key` speaks for `holder`.
+pub fn check_token_key(holder: Option<Account>, public_key: &PublicKey) -> Result<(), RejectCode> {
+    let holder = holder.filter(|holder| holder.key == *public_key).ok_or(RejectCode::InvalidToken)?;
+    require(!holder.is_frozen, RejectCode::AccountFrozen)
 }

@@ -14,7 +14,8 @@ const INTEGER_TYPES: [&str; 5] = ["u8", "u16", "u32", "u64", "i64"];
 /// The SDKs show the fields of these types in the struct that contains them.
 const FLATTENED_TYPES: [&str; 1] = ["RequestKey"];
 /// The struct or variant, the field's name or index in Rust, and its name in the SDKs.
-const FIELD_NAMES: [(&str, &str, &str); 4] = [
+const FIELD_NAMES: [(&str, &str, &str); 5] = [
+    ("SeatChoice::Held", "0", "numbers"),
     ("RequestKey", "account", "sender"),
     ("RequestKey", "id", "request_id"),
     ("SeatChoice::Named", "0", "numbers"),

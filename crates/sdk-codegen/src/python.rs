@@ -5,7 +5,7 @@ use crate::schema::{Definition, Field, Schema, Shape, Type};
 const OPERATIONS_PREAMBLE: &str = r#""""What a request can do. Field and union order define the signed bytes (docs/wire-format.md)."""
 
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, Literal
 
 from ._codec import build_hex_codec, build_integer_codec
 
@@ -24,7 +24,7 @@ from ._codec import build_hex_codec
 from .operations import *"#;
 
 /// The fields that a constructor may omit besides options, and their defaults.
-const FIELD_DEFAULTS: [(&str, &str); 1] = [("opens_at_ms", "0")];
+const FIELD_DEFAULTS: [(&str, &str); 2] = [("opens_at_ms", "0"), ("premium", "0")];
 
 fn build_class_name(union_name: &str, variant_name: &str) -> String {
     match union_name {
@@ -54,7 +54,7 @@ fn render_docstring(documentation: &str, indent: &str) -> String {
 fn find_default(field: &Field) -> Option<&'static str> {
     let listed =
         FIELD_DEFAULTS.into_iter().find_map(|(name, default)| (name == field.name).then_some(default));
-    listed.or(matches!(field.value_type, Type::Option(_)).then_some("None"))
+    matches!(field.value_type, Type::Option(_)).then_some("None").or(listed)
 }
 
 fn render_class(name: &str, documentation: &str, fields: &[Field]) -> String {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mojave_crypto::SecretKey;
-use mojave_types::testing::derive_key;
+use mojave_types::testing::{SaleScene, SaleTraffic, derive_key};
 use mojave_types::{
     AccountId, Entry, EventId, Micros, Network, Operation, PayoutBatchId, PayoutSlot, ProtocolVersion, Query,
     Request, RequestId, RequestKey, SeatChoice, SeatRange, SignedRequest, Status, TicketId, TicketTerms,
@@ -17,6 +17,7 @@ use crate::setup::{ACCOUNT_COUNT, get_account_id, get_key_name, get_recovery_key
 /// The first accounts issue one event each.
 const ISSUER_COUNT: usize = 2;
 const SEAT_COUNT: u32 = 8;
+const FACE_PRICE: u64 = 100;
 /// The last accounts also rotate keys and freeze.
 const FIRST_ROTATING_ACCOUNT: usize = ACCOUNT_COUNT - 2;
 
@@ -29,6 +30,7 @@ pub struct Traffic {
     holders: BTreeMap<TicketId, usize>,
     listed: Vec<(TicketId, usize)>,
     key_generations: [usize; ACCOUNT_COUNT],
+    sales: SaleTraffic,
 }
 
 fn find_account_index(id: AccountId) -> Option<usize> {
@@ -55,11 +57,13 @@ impl Traffic {
             holders: BTreeMap::new(),
             listed: Vec::new(),
             key_generations: [0; ACCOUNT_COUNT],
+            sales: SaleTraffic::default(),
         }
     }
 
     /// Learns from the final `entry` of `request` who holds which ticket and key.
     pub fn observe_outcome(&mut self, request: &Request, entry: &Entry) {
+        self.sales.observe_entry(entry);
         let Some(sender) =
             find_account_index(request.key.account).filter(|_| entry.status == Status::Settled)
         else {
@@ -83,7 +87,19 @@ impl Traffic {
             | Operation::CancelEvent { .. }
             | Operation::RefundTicket { .. }
             | Operation::FreezeAccount
-            | Operation::UnfreezeAccount => {}
+            | Operation::UnfreezeAccount
+            | Operation::ScanTicket { .. }
+            | Operation::RepriceListing { .. }
+            | Operation::SetSaleRules { .. }
+            | Operation::AdmitAccounts { .. }
+            | Operation::UpdateSeats { .. }
+            | Operation::SetRows { .. }
+            | Operation::HoldSeats { .. }
+            | Operation::ReleaseSeats { .. }
+            | Operation::HoldFunds { .. }
+            | Operation::CaptureFunds { .. }
+            | Operation::RecallTicket { .. }
+            | Operation::ReleaseEscrow { .. } => {}
         }
     }
 
@@ -127,7 +143,7 @@ impl Traffic {
     }
 
     fn build_issue(first_seat: u32) -> Operation {
-        let terms = TicketTerms { face_price: 100, royalty_bps: 1000, resale_cap: 200 };
+        let terms = TicketTerms { face_price: FACE_PRICE, royalty_bps: 1000, resale_cap: 200 };
         Operation::IssueTickets {
             event_number: 0,
             range: SeatRange { first_seat, seat_count: SEAT_COUNT, terms, opens_at_ms: 0 },
@@ -166,6 +182,44 @@ impl Traffic {
         }
     }
 
+    fn is_sale_turn(&mut self, network: &Network) -> bool {
+        network.genesis.protocol_version >= ProtocolVersion::V3 && self.rng.random_bool(0.3)
+    }
+
+    /// Calls `draw` on the sale of one of the events.
+    fn draw_for_sale<T>(
+        &mut self,
+        network: &Network,
+        now: Micros,
+        draw: impl FnOnce(&SaleTraffic, &SaleScene<'_>, &mut ChaCha20Rng) -> T,
+    ) -> T {
+        let (event, (ticket, holder)) = (self.draw_event(), self.draw_ticket());
+        let scene = SaleScene {
+            network,
+            now_ms: now / 1000,
+            event,
+            end_seat: 2 * SEAT_COUNT,
+            face_price: FACE_PRICE,
+            accounts: &Vec::from_iter((0..ACCOUNT_COUNT).map(get_account_id)),
+            ticket,
+            holder: (get_account_id(holder), &self.choose_key(holder)),
+        };
+        draw(&self.sales, &scene, &mut self.rng)
+    }
+
+    /// Returns an operation of `docs/sales.md`. The first ones set rules, without which no seat is held.
+    fn draw_sale_operation(&mut self, network: &Network, now: Micros) -> (usize, Operation) {
+        let sets_rules = self.sent.len() < 5 * ISSUER_COUNT;
+        let (sender, operation) = self.draw_for_sale(network, now, |sales, scene, rng| {
+            if sets_rules {
+                (scene.event.issuer, scene.draw_rules(rng))
+            } else {
+                sales.draw_operation(scene, rng)
+            }
+        });
+        (find_account_index(sender).unwrap_or(0), operation)
+    }
+
     fn choose_key(&mut self, sender: usize) -> SecretKey {
         let uses_recovery_key = sender >= FIRST_ROTATING_ACCOUNT && self.rng.random_bool(0.3);
         derive_key(&if uses_recovery_key {
@@ -187,7 +241,9 @@ impl Traffic {
         {
             return resend;
         }
-        let (sender, mut operation) = self.draw_operation();
+        let is_sale = kind != u32::MAX && self.is_sale_turn(network);
+        let (sender, mut operation) =
+            if is_sale { self.draw_sale_operation(network, now) } else { self.draw_operation() };
         if let Operation::Transfer { to, amount } = operation
             && amount % 5 == 0
             && network.genesis.protocol_version >= ProtocolVersion::V3
@@ -235,7 +291,10 @@ impl Traffic {
         signed
     }
 
-    pub fn draw_query(&mut self) -> Query {
+    pub fn draw_query(&mut self, network: &Network, now: Micros) -> Query {
+        if self.is_sale_turn(network) {
+            return self.draw_for_sale(network, now, |_, scene, rng| scene.draw_query(rng));
+        }
         let (ticket, holder) = self.draw_ticket();
         match self.rng.random_range(0..10) {
             0 => Query::Ticket { holder: get_account_id(holder), ticket },

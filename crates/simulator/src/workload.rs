@@ -42,7 +42,8 @@ impl Workload {
             client.submit(request, &mut cluster.records, &mut cluster.agenda);
             if cluster.rng.random_bool(0.4) {
                 let client = &mut cluster.clients[cluster.rng.random_range(0..CLIENT_COUNT)];
-                client.read(self.traffic.draw_query(), &mut cluster.agenda);
+                client
+                    .read(self.traffic.draw_query(&cluster.network, cluster.agenda.now), &mut cluster.agenda);
             }
         }
         // A rare long gap lets the committees go idle.

@@ -21,7 +21,8 @@ const IS_FROZEN: u64 = 2;
 const HAS_RECOVERY_KEY: u64 = 4;
 /// Written since the last eviction pass over the table.
 const IS_RECENT: u64 = 8;
-const FLAG_BITS: u32 = 4;
+const HAS_RESERVES: u64 = 16;
+const FLAG_BITS: u32 = 5;
 
 /// A row without `EXISTS` remembers that the store has no such account.
 #[derive(Clone, Copy)]
@@ -137,6 +138,7 @@ impl AccountCache {
             key: row.key,
             recovery_key: (row.stamp & HAS_RECOVERY_KEY != 0).then(|| self.recovery_keys[&row.id]),
             is_frozen: row.stamp & IS_FROZEN != 0,
+            has_reserves: row.stamp & HAS_RESERVES != 0,
         }
     }
 
@@ -145,7 +147,10 @@ impl AccountCache {
         let row = &mut self.tables[slot.bucket.index()].rows[slot.index as usize];
         row.balance = account.balance;
         row.key = account.key;
-        row.stamp = row.stamp & !(IS_FROZEN | HAS_RECOVERY_KEY) | EXISTS;
+        row.stamp = row.stamp & !(IS_FROZEN | HAS_RESERVES | HAS_RECOVERY_KEY) | EXISTS;
+        if account.has_reserves {
+            row.stamp |= HAS_RESERVES;
+        }
         if account.is_frozen {
             row.stamp |= IS_FROZEN;
         }

@@ -144,7 +144,7 @@ impl BucketTable {
     }
 
     #[inline]
-    pub(crate) fn get_summary_mut(&mut self, bucket: BucketId) -> &mut BucketSummary {
+    pub fn get_summary_mut(&mut self, bucket: BucketId) -> &mut BucketSummary {
         &mut self.buckets[bucket.index()].summary
     }
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
 use mojave_types::{AccountId, EventId, MoveId, PayoutBatchId, RequestId, RequestKey, ShardId, TicketId};
 
@@ -13,6 +13,7 @@ const MAX_KEY_BYTES: usize = 47;
 // The tables of a bucket.
 pub const ACCOUNT_TABLE: u8 = 1;
 const EVENT_TABLE: u8 = 2;
+/// It also has the rows of managed sales and of reserves, whose keys have other lengths.
 const RANGE_PROGRESS_TABLE: u8 = 3;
 /// It also has the rows of payout batches, whose keys have other lengths, so that they are cached like seats.
 const SEAT_PAGE_TABLE: u8 = 4;
@@ -33,6 +34,7 @@ const SYSTEM_STATE_TABLE: u8 = 0x14;
 const CANCELLED_EVENT_TABLE: u8 = 0x15;
 const PENDING_CANCELLATION_TABLE: u8 = 0x16;
 const SEALS_TABLE: u8 = 0x18;
+const EXPIRY_TICKS_TABLE: u8 = 0x1e;
 const RESTORE_TABLE: u8 = 0x1f;
 
 /// The only table of a backlog partition. It does not expire, so the store prunes no record in it.
@@ -174,6 +176,15 @@ impl RowKey {
         Self::for_table(partition, RANGE_PROGRESS_TABLE).append_event(event).append(&first_seat.to_be_bytes())
     }
 
+    /// The encoding of `key` has at most 40 bytes, and not the 24 of a range's progress.
+    pub fn for_sale_row(partition: Partition, key: &impl BorshSerialize) -> Self {
+        let mut row_key = Self::for_table(partition, RANGE_PROGRESS_TABLE);
+        let mut unused_bytes = &mut row_key.bytes[row_key.length.into()..];
+        key.serialize(&mut unused_bytes).expect("the key has at most 40 bytes");
+        row_key.length = (MAX_KEY_BYTES - unused_bytes.len()) as u8;
+        row_key
+    }
+
     pub fn for_seat_page(partition: Partition, event: EventId, page_index: u32) -> Self {
         Self::for_table(partition, SEAT_PAGE_TABLE).append_event(event).append(&page_index.to_be_bytes())
     }
@@ -218,6 +229,10 @@ impl RowKey {
 
     pub fn for_sale_forecast() -> Self {
         Self::for_system_state().get_successor()
+    }
+
+    pub fn for_expiry_ticks() -> Self {
+        Self::for_table(Partition::SHARD, EXPIRY_TICKS_TABLE)
     }
 
     pub fn for_cancelled_event(event: EventId) -> Self {

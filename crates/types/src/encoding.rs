@@ -26,3 +26,26 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
 pub fn hash_value<T: BorshSerialize + ?Sized>(tag: &str, value: &T) -> Digest {
     hash_parts(&[tag.as_bytes(), &encode(value)])
 }
+
+/// Two flags in one byte. While the second is false, the encoding is that of the first alone.
+pub struct FlagPair(pub bool, pub bool);
+
+impl BorshSerialize for FlagPair {
+    #[inline]
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&[u8::from(self.0) | u8::from(self.1) << 1])
+    }
+}
+
+impl BorshDeserialize for FlagPair {
+    #[inline]
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            flags @ 0..4 => Ok(Self(flags & 1 != 0, flags & 2 != 0)),
+            flags => Err(std::io::Error::new(
+                std::io::ErrorKind::InvalidData,
+                format!("flags must be below 4, got {flags}"),
+            )),
+        }
+    }
+}

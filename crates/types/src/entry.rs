@@ -5,7 +5,8 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, EventId, Operation, RequestKey, SeatChoice, ShardId, TicketId, TicketTerms, Value,
+    AccountId, Amount, EventId, Operation, RequestId, RequestKey, SeatChoice, ShardId, TicketId, TicketTerms,
+    Value,
 };
 
 /// Why a request was finally rejected. Every rejection is recorded and moves no value.
@@ -68,12 +69,24 @@ pub enum RejectCode {
     IssuerCannotPay,
     #[error("a shard that the purchase needs is not accepting messages")]
     RouteCongested,
-    #[error("the account is at its limit of cancellations per day or of stored payouts")]
+    #[error("the account is at its limit of cancellations per day, stored payouts or holds")]
     QuotaExceeded,
     #[error("this index of the payout batch is already paid")]
     AlreadyPaid,
     #[error("the payout batch was continued with another list of payments")]
     BatchChanged,
+    #[error("the token is not signed by the holder's key")]
+    InvalidToken,
+    #[error("the token has expired")]
+    TokenExpired,
+    #[error("the account is not admitted to the presale")]
+    NotAdmitted,
+    #[error("the account would exceed the event's max_tickets_per_account")]
+    TicketLimitExceeded,
+    #[error("the hold has expired, has ended or never existed")]
+    HoldNotFound,
+    #[error("the escrow is needed for refunds, or its escrow_until_ms has not come")]
+    EscrowLocked,
 }
 
 /// The state of a request after one hop.
@@ -198,6 +211,23 @@ pub enum ReceiptBody {
     Fee { amount: Amount },
     /// Completes a cancellation. It reaches the issuer only once every shard knows of it.
     Cancellation { event: EventId },
+    /// Redeems a ticket, if `public_key` is its holder's.
+    Scan { ticket: TicketId, gate: u32, expires_at_ms: u64, public_key: PublicKey },
+    /// Holds seats of the issuer for the sender.
+    SeatHold { event: EventId, seats: SeatChoice, max_total: Amount },
+    /// Ends the sender's hold of seats.
+    SeatRelease { event: EventId, seats: Vec<u32> },
+    /// Asks the payer for held funds. Never final: it emits `Captured` or `Return`.
+    Capture { hold: RequestId, amount: Amount },
+    /// Completes a capture.
+    Captured { amount: Amount },
+    /// Carries `refund + premium` to the holder, `escrowed` of it from the escrow. Never final: it emits `Recalled` or
+    /// `RecallReturn`.
+    Recall { ticket: TicketId, refund: Amount, premium: Amount, escrowed: Amount },
+    /// Completes a recall.
+    Recalled { event: EventId, seat: Seat },
+    /// Returns the money of a recall to the issuer and rejects the request.
+    RecallReturn { event: EventId, amount: Amount, escrowed: Amount, code: RejectCode },
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -211,12 +241,20 @@ impl ReceiptBody {
             | Self::Refund { amount }
             | Self::Return { amount, .. }
             | Self::Royalty { amount }
-            | Self::Fee { amount } => *amount,
+            | Self::Fee { amount }
+            | Self::Captured { amount }
+            | Self::RecallReturn { amount, .. } => *amount,
+            Self::Recall { refund, premium, .. } => refund.wrapping_add(*premium),
             Self::Open { .. }
             | Self::Ticket { .. }
             | Self::RefundClaim { .. }
             | Self::ReturnTicket { .. }
-            | Self::Cancellation { .. } => 0,
+            | Self::Cancellation { .. }
+            | Self::Scan { .. }
+            | Self::SeatHold { .. }
+            | Self::SeatRelease { .. }
+            | Self::Capture { .. }
+            | Self::Recalled { .. } => 0,
         }
     }
 
@@ -234,14 +272,24 @@ impl ReceiptBody {
             | Self::Refund { .. }
             | Self::Return { .. }
             | Self::ReturnTicket { .. }
-            | Self::Cancellation { .. } => false,
+            | Self::Cancellation { .. }
+            | Self::Scan { .. }
+            | Self::SeatHold { .. }
+            | Self::SeatRelease { .. }
+            | Self::Capture { .. }
+            | Self::Captured { .. }
+            | Self::Recall { .. }
+            | Self::Recalled { .. }
+            | Self::RecallReturn { .. } => false,
         }
     }
 
     /// Returns why the receipt returns value to the request's sender, if it does.
     pub fn get_return_code(&self) -> Option<RejectCode> {
         match self {
-            Self::Return { code, .. } | Self::ReturnTicket { code, .. } => Some(*code),
+            Self::Return { code, .. } | Self::ReturnTicket { code, .. } | Self::RecallReturn { code, .. } => {
+                Some(*code)
+            }
             Self::Open { .. }
             | Self::Credit { .. }
             | Self::Ticket { .. }
@@ -251,7 +299,14 @@ impl ReceiptBody {
             | Self::Refund { .. }
             | Self::Royalty { .. }
             | Self::Fee { .. }
-            | Self::Cancellation { .. } => None,
+            | Self::Cancellation { .. }
+            | Self::Scan { .. }
+            | Self::SeatHold { .. }
+            | Self::SeatRelease { .. }
+            | Self::Capture { .. }
+            | Self::Captured { .. }
+            | Self::Recall { .. }
+            | Self::Recalled { .. } => None,
         }
     }
 
@@ -261,6 +316,7 @@ impl ReceiptBody {
         match self {
             Self::Ticket { event, seat }
             | Self::RefundClaim { event, seat }
+            | Self::Recalled { event, seat }
             | Self::ReturnTicket { event, seat, .. } => Some((*event, std::slice::from_ref(seat))),
             Self::Delivery { event, seats, .. } => Some((*event, seats)),
             Self::Open { .. }
@@ -270,7 +326,14 @@ impl ReceiptBody {
             | Self::Return { .. }
             | Self::Royalty { .. }
             | Self::Fee { .. }
-            | Self::Cancellation { .. } => None,
+            | Self::Cancellation { .. }
+            | Self::Scan { .. }
+            | Self::SeatHold { .. }
+            | Self::SeatRelease { .. }
+            | Self::Capture { .. }
+            | Self::Captured { .. }
+            | Self::Recall { .. }
+            | Self::RecallReturn { .. } => None,
         }
     }
 
@@ -323,6 +386,7 @@ pub struct Entry {
     pub balance_change: i64,
     /// The balance of `account` after the step. It is 0 for an unknown account and for a replay.
     pub balance: Amount,
-    /// The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays.
+    /// The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays. Also the
+    /// seats of a successful `SeatHold` or `Recall`.
     pub seats: Vec<u32>,
 }

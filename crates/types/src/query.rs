@@ -1,12 +1,15 @@
 //! Reads of a shard's state at one height.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, BlockHeader, BucketId, ControlView, EventId, Height, Ownership, PayoutBatch,
-    PayoutBatchId, PayoutPage, Refusal, RequestKey, SeatRange, Status, TicketId, TicketTerms, Value,
+    AccountId, Amount, BlockHeader, BucketId, Buyer, ControlView, EventId, FlagPair, Height, Ownership,
+    PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale, SeatRange, SeatStatus,
+    Status, TicketId, TicketTerms, Value,
 };
 
 /// The most rows in one page. A larger `limit` is lowered to it.
@@ -55,6 +58,18 @@ pub enum Query {
         batch: PayoutBatchId,
         first_page: u32,
     },
+    Sale(EventId),
+    Buyer {
+        event: EventId,
+        account: AccountId,
+    },
+    /// The issued seats from `first_seat` on, in ascending order.
+    SeatMap {
+        event: EventId,
+        first_seat: u32,
+        limit: u16,
+    },
+    Reserves(AccountId),
 }
 
 impl Query {
@@ -62,12 +77,15 @@ impl Query {
     pub fn get_weight(&self) -> usize {
         const LARGE_QUERY_WEIGHT: usize = 32;
         match self {
-            Self::Account(_) | Self::Record { .. } | Self::Ticket { .. } | Self::Header => 1,
+            Self::Account(_) | Self::Record { .. } | Self::Ticket { .. } | Self::Header | Self::Sale(_) => 1,
             Self::Tickets { .. }
             | Self::Event(_)
             | Self::UnsoldSeats { .. }
             | Self::Accounts { .. }
             | Self::PayoutBatch { .. }
+            | Self::Buyer { .. }
+            | Self::SeatMap { .. }
+            | Self::Reserves(_)
             | Self::Ownership
             | Self::Control => LARGE_QUERY_WEIGHT,
         }
@@ -77,23 +95,56 @@ impl Query {
     pub fn get_bucket(&self) -> Option<BucketId> {
         match self {
             Self::Account(account)
+            | Self::Reserves(account)
             | Self::Record { account, .. }
             | Self::PayoutBatch { payer: account, .. }
             | Self::Ticket { holder: account, .. }
             | Self::Tickets { holder: account, .. } => Some(account.bucket()),
-            Self::Event(event) | Self::UnsoldSeats { event, .. } => Some(event.issuer.bucket()),
+            Self::Event(event)
+            | Self::UnsoldSeats { event, .. }
+            | Self::Sale(event)
+            | Self::Buyer { event, .. }
+            | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
             Self::Accounts { bucket, .. } => Some(*bucket),
             Self::Header | Self::Ownership | Self::Control => None,
         }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// Its two flags are encoded in one byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub balance: Amount,
     pub key: PublicKey,
     pub recovery_key: Option<PublicKey>,
     pub is_frozen: bool,
+    /// Whether [`Reserves`] are stored, so that no other account's debit looks them up. It is false in every answer,
+    /// which older clients can thus decode.
+    #[serde(skip)]
+    pub has_reserves: bool,
+}
+
+impl Account {
+    pub fn new(balance: Amount, key: PublicKey, recovery_key: Option<PublicKey>) -> Self {
+        Self { balance, key, recovery_key, is_frozen: false, has_reserves: false }
+    }
+}
+
+impl BorshSerialize for Account {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = FlagPair(self.is_frozen, self.has_reserves);
+        BorshSerialize::serialize(&(self.balance, &self.key, &self.recovery_key, flags), writer)
+    }
+}
+
+impl BorshDeserialize for Account {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (balance, key, recovery_key, FlagPair(is_frozen, has_reserves)) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { balance, key, recovery_key, is_frozen, has_reserves })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -118,6 +169,11 @@ pub enum TicketState {
     Redeemed,
     /// Refunded. It stays under the issuer's account.
     Void,
+    /// Redeemed by a scanner.
+    Scanned {
+        gate: u32,
+        time_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -159,4 +215,8 @@ pub enum Answer {
         batch: PayoutBatch,
         pages: Vec<PayoutPage>,
     },
+    Sale(Option<Sale>),
+    Buyer(Buyer),
+    SeatMap(Vec<SeatStatus>),
+    Reserves(Reserves),
 }

@@ -5,7 +5,8 @@ use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, EventId, Network, PayoutSlot, ProtocolVersion, RequestKey, TicketId, hash_value,
+    AccountId, Amount, EventId, Network, PayoutSlot, RequestId, RequestKey, SaleRules, ScanToken, SeatSpan,
+    TicketId, hash_value,
 };
 
 /// The most seats in one purchase.
@@ -47,6 +48,10 @@ pub enum SeatChoice {
     Named(Vec<u32>),
     /// This many of the issuer's lowest unsold seats whose sale is open. Primary sale only.
     Any(u8),
+    /// The lowest `count` available neighbors in one row, optionally `within` a span. Primary sale only.
+    Adjacent { count: u8, within: Option<SeatSpan> },
+    /// Seats that the buyer has on hold, distinct and in ascending order. It confirms their hold.
+    Held(Vec<u32>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -108,93 +113,74 @@ pub enum Operation {
         amount: Amount,
         slot: PayoutSlot,
     },
-}
-
-#[deny(clippy::wildcard_enum_match_arm)]
-impl Operation {
-    /// Returns the first protocol version that has the operation.
-    #[inline]
-    pub fn get_min_version(&self) -> ProtocolVersion {
-        match self {
-            Self::Payout { .. } => ProtocolVersion::V3,
-            Self::OpenAccount { .. }
-            | Self::Transfer { .. }
-            | Self::IssueTickets { .. }
-            | Self::ListTicket { .. }
-            | Self::CancelListing { .. }
-            | Self::Purchase { .. }
-            | Self::TransferTicket { .. }
-            | Self::RedeemTicket { .. }
-            | Self::CancelEvent { .. }
-            | Self::RefundTicket { .. }
-            | Self::RotateKey { .. }
-            | Self::FreezeAccount
-            | Self::UnfreezeAccount => ProtocolVersion::V1,
-        }
-    }
-
-    /// Returns the account of the second hop, if the operation has one.
-    pub fn get_counterparty(&self) -> Option<AccountId> {
-        match self {
-            Self::OpenAccount { account, .. } => Some(*account),
-            Self::Transfer { to, .. } | Self::Payout { to, .. } | Self::TransferTicket { to, .. } => {
-                Some(*to)
-            }
-            Self::Purchase { seller, .. } => Some(*seller),
-            Self::RefundTicket { ticket } => Some(ticket.event.issuer),
-            Self::IssueTickets { .. }
-            | Self::ListTicket { .. }
-            | Self::CancelListing { .. }
-            | Self::RedeemTicket { .. }
-            | Self::CancelEvent { .. }
-            | Self::RotateKey { .. }
-            | Self::FreezeAccount
-            | Self::UnfreezeAccount => None,
-        }
-    }
-
-    /// Returns whether the last hop is always on the sender's account, and may follow work on other shards.
-    pub fn is_round_trip(&self) -> bool {
-        match self {
-            Self::Purchase { .. } | Self::RefundTicket { .. } | Self::CancelEvent { .. } => true,
-            Self::OpenAccount { .. }
-            | Self::Transfer { .. }
-            | Self::Payout { .. }
-            | Self::IssueTickets { .. }
-            | Self::ListTicket { .. }
-            | Self::CancelListing { .. }
-            | Self::TransferTicket { .. }
-            | Self::RedeemTicket { .. }
-            | Self::RotateKey { .. }
-            | Self::FreezeAccount
-            | Self::UnfreezeAccount => false,
-        }
-    }
-
-    /// Returns whether the variable-size fields are within their limits. Other requests are never ordered.
-    pub fn is_well_formed(&self) -> bool {
-        match self {
-            Self::Purchase { seats: SeatChoice::Named(seats), .. } => {
-                (1..=MAX_SEATS_PER_PURCHASE).contains(&seats.len()) && seats.is_sorted_by(|a, b| a < b)
-            }
-            Self::Purchase { seats: SeatChoice::Any(count), .. } => {
-                (1..=MAX_SEATS_PER_PURCHASE).contains(&usize::from(*count))
-            }
-            Self::OpenAccount { .. }
-            | Self::Transfer { .. }
-            | Self::Payout { .. }
-            | Self::IssueTickets { .. }
-            | Self::ListTicket { .. }
-            | Self::CancelListing { .. }
-            | Self::TransferTicket { .. }
-            | Self::RedeemTicket { .. }
-            | Self::CancelEvent { .. }
-            | Self::RefundTicket { .. }
-            | Self::RotateKey { .. }
-            | Self::FreezeAccount
-            | Self::UnfreezeAccount => true,
-        }
-    }
+    /// Redeems the ticket of `token`. The sender is the token's scanner.
+    ScanTicket {
+        token: Box<ScanToken>,
+        gate: u32,
+    },
+    RepriceListing {
+        ticket: TicketId,
+        price: Amount,
+    },
+    /// Replaces all rules of the sender's event.
+    SetSaleRules {
+        event_number: u32,
+        rules: SaleRules,
+    },
+    /// Admits accounts to the presale of the sender's event, or ends their admission.
+    AdmitAccounts {
+        event_number: u32,
+        accounts: Vec<AccountId>,
+        is_admitted: bool,
+    },
+    /// Changes the given properties for later sales of the sender's seats.
+    UpdateSeats {
+        event_number: u32,
+        seats: SeatSpan,
+        face_price: Option<Amount>,
+        opens_at_ms: Option<u64>,
+        is_withdrawn: Option<bool>,
+    },
+    /// Divides the sender's seats from `first_seat` on into consecutive rows.
+    SetRows {
+        event_number: u32,
+        first_seat: u32,
+        row_lengths: Vec<u16>,
+    },
+    /// Takes unsold seats off sale for the event's `hold_ms`. It checks the funds and debits nothing.
+    HoldSeats {
+        event: EventId,
+        seats: SeatChoice,
+        max_total: Amount,
+    },
+    /// Ends the hold of `seats`, which are distinct and in ascending order.
+    ReleaseSeats {
+        event: EventId,
+        seats: Vec<u32>,
+    },
+    /// Reserves `amount` for `to` until the ledger time `until_ms`. The request's id identifies the hold.
+    HoldFunds {
+        to: AccountId,
+        amount: Amount,
+        until_ms: u64,
+    },
+    /// Takes `amount` from a hold for the sender, and frees the rest. An amount of 0 voids the hold.
+    CaptureFunds {
+        payer: AccountId,
+        hold: RequestId,
+        amount: Amount,
+    },
+    /// The issuer takes `ticket` from `holder` and pays `refund`, at most the face price, plus `premium`.
+    RecallTicket {
+        ticket: TicketId,
+        holder: AccountId,
+        refund: Amount,
+        premium: Amount,
+    },
+    /// Ends the escrow of the sender's event, and pays the fee on it.
+    ReleaseEscrow {
+        event_number: u32,
+    },
 }
 
 /// The body of a request.
@@ -226,8 +212,14 @@ pub struct SignedRequest {
 }
 
 impl SignedRequest {
-    /// Returns whether `public_key` signed the body. Execution decides whether that key controls the account.
+    /// Returns whether `public_key` signed the body, and a token in it has a valid signature too. Execution decides
+    /// whether those keys control their accounts.
     pub fn verify(&self, network: &Network) -> bool {
-        self.public_key.verify(&network.request_domain, &self.request.compute_digest(), &self.signature)
+        self.request.operation.get_scan_token().is_none_or(|token| token.verify(network))
+            && self.public_key.verify(
+                &network.request_domain,
+                &self.request.compute_digest(),
+                &self.signature,
+            )
     }
 }

@@ -2,6 +2,7 @@
 
 use mojave_crypto::{SecretKey, hash_parts};
 
+pub use crate::sale_traffic::{SaleScene, SaleTraffic};
 use crate::{
     AccountId, BlockHeader, Certificate, Committee, DOCUMENT_VERSION, Genesis, GenesisAccount, Item, Network,
     Parameters, ProtocolVersion, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet, VerifiedItem,

@@ -99,6 +99,10 @@ impl<'a> ItemVerifier<'a> {
         match &item.item {
             Item::Request(signed) => {
                 signatures.push(&signed.public_key, &network.request_domain, item.digest, &signed.signature);
+                if let Some(token) = signed.request.operation.get_scan_token() {
+                    let digest = token.permit.compute_digest();
+                    signatures.push(&token.public_key, &network.request_domain, digest, &token.signature);
+                }
                 signed.request.operation.is_well_formed()
             }
             Item::Plan(signed) => {

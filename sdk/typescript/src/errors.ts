@@ -1,7 +1,7 @@
 /** Errors. Only `RejectedError` proves anything about a request. */
 
 import type { SignedRequest } from "./signing.js";
-import type { Outcome } from "./views.js";
+import type { Outcome, Scan } from "./views.js";
 
 /** `code` is stable. docs/gateway.md lists the gateway's codes, and docs/guide.md those of the SDK. */
 export class LedgerError extends Error {
@@ -43,5 +43,16 @@ export class UnresolvedError extends LedgerError {
     readonly isFinal = false,
   ) {
     super(cause.code, cause.detail, cause.retryAfterMs);
+  }
+}
+
+/** A scan of a used ticket. `firstScan` is null if no scanner redeemed it, or if it cannot be read. */
+export class TicketRedeemedError extends RejectedError {
+  constructor(
+    cause: RejectedError,
+    readonly firstScan: Scan | null,
+  ) {
+    const detail = firstScan ? `, at gate ${firstScan.gate} at ${firstScan.time_ms} ms` : "";
+    super(cause.code, `the ticket is already redeemed${detail}`, cause.request, cause.outcome);
   }
 }

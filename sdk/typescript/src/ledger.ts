@@ -3,15 +3,28 @@
 import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
 import { requireKnownKeys } from "./codec.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
-import { LedgerError, UnresolvedError } from "./errors.js";
+import { LedgerError, RejectedError, TicketRedeemedError, UnresolvedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
 import { computeNetworkId, Network } from "./network.js";
 import type { AccountId, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
+import { decodeToken, signPermit } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
 import { Transport } from "./transport.js";
 import { describeMalformedOperation, describeUnusableId } from "./validity.js";
-import type { Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket } from "./views.js";
+import type {
+  Account,
+  Buyer,
+  ChangePage,
+  Entry,
+  Event,
+  Outcome,
+  RequestRecord,
+  Reserves,
+  Sale,
+  SeatStatus,
+  Ticket,
+} from "./views.js";
 
 const MAX_CONCURRENT_BATCHES = 8;
 const ID_CLOCK_TIMEOUT_MS = 2000;
@@ -39,6 +52,10 @@ export interface SignOptions {
 
 export interface SubmitOptions {
   waitFor?: WaitFor;
+}
+
+export interface TokenOptions {
+  lifetimeMs?: number;
 }
 
 export interface PageOptions {
@@ -120,7 +137,8 @@ export class Ledger {
     const request = { sender: signer.account, request_id: requestId, expires_at_ms: expiresAtMs, operation };
     // Encoding checks the types that the other checks rely on.
     const signed = SignedRequest.sign(this.network.id, signer.key, request);
-    const reason = describeMalformedOperation(operation) ?? describeUnusableId(requestId, this.network);
+    const reason =
+      describeMalformedOperation(operation, this.network.id) ?? describeUnusableId(requestId, this.network);
     if (reason) throw new RangeError(reason);
     return signed;
   }
@@ -160,6 +178,28 @@ export class Ledger {
     return results;
   }
 
+  /** Returns the text with which the account `scanner` can redeem `ticket`. It makes no network call. */
+  createScanToken(holder: Signer, ticket: TicketId, scanner: AccountId, options: TokenOptions = {}): string {
+    requireKnownKeys(options, ["lifetimeMs"], "option");
+    const expires_at_ms = this.#idClock.getTimeMs(holder.account) + (options.lifetimeMs ?? 60_000);
+    return signPermit(this.network.id, holder.key, { holder: holder.account, ticket, scanner, expires_at_ms });
+  }
+
+  /**
+   * Redeems the ticket of a holder's `token`, or throws as `submit` does.
+   * A second scan throws `TicketRedeemedError`. A token that is forged or not for `event` throws `RangeError`.
+   */
+  async scanTicket(scanner: Signer, event: EventId, token: string, gate: number): Promise<Outcome> {
+    const decoded = decodeToken(token, event);
+    try {
+      return await this.submit(this.sign(scanner, { type: "scan_ticket", token: decoded, gate }));
+    } catch (error) {
+      if (!(error instanceof RejectedError && error.code === "ticket_redeemed")) throw error;
+      const ticket = await this.getTicket(decoded.permit.holder, decoded.permit.ticket).catch(() => null);
+      throw new TicketRedeemedError(error, ticket?.scan ?? null);
+    }
+  }
+
   async #getOptional<T>(segments: Segments): Promise<T | null> {
     try {
       return await this.#transport.getJson<T>(buildPath(segments), this.#timeoutMs);
@@ -194,6 +234,25 @@ export class Ledger {
 
   getEvent(event: EventId): Promise<Event | null> {
     return this.#getOptional(["events", event.issuer, event.number]);
+  }
+
+  getSale(event: EventId): Promise<Sale | null> {
+    return this.#getOptional(["events", event.issuer, event.number, "sale"]);
+  }
+
+  getBuyer(event: EventId, account: AccountId): Promise<Buyer> {
+    return this.#transport.getJson(
+      buildPath(["events", event.issuer, event.number, "buyers", account]),
+      this.#timeoutMs,
+    );
+  }
+
+  getReserves(account: AccountId): Promise<Reserves> {
+    return this.#transport.getJson(buildPath(["accounts", account, "reserves"]), this.#timeoutMs);
+  }
+
+  listSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<SeatStatus> {
+    return this.#listItems(["events", event.issuer, event.number, "seats"], getPageSize(options, 1000));
   }
 
   listTickets(holder: AccountId, options: PageOptions = {}): AsyncGenerator<Ticket> {

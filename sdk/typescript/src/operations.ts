@@ -3,6 +3,10 @@
 
 export const MAX_SEATS_PER_PURCHASE = 8;
 
+export const MAX_ACCOUNTS_PER_ADMISSION = 32;
+
+export const MAX_ROWS_PER_UPDATE = 256;
+
 export type AccountId = string; // 32 hexadecimal digits
 
 /** A UUIDv7. The ledger interprets only its first 48 bits, a time in milliseconds since the Unix epoch. */
@@ -42,11 +46,21 @@ export interface TicketId {
   seat: number;
 }
 
+/** `seat_count` consecutive seat numbers from `first_seat`, issued or not. */
+export interface SeatSpan {
+  first_seat: number;
+  seat_count: number;
+}
+
 export type SeatChoice =
   /** Distinct seats in ascending order. */
   | { type: "named"; numbers: Array<number> }
   /** This many of the issuer's lowest unsold seats whose sale is open. Primary sale only. */
-  | { type: "any"; count: number };
+  | { type: "any"; count: number }
+  /** The lowest `count` available neighbors in one row, optionally `within` a span. Primary sale only. */
+  | { type: "adjacent"; count: number; within?: SeatSpan | null }
+  /** Seats that the buyer has on hold, distinct and in ascending order. It confirms their hold. */
+  | { type: "held"; numbers: Array<number> };
 
 /** Identifies a batch among those of one payer. */
 export type PayoutBatchId = string; // 32 hexadecimal digits
@@ -62,6 +76,41 @@ export interface PayoutSlot {
   base_checksum: bigint;
   /** It is added to the checksum of the batch, modulo 2^64. */
   payment_hash: bigint;
+}
+
+/** The permission of `holder` for the account `scanner` to redeem `ticket`. */
+export interface ScanPermit {
+  holder: AccountId;
+  ticket: TicketId;
+  scanner: AccountId;
+  /** The last ledger time at which it is valid. */
+  expires_at_ms: number;
+}
+
+export type Signature = string; // 128 hexadecimal digits
+
+/** A permit with the signature of the holder's key. */
+export interface ScanToken {
+  permit: ScanPermit;
+  public_key: PublicKey;
+  signature: Signature;
+}
+
+/** What the issuer pays for a ticket of a cancelled event. The ledger enforces the face price as the minimum. */
+export type RefundPolicy = "face_price" | "resale_price";
+
+/** The rules of a primary sale. An absent rule does not apply. */
+export interface SaleRules {
+  /** The most seats that one account buys and has on hold. Only purchases under a limit count. */
+  max_tickets_per_account?: number | null;
+  /** The duration of a seat hold. Without it, seats cannot be held. */
+  hold_ms?: number | null;
+  /** Before this ledger time, only admitted accounts buy or hold seats. */
+  presale_ends_at_ms?: number | null;
+  /** The proceeds stay reserved for refunds until `ReleaseEscrow`, which needs this ledger time. */
+  escrow_until_ms?: number | null;
+  /** The default is the face price. */
+  refund_policy?: RefundPolicy | null;
 }
 
 export type Operation =
@@ -84,7 +133,30 @@ export type Operation =
   | { type: "freeze_account" }
   | { type: "unfreeze_account" }
   /** A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot. */
-  | { type: "payout"; to: AccountId; amount: Amount; slot: PayoutSlot };
+  | { type: "payout"; to: AccountId; amount: Amount; slot: PayoutSlot }
+  /** Redeems the ticket of `token`. The sender is the token's scanner. */
+  | { type: "scan_ticket"; token: ScanToken; gate: number }
+  | { type: "reprice_listing"; ticket: TicketId; price: Amount }
+  /** Replaces all rules of the sender's event. */
+  | { type: "set_sale_rules"; event_number: number; rules: SaleRules }
+  /** Admits accounts to the presale of the sender's event, or ends their admission. */
+  | { type: "admit_accounts"; event_number: number; accounts: Array<AccountId>; is_admitted: boolean }
+  /** Changes the given properties for later sales of the sender's seats. */
+  | { type: "update_seats"; event_number: number; seats: SeatSpan; face_price?: Amount | null; opens_at_ms?: number | null; is_withdrawn?: boolean | null }
+  /** Divides the sender's seats from `first_seat` on into consecutive rows. */
+  | { type: "set_rows"; event_number: number; first_seat: number; row_lengths: Array<number> }
+  /** Takes unsold seats off sale for the event's `hold_ms`. It checks the funds and debits nothing. */
+  | { type: "hold_seats"; event: EventId; seats: SeatChoice; max_total: Amount }
+  /** Ends the hold of `seats`, which are distinct and in ascending order. */
+  | { type: "release_seats"; event: EventId; seats: Array<number> }
+  /** Reserves `amount` for `to` until the ledger time `until_ms`. The request's id identifies the hold. */
+  | { type: "hold_funds"; to: AccountId; amount: Amount; until_ms: number }
+  /** Takes `amount` from a hold for the sender, and frees the rest. An amount of 0 voids the hold. */
+  | { type: "capture_funds"; payer: AccountId; hold: RequestId; amount: Amount }
+  /** The issuer takes `ticket` from `holder` and pays `refund`, at most the face price, plus `premium`. */
+  | { type: "recall_ticket"; ticket: TicketId; holder: AccountId; refund: Amount; premium: Amount }
+  /** Ends the escrow of the sender's event, and pays the fee on it. */
+  | { type: "release_escrow"; event_number: number };
 
 /** The body of a request. */
 export interface Request {

@@ -7,7 +7,16 @@ import type { LedgerLead } from "./id-clock.js";
 import type { Digest } from "./operations.js";
 import { computeResponseTimeoutMs, RetryTimer, TRANSIENT_CODES } from "./retry.js";
 
-const AMOUNT_FIELDS = new Set(["balance", "balance_change", "face_price", "resale_cap", "price"]);
+const AMOUNT_FIELDS = new Set([
+  "balance",
+  "balance_change",
+  "face_price",
+  "resale_cap",
+  "price",
+  "escrow",
+  "amount",
+  "total",
+]);
 /** Node.js fires a longer timer at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 

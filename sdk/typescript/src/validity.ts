@@ -2,23 +2,53 @@
 
 import { type LedgerError, RejectedError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
-import { MAX_SEATS_PER_PURCHASE, type Operation, type RequestId } from "./operations.js";
+import {
+  type Digest,
+  MAX_ACCOUNTS_PER_ADMISSION,
+  MAX_ROWS_PER_UPDATE,
+  MAX_SEATS_PER_PURCHASE,
+  type Operation,
+  type RequestId,
+} from "./operations.js";
+import { verifyToken } from "./scan-tokens.js";
 import type { SignedRequest } from "./signing.js";
 import type { Outcome } from "./views.js";
 
 /** An id of another format than UUIDv7 whose time is this far ahead counts as never executable. */
 const ID_HORIZON_MS = 10 * 365 * 24 * 3_600_000;
 
+function describeCount(name: string, count: number, limit: number): string | null {
+  return count >= 1 && count <= limit ? null : `${name} must be 1 to ${limit}, got ${count}`;
+}
+
+function describeSeatNumbers(numbers: number[]): string | null {
+  const isAscending = numbers.every((seat, index) => seat > (numbers[index - 1] ?? -1));
+  if (isAscending && numbers.length >= 1 && numbers.length <= MAX_SEATS_PER_PURCHASE) return null;
+  const expected = `1 to ${MAX_SEATS_PER_PURCHASE} distinct seats in ascending order`;
+  return `seats: numbers must be ${expected}, got [${numbers.join(", ")}]`;
+}
+
 /** Returns why validators never order `operation`, or null if they do. */
-export function describeMalformedOperation(operation: Operation): string | null {
-  if (operation.type !== "purchase") return null;
-  const { seats } = operation;
-  const range = `1 to ${MAX_SEATS_PER_PURCHASE}`;
-  const isInRange = (count: number): boolean => count >= 1 && count <= MAX_SEATS_PER_PURCHASE;
-  if (seats.type === "any") return isInRange(seats.count) ? null : `seats: count must be ${range}, got ${seats.count}`;
-  const { numbers } = seats;
-  if (isInRange(numbers.length) && numbers.every((seat, index) => seat > (numbers[index - 1] ?? -1))) return null;
-  return `seats: numbers must be ${range} distinct seats in ascending order, got [${numbers.join(", ")}]`;
+export function describeMalformedOperation(operation: Operation, networkId: Digest): string | null {
+  switch (operation.type) {
+    case "purchase":
+    case "hold_seats": {
+      const { type, seats } = operation;
+      if (type === "hold_seats" && seats.type === "held") return "seats: a hold takes named, any or adjacent seats";
+      if (seats.type === "named" || seats.type === "held") return describeSeatNumbers(seats.numbers);
+      return describeCount("seats: count", seats.count, MAX_SEATS_PER_PURCHASE);
+    }
+    case "release_seats":
+      return describeSeatNumbers(operation.seats);
+    case "admit_accounts":
+      return describeCount("accounts: length", operation.accounts.length, MAX_ACCOUNTS_PER_ADMISSION);
+    case "set_rows":
+      return describeCount("row_lengths: length", operation.row_lengths.length, MAX_ROWS_PER_UPDATE);
+    case "scan_ticket":
+      return verifyToken(networkId, operation.token) ? null : "token is forged, damaged or for another network";
+    default:
+      return null;
+  }
 }
 
 function getIdTimeMs(requestId: RequestId): number {
@@ -52,7 +82,7 @@ export function interpretRefusal(
   if (error.code === "malformed" || error.code === "bad_signature") {
     // These bytes never execute, but they may be a damaged copy of bytes that did.
     if (!request.hasValidSignature(network.id)) return new UnresolvedError(error, request, saved, true);
-    const reason = describeMalformedOperation(request.decodeBody().operation);
+    const reason = describeMalformedOperation(request.decodeBody().operation, network.id);
     if (reason) return new RejectedError("malformed", reason, request, undefined);
   }
   if (error.code === "expired" && request.hasValidSignature(network.id)) {

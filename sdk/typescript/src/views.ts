@@ -7,6 +7,7 @@ import type {
   EventId,
   PublicKey,
   RequestId,
+  SaleRules,
   SeatRange,
   TicketId,
   TicketTerms,
@@ -46,12 +47,19 @@ export interface RequestRecord {
   seats: number[];
 }
 
+export interface Scan {
+  gate: number;
+  time_ms: number;
+}
+
 export interface Ticket {
   id: TicketId;
   terms: TicketTerms;
   state: "held" | "listed" | "redeemed" | "void";
   /** The asking price of a listed ticket. */
   price: Amount | null;
+  /** Its redemption by a scanner. */
+  scan: Scan | null;
 }
 
 export interface Event {
@@ -59,6 +67,30 @@ export interface Event {
   ranges: SeatRange[];
   unsold_count: number;
   is_cancelled: boolean;
+}
+
+export interface Sale {
+  rules: SaleRules;
+  escrow: Amount;
+}
+
+export interface SeatStatus {
+  seat: number;
+  state: "available" | "held" | "sold" | "withdrawn";
+  is_row_start: boolean;
+}
+
+export interface Buyer {
+  is_admitted: boolean;
+  bought_count: number;
+  holds: { seat: number; terms: TicketTerms; until_ms: number }[];
+}
+
+export interface Reserves {
+  /** The part of the balance that cannot be spent. */
+  total: Amount;
+  escrow: Amount;
+  holds: { id: RequestId; to: AccountId; amount: Amount; until_ms: number }[];
 }
 
 /** One hop of one request, on one account. docs/indexer.md describes the fields. */

@@ -35,9 +35,16 @@ export const ticketId: codec.Codec<operations.TicketId> = codec.defineStruct({
   seat: codec.u32,
 });
 
+export const seatSpan: codec.Codec<operations.SeatSpan> = codec.defineStruct({
+  first_seat: codec.u32,
+  seat_count: codec.u32,
+});
+
 export const seatChoice: codec.Codec<operations.SeatChoice> = codec.defineUnion({
   named: { numbers: codec.defineList(codec.u32) },
   any: { count: codec.u8 },
+  adjacent: { count: codec.u8, within: codec.defineOption(seatSpan) },
+  held: { numbers: codec.defineList(codec.u32) },
 });
 
 export const payoutBatchId: codec.Codec<operations.PayoutBatchId> = codec.defineHex(16);
@@ -48,6 +55,34 @@ export const payoutSlot: codec.Codec<operations.PayoutSlot> = codec.defineStruct
   manifest_hash: codec.u64,
   base_checksum: codec.u64,
   payment_hash: codec.u64,
+});
+
+export const scanPermit: codec.Codec<operations.ScanPermit> = codec.defineStruct({
+  holder: accountId,
+  ticket: ticketId,
+  scanner: accountId,
+  expires_at_ms: codec.milliseconds,
+});
+
+export const signature: codec.Codec<operations.Signature> = codec.defineHex(64);
+
+export const scanToken: codec.Codec<operations.ScanToken> = codec.defineStruct({
+  permit: scanPermit,
+  public_key: publicKey,
+  signature: signature,
+});
+
+export const refundPolicy: codec.Codec<operations.RefundPolicy> = codec.defineEnum([
+  "face_price",
+  "resale_price",
+]);
+
+export const saleRules: codec.Codec<operations.SaleRules> = codec.defineStruct({
+  max_tickets_per_account: codec.defineOption(codec.u32),
+  hold_ms: codec.defineOption(codec.u32),
+  presale_ends_at_ms: codec.defineOption(codec.milliseconds),
+  escrow_until_ms: codec.defineOption(codec.milliseconds),
+  refund_policy: codec.defineOption(refundPolicy),
 });
 
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
@@ -65,6 +100,18 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   freeze_account: {},
   unfreeze_account: {},
   payout: { to: accountId, amount: amount, slot: payoutSlot },
+  scan_ticket: { token: scanToken, gate: codec.u32 },
+  reprice_listing: { ticket: ticketId, price: amount },
+  set_sale_rules: { event_number: codec.u32, rules: saleRules },
+  admit_accounts: { event_number: codec.u32, accounts: codec.defineList(accountId), is_admitted: codec.flag },
+  update_seats: { event_number: codec.u32, seats: seatSpan, face_price: codec.defineOption(amount), opens_at_ms: codec.defineOption(codec.milliseconds), is_withdrawn: codec.defineOption(codec.flag) },
+  set_rows: { event_number: codec.u32, first_seat: codec.u32, row_lengths: codec.defineList(codec.u16) },
+  hold_seats: { event: eventId, seats: seatChoice, max_total: amount },
+  release_seats: { event: eventId, seats: codec.defineList(codec.u32) },
+  hold_funds: { to: accountId, amount: amount, until_ms: codec.milliseconds },
+  capture_funds: { payer: accountId, hold: requestId, amount: amount },
+  recall_ticket: { ticket: ticketId, holder: accountId, refund: amount, premium: amount },
+  release_escrow: { event_number: codec.u32 },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -75,9 +122,6 @@ export const request: codec.Codec<operations.Request> = codec.defineStruct({
 });
 
 export const digest: codec.Codec<operations.Digest> = codec.defineHex(32);
-
-export const signature = codec.defineHex(64);
-export type Signature = codec.Decoded<typeof signature>;
 
 export const signedRequest = codec.defineStruct({
   request: request,
@@ -238,6 +282,12 @@ export const rejectCode = codec.defineEnum([
   "quota_exceeded",
   "already_paid",
   "batch_changed",
+  "invalid_token",
+  "token_expired",
+  "not_admitted",
+  "ticket_limit_exceeded",
+  "hold_not_found",
+  "escrow_locked",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 
@@ -254,6 +304,14 @@ export const receiptBody = codec.defineUnion({
   royalty: { amount: amount },
   fee: { amount: amount },
   cancellation: { event: eventId },
+  scan: { ticket: ticketId, gate: codec.u32, expires_at_ms: codec.u64, public_key: publicKey },
+  seat_hold: { event: eventId, seats: seatChoice, max_total: amount },
+  seat_release: { event: eventId, seats: codec.defineList(codec.u32) },
+  capture: { hold: requestId, amount: amount },
+  captured: { amount: amount },
+  recall: { ticket: ticketId, refund: amount, premium: amount, escrowed: amount },
+  recalled: { event: eventId, seat: seat },
+  recall_return: { event: eventId, amount: amount, escrowed: amount, code: rejectCode },
 });
 export type ReceiptBody = codec.Decoded<typeof receiptBody>;
 

@@ -1,7 +1,7 @@
 // The shared test vectors, and the operations that they sign.
 
 import { readFileSync } from "node:fs";
-import { Network, SecretKey } from "mojave-ledger";
+import { Network, SecretKey, SignedRequest } from "mojave-ledger";
 
 export const vectors = JSON.parse(readFileSync(new URL("../../test-vectors.json", import.meta.url), "utf8"));
 export const network = new Network(Buffer.from(vectors.genesis, "hex"));
@@ -11,6 +11,9 @@ export const other = "b2".repeat(16);
 const event = { issuer: other, number: 4_000_000_000 };
 const ticket = { event, seat: 17 };
 const terms = { face_price: 5000n, royalty_bps: 1000, resale_cap: 2n ** 64n - 1n };
+const span = { first_seat: 1, seat_count: 40 };
+const permit = { holder: signer.account, ticket, scanner: other, expires_at_ms: 1_800_000_060_000 };
+const { signature } = new SignedRequest(Buffer.from(vectors.requests[15].signed, "hex")).decodeBody().operation.token;
 export const operations = [
   { type: "open_account", account: other, key: vectors.public_key, recovery_key: null },
   { type: "transfer", to: other, amount: 2n ** 53n + 1n },
@@ -36,4 +39,34 @@ export const operations = [
     amount: 2n ** 53n + 1n,
     slot: { batch: "c3".repeat(16), index: 600, manifest_hash: 2n ** 64n - 1n, base_checksum: 2n, payment_hash: 3n },
   },
+  { type: "scan_ticket", token: { permit, public_key: vectors.public_key, signature }, gate: 4 },
+  { type: "reprice_listing", ticket, price: 6000n },
+  {
+    type: "set_sale_rules",
+    event_number: 7,
+    rules: {
+      max_tickets_per_account: 4,
+      hold_ms: 8000,
+      presale_ends_at_ms: null,
+      escrow_until_ms: 1_800_000_060_000,
+      refund_policy: "resale_price",
+    },
+  },
+  { type: "admit_accounts", event_number: 7, accounts: [other], is_admitted: true },
+  {
+    type: "update_seats",
+    event_number: 7,
+    seats: span,
+    face_price: 2n ** 53n + 1n,
+    opens_at_ms: null,
+    is_withdrawn: false,
+  },
+  { type: "set_rows", event_number: 7, first_seat: 1, row_lengths: [20, 300] },
+  { type: "hold_seats", event, seats: { type: "adjacent", count: 4, within: span }, max_total: 9n },
+  { type: "purchase", seller: other, event, seats: { type: "held", numbers: [3] }, max_total: 9n },
+  { type: "release_seats", event, seats: [3, 17] },
+  { type: "hold_funds", to: other, amount: 2n ** 53n + 1n, until_ms: 1_800_000_060_000 },
+  { type: "capture_funds", payer: other, hold: "c3".repeat(16), amount: 2n ** 53n + 1n },
+  { type: "recall_ticket", ticket, holder: other, refund: 5000n, premium: 1n },
+  { type: "release_escrow", event_number: 7 },
 ];

@@ -1,22 +1,24 @@
-//! The sequential model of one bucket, written from `docs/requests.md`.
+//! The sequential model of one bucket, written from `docs/requests.md` and `docs/sales.md`.
 //!
 //! Sums wrap instead of overflowing, because a faulty log may create any amount of money.
 
 mod events;
+mod funds;
 mod genesis;
 mod operations;
 mod payouts;
 mod queries;
 mod receipts;
 mod records;
+mod sales;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, AccountId, Amount, BucketId, EventId, ProtocolConfig, ReceiptBody, RejectCode, Status, Ticket,
-    TicketId, Value,
+    Account, AccountId, Amount, BucketId, EventId, FundsHold, ProtocolConfig, ReceiptBody, RejectCode,
+    Status, Ticket, TicketId, Value,
 };
 
 use events::EventState;
@@ -24,6 +26,7 @@ pub use genesis::GenesisState;
 use payouts::Payouts;
 pub use queries::answer_query;
 pub use records::{Neighbors, Records};
+use sales::SaleState;
 
 /// The result of one hop, apart from the change of the balance.
 pub struct Effect {
@@ -55,6 +58,8 @@ impl Effect {
 /// What a hop depends on besides its bucket.
 pub struct Conditions<'a> {
     pub time_ms: u64,
+    /// The highest ledger time of any owner of the bucket.
+    pub account_time_ms: u64,
     pub protocol: &'a ProtocolConfig,
     /// Returns whether the shard has learned of the cancellation of an event.
     pub is_cancellation_known: &'a dyn Fn(EventId) -> bool,
@@ -90,6 +95,8 @@ pub struct Bucket<'a> {
     events: BTreeMap<EventId, EventState>,
     /// Per issuer, the last day on which it cancelled events, and their number.
     daily_cancellations: BTreeMap<AccountId, (u64, u32)>,
+    sales: BTreeMap<EventId, SaleState>,
+    funds_holds: BTreeMap<AccountId, Vec<FundsHold>>,
     payouts: Payouts,
     total: Value,
 }
@@ -105,6 +112,8 @@ impl<'a> Bucket<'a> {
             tickets: BTreeMap::new(),
             events: BTreeMap::new(),
             daily_cancellations: BTreeMap::new(),
+            sales: BTreeMap::new(),
+            funds_holds: BTreeMap::new(),
             payouts: Payouts::default(),
             total: genesis.compute_bucket_total(id),
         };
@@ -156,12 +165,7 @@ impl<'a> Bucket<'a> {
         let genesis = self.genesis;
         let state = self.find_account(id)?;
         let key = *state.key.get_or_insert_with(|| genesis.derive_key(id));
-        Some(Account {
-            balance: state.balance,
-            key,
-            recovery_key: state.recovery_key,
-            is_frozen: state.is_frozen,
-        })
+        Some(Account { is_frozen: state.is_frozen, ..Account::new(state.balance, key, state.recovery_key) })
     }
 
     fn is_frozen(&mut self, id: AccountId) -> bool {
@@ -173,13 +177,6 @@ impl<'a> Bucket<'a> {
             account.balance = account.balance.wrapping_add(amount);
             self.total.money = self.total.money.wrapping_add(amount);
         }
-    }
-
-    /// Fails with `code` if the balance is below `amount`.
-    fn debit(&mut self, id: AccountId, amount: Amount, code: RejectCode) -> Result<(), RejectCode> {
-        require(self.get_balance(id) >= amount, code)?;
-        self.credit(id, amount.wrapping_neg());
-        Ok(())
     }
 
     fn insert_ticket(&mut self, holder: AccountId, ticket: Ticket) {

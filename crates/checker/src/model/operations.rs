@@ -2,8 +2,8 @@
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, BASIS_POINTS, EventId, MAX_CANCELLATIONS_PER_DAY, MAX_SEATS_PER_ISSUE, Operation, ReceiptBody,
-    RejectCode, Seat, SeatRange, Ticket, TicketId, TicketState,
+    AccountId, BASIS_POINTS, EventId, FundsHold, MAX_CANCELLATIONS_PER_DAY, MAX_SEATS_PER_ISSUE, Operation,
+    ReceiptBody, RejectCode, RequestKey, ScanPermit, Seat, SeatRange, Ticket, TicketId, TicketState,
 };
 
 use super::{AccountState, Bucket, Conditions, Effect, require};
@@ -21,7 +21,19 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::TransferTicket { .. }
         | Operation::RedeemTicket { .. }
         | Operation::CancelEvent { .. }
-        | Operation::RefundTicket { .. } => false,
+        | Operation::RefundTicket { .. }
+        | Operation::ScanTicket { .. }
+        | Operation::RepriceListing { .. }
+        | Operation::SetSaleRules { .. }
+        | Operation::AdmitAccounts { .. }
+        | Operation::UpdateSeats { .. }
+        | Operation::SetRows { .. }
+        | Operation::HoldSeats { .. }
+        | Operation::ReleaseSeats { .. }
+        | Operation::HoldFunds { .. }
+        | Operation::CaptureFunds { .. }
+        | Operation::RecallTicket { .. }
+        | Operation::ReleaseEscrow { .. } => false,
     }
 }
 
@@ -59,7 +71,19 @@ impl Bucket<'_> {
             | Operation::TransferTicket { .. }
             | Operation::RedeemTicket { .. }
             | Operation::CancelEvent { .. }
-            | Operation::RefundTicket { .. } => true,
+            | Operation::RefundTicket { .. }
+            | Operation::ScanTicket { .. }
+            | Operation::RepriceListing { .. }
+            | Operation::SetSaleRules { .. }
+            | Operation::AdmitAccounts { .. }
+            | Operation::UpdateSeats { .. }
+            | Operation::SetRows { .. }
+            | Operation::HoldSeats { .. }
+            | Operation::ReleaseSeats { .. }
+            | Operation::HoldFunds { .. }
+            | Operation::CaptureFunds { .. }
+            | Operation::RecallTicket { .. }
+            | Operation::ReleaseEscrow { .. } => true,
         })
     }
 
@@ -76,23 +100,24 @@ impl Bucket<'_> {
     /// `is_permitted` comes from [`Self::authorize`].
     pub fn execute_operation(
         &mut self,
-        sender: AccountId,
+        key: RequestKey,
         operation: &Operation,
         is_permitted: bool,
         conditions: &Conditions,
     ) -> Effect {
-        require(is_key_operation(operation) || !self.is_frozen(sender), RejectCode::AccountFrozen)
+        require(is_key_operation(operation) || !self.is_frozen(key.account), RejectCode::AccountFrozen)
             .and(require(is_permitted, RejectCode::NotAuthorized))
-            .and_then(|()| self.try_operation(sender, operation, conditions))
+            .and_then(|()| self.try_operation(key, operation, conditions))
             .unwrap_or_else(Effect::reject)
     }
 
     fn try_operation(
         &mut self,
-        sender: AccountId,
+        RequestKey { account: sender, id }: RequestKey,
         operation: &Operation,
         conditions: &Conditions,
     ) -> Result<Effect, RejectCode> {
+        let get_own_event = |number| EventId { issuer: sender, number };
         match *operation {
             Operation::OpenAccount { account, key, recovery_key } => {
                 require(sender == self.genesis.document.registrar, RejectCode::NotAuthorized)?;
@@ -100,31 +125,32 @@ impl Bucket<'_> {
                 Ok(Effect::emit(account, ReceiptBody::Open { key, recovery_key }))
             }
             Operation::Transfer { to, amount } => {
-                self.debit(sender, amount, RejectCode::InsufficientFunds)?;
+                self.debit(sender, amount, conditions)?;
                 Ok(Effect::emit(to, ReceiptBody::Credit { amount }))
             }
             Operation::Payout { to, amount, slot } => {
                 self.payouts.check_slot(sender, &slot)?;
-                require(self.get_balance(sender) >= amount, RejectCode::InsufficientFunds)?;
+                self.require_funds(sender, amount, conditions)?;
                 self.payouts.insert_slot(sender, &slot)?;
                 self.credit(sender, amount.wrapping_neg());
                 Ok(Effect::emit(to, ReceiptBody::Credit { amount }))
             }
             Operation::Purchase { seller, event, ref seats, max_total } => {
-                self.debit(sender, max_total, RejectCode::InsufficientFunds)?;
+                self.debit(sender, max_total, conditions)?;
                 Ok(Effect::emit(
                     seller,
                     ReceiptBody::Order { event, seats: seats.clone(), payment: max_total },
                 ))
             }
             Operation::IssueTickets { event_number, range } => {
-                self.issue_tickets(EventId { issuer: sender, number: event_number }, range)
+                self.issue_tickets(get_own_event(event_number), range)
             }
             Operation::CancelEvent { event_number } => {
-                self.cancel_event(EventId { issuer: sender, number: event_number }, conditions)
+                self.cancel_event(get_own_event(event_number), conditions)
             }
-            Operation::ListTicket { ticket, price } => {
-                let held = self.find_ticket(sender, ticket, false)?;
+            Operation::ListTicket { ticket, price } | Operation::RepriceListing { ticket, price } => {
+                let held =
+                    self.find_ticket(sender, ticket, matches!(operation, Operation::RepriceListing { .. }))?;
                 conditions.require_not_cancelled(ticket.event)?;
                 require(sender != ticket.event.issuer, RejectCode::NotAuthorized)?;
                 require(price <= held.terms.resale_cap, RejectCode::AboveResaleCap)?;
@@ -148,6 +174,62 @@ impl Bucket<'_> {
             Operation::RefundTicket { ticket } => {
                 let seat = self.take_held_ticket(sender, ticket)?;
                 Ok(Effect::emit(ticket.event.issuer, ReceiptBody::RefundClaim { event: ticket.event, seat }))
+            }
+            Operation::ScanTicket { ref token, gate } => {
+                let ScanPermit { holder, ticket, scanner, expires_at_ms } = token.permit;
+                require(scanner == sender, RejectCode::NotAuthorized)?;
+                Ok(Effect::emit(
+                    holder,
+                    ReceiptBody::Scan { ticket, gate, expires_at_ms, public_key: token.public_key },
+                ))
+            }
+            Operation::SetSaleRules { event_number, rules } => {
+                self.set_sale_rules(get_own_event(event_number), rules, conditions).map(|()| Effect::settle())
+            }
+            Operation::AdmitAccounts { event_number, ref accounts, is_admitted } => {
+                let (_, sale) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
+                sale.admitted_accounts.retain(|account| !accounts.contains(account));
+                sale.admitted_accounts.extend(accounts.iter().filter(|_| is_admitted));
+                Ok(Effect::settle())
+            }
+            Operation::UpdateSeats { event_number, seats, face_price, opens_at_ms, is_withdrawn } => {
+                let (event, _) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
+                let update = |range: &mut SeatRange| {
+                    range.terms.face_price = face_price.unwrap_or(range.terms.face_price);
+                    range.opens_at_ms = opens_at_ms.unwrap_or(range.opens_at_ms);
+                };
+                event.update_seats(seats, update, is_withdrawn).map(|()| Effect::settle())
+            }
+            Operation::SetRows { event_number, first_seat, ref row_lengths } => {
+                let (event, _) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
+                event.set_rows(first_seat, row_lengths).map(|()| Effect::settle())
+            }
+            Operation::HoldSeats { event, ref seats, max_total } => {
+                self.require_funds(sender, max_total, conditions)?;
+                Ok(Effect::emit(
+                    event.issuer,
+                    ReceiptBody::SeatHold { event, seats: seats.clone(), max_total },
+                ))
+            }
+            Operation::ReleaseSeats { event, ref seats } => {
+                Ok(Effect::emit(event.issuer, ReceiptBody::SeatRelease { event, seats: seats.clone() }))
+            }
+            Operation::HoldFunds { to, amount, until_ms } => {
+                self.hold_funds(sender, FundsHold { id, to, amount, until_ms }, conditions)
+            }
+            Operation::CaptureFunds { payer, hold, amount } => {
+                Ok(Effect::emit(payer, ReceiptBody::Capture { hold, amount }))
+            }
+            Operation::RecallTicket { ticket, holder, refund, premium } => {
+                require(sender == ticket.event.issuer, RejectCode::NotAuthorized)?;
+                require(self.events.contains_key(&ticket.event), RejectCode::UnknownEvent)?;
+                let escrowed = self
+                    .debit_refund(ticket.event, refund, premium, conditions)
+                    .ok_or(RejectCode::InsufficientFunds)?;
+                Ok(Effect::emit(holder, ReceiptBody::Recall { ticket, refund, premium, escrowed }))
+            }
+            Operation::ReleaseEscrow { event_number } => {
+                self.release_escrow(get_own_event(event_number), conditions)
             }
             Operation::RotateKey { key, recovery_key } => {
                 require_registrable(&key, &recovery_key)?;
@@ -197,7 +279,7 @@ impl Bucket<'_> {
     }
 
     /// Returns the ticket if it is listed, or if it is held, according to `must_be_listed`.
-    fn find_ticket(
+    pub(super) fn find_ticket(
         &mut self,
         holder: AccountId,
         id: TicketId,
@@ -206,7 +288,7 @@ impl Bucket<'_> {
         let ticket = self.tickets.get_mut(&(holder, id)).ok_or(RejectCode::TicketNotHeld)?;
         match (ticket.state, must_be_listed) {
             (TicketState::Void, _) => Err(RejectCode::TicketNotHeld),
-            (TicketState::Redeemed, _) => Err(RejectCode::TicketRedeemed),
+            (TicketState::Redeemed | TicketState::Scanned { .. }, _) => Err(RejectCode::TicketRedeemed),
             (TicketState::Listed { .. }, false) => Err(RejectCode::TicketListed),
             (TicketState::Held, true) => Err(RejectCode::TicketNotListed),
             (TicketState::Listed { .. }, true) | (TicketState::Held, false) => Ok(ticket),

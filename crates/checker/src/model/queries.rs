@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use mojave_types::{Account, AccountId, Answer, EventId, MAX_PAGE_SIZE, Query, TicketId};
+use mojave_types::{Account, AccountId, Answer, EventId, MAX_PAGE_SIZE, Query, Sale, TicketId};
 
 use super::Bucket;
 
@@ -14,7 +14,7 @@ fn get_page_size(limit: u16) -> usize {
 }
 
 /// Returns `None` for records and for queries that need no bucket.
-pub fn answer_query(bucket: &mut Bucket, query: &Query) -> Option<Answer> {
+pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) -> Option<Answer> {
     Some(match *query {
         Query::Account(id) => Answer::Account(bucket.load_account(id)),
         Query::Ticket { holder, ticket } => Answer::Ticket(bucket.tickets.get(&(holder, ticket)).copied()),
@@ -27,8 +27,8 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query) -> Option<Answer> {
         Query::Event(event) => Answer::Event(bucket.events.get(&event).map(|event| event.build_view())),
         Query::UnsoldSeats { event, first_seat, limit } => {
             let event = bucket.events.get(&event);
-            let seats = event.into_iter().flat_map(|event| event.list_unsold_seats(first_seat, u64::MAX));
-            Answer::UnsoldSeats(seats.map(|seat| seat.number).take(get_page_size(limit)).collect())
+            let seats = event.into_iter().flat_map(|event| event.list_unsold_seats(first_seat));
+            Answer::UnsoldSeats(seats.take(get_page_size(limit)).collect())
         }
         Query::Accounts { after, limit, .. } => Answer::Accounts {
             accounts: list_accounts(bucket, after, get_page_size(limit)),
@@ -37,6 +37,19 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query) -> Option<Answer> {
         Query::PayoutBatch { payer, batch, first_page } => {
             bucket.payouts.answer_query(payer, batch, first_page)
         }
+        Query::Sale(event) => {
+            let sale = bucket.find_sale(event, account_time_ms).ok();
+            Answer::Sale(sale.map(|(_, sale)| Sale { rules: sale.rules, escrow: sale.escrow }))
+        }
+        Query::Buyer { event, account } => {
+            Answer::Buyer(bucket.describe_buyer(event, account, account_time_ms))
+        }
+        Query::SeatMap { event, first_seat, limit } => {
+            let sale = bucket.find_sale(event, account_time_ms);
+            let statuses = sale.iter().flat_map(|(event, _)| event.list_statuses(first_seat));
+            Answer::SeatMap(statuses.take(get_page_size(limit)).collect())
+        }
+        Query::Reserves(account) => Answer::Reserves(bucket.describe_reserves(account, account_time_ms)),
         Query::Record { .. } | Query::Header | Query::Ownership | Query::Control => return None,
     })
 }

@@ -1,5 +1,6 @@
 //! The later hops of each operation.
 
+use mojave_crypto::PublicKey;
 use mojave_types::{
     AccountId, Amount, BASIS_POINTS, EventId, ReceiptBody, RejectCode, Seat, SeatChoice, Status, Ticket,
     TicketId, TicketState,
@@ -8,7 +9,7 @@ use mojave_types::{
 use super::{Bucket, Conditions, Effect, require};
 
 /// Returns `bps` basis points of `amount`, rounded down. The share is at most `amount`.
-fn compute_share(amount: Amount, bps: u16) -> Amount {
+pub fn compute_share(amount: Amount, bps: u16) -> Amount {
     (u128::from(amount) * u128::from(bps.min(BASIS_POINTS)) / u128::from(BASIS_POINTS)) as Amount
 }
 
@@ -51,7 +52,9 @@ impl Bucket<'_> {
             ReceiptBody::Ticket { event, seat } if !exists => {
                 return_ticket(event, seat, RejectCode::UnknownRecipient)
             }
-            ReceiptBody::Credit { amount } | ReceiptBody::Refund { amount } => {
+            ReceiptBody::Credit { amount }
+            | ReceiptBody::Refund { amount }
+            | ReceiptBody::Captured { amount } => {
                 self.credit(account, amount);
                 Effect::settle()
             }
@@ -68,10 +71,12 @@ impl Bucket<'_> {
                 self.credit(account, change);
                 Effect { seats: seats.iter().map(|seat| seat.number).collect(), ..Effect::settle() }
             }
-            ReceiptBody::RefundClaim { event, seat } => match self.refund_seat(account, event, seat) {
-                Ok(()) => Effect::emit(sender, ReceiptBody::Refund { amount: seat.terms.face_price }),
-                Err(code) => return_ticket(event, seat, code),
-            },
+            ReceiptBody::RefundClaim { event, seat } => {
+                match self.refund_seat(account, event, seat, conditions) {
+                    Ok(()) => Effect::emit(sender, ReceiptBody::Refund { amount: seat.terms.face_price }),
+                    Err(code) => return_ticket(event, seat, code),
+                }
+            }
             ReceiptBody::Return { amount, code } => {
                 self.credit(account, amount);
                 Effect::reject(code)
@@ -85,32 +90,91 @@ impl Bucket<'_> {
                 self.credit(account, amount);
                 Effect::new(Status::Saved)
             }
+            ReceiptBody::Scan { ticket, gate, expires_at_ms, public_key } => self
+                .scan_ticket(account, ticket, gate, (public_key, expires_at_ms), conditions)
+                .unwrap_or_else(Effect::reject),
+            ReceiptBody::SeatHold { event, ref seats, max_total } => {
+                self.hold_seats(event, sender, seats, max_total, conditions).unwrap_or_else(Effect::reject)
+            }
+            ReceiptBody::SeatRelease { event, ref seats } => {
+                self.release_seats(event, sender, seats, conditions).unwrap_or_else(Effect::reject)
+            }
+            ReceiptBody::Capture { hold, amount } => self
+                .capture_funds(account, sender, hold, amount, conditions)
+                .unwrap_or_else(|code| return_money(0, code)),
+            ReceiptBody::Recall { ticket, refund, premium, escrowed } => {
+                self.recall_ticket(account, ticket, refund, premium, conditions).unwrap_or_else(|code| {
+                    let amount = refund.wrapping_add(premium);
+                    Effect::emit(
+                        sender,
+                        ReceiptBody::RecallReturn { event: ticket.event, amount, escrowed, code },
+                    )
+                })
+            }
+            ReceiptBody::Recalled { event, seat } => {
+                self.accept_recalled_seat(event, seat);
+                Effect::settle()
+            }
+            ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
+                self.credit(account, amount);
+                self.add_escrow(event, escrowed);
+                Effect::reject(code)
+            }
         }
     }
 
-    fn insert_seat(&mut self, holder: AccountId, event: EventId, seat: Seat, state: TicketState) {
+    pub(super) fn insert_seat(&mut self, holder: AccountId, event: EventId, seat: Seat, state: TicketState) {
         self.insert_ticket(
             holder,
             Ticket { id: TicketId { event, seat: seat.number }, terms: seat.terms, state },
         );
     }
 
-    fn refund_seat(&mut self, issuer: AccountId, event: EventId, seat: Seat) -> Result<(), RejectCode> {
+    fn scan_ticket(
+        &mut self,
+        holder: AccountId,
+        id: TicketId,
+        gate: u32,
+        (token_key, expires_at_ms): (PublicKey, u64),
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
+        require(
+            self.load_account(holder).is_some_and(|account| account.key == token_key),
+            RejectCode::InvalidToken,
+        )?;
+        require(!self.is_frozen(holder), RejectCode::AccountFrozen)?;
+        let ticket = self.find_ticket(holder, id, false)?;
+        conditions.require_not_cancelled(id.event)?;
+        require(conditions.account_time_ms <= expires_at_ms, RejectCode::TokenExpired)?;
+        ticket.state = TicketState::Scanned { gate, time_ms: conditions.account_time_ms };
+        Ok(Effect::settle())
+    }
+
+    fn refund_seat(
+        &mut self,
+        issuer: AccountId,
+        event: EventId,
+        seat: Seat,
+        conditions: &Conditions,
+    ) -> Result<(), RejectCode> {
         require(
             self.events.get(&event).is_some_and(|event| event.is_cancelled),
             RejectCode::EventNotCancelled,
         )?;
         require(!self.is_frozen(issuer), RejectCode::IssuerCannotPay)?;
-        self.debit(issuer, seat.terms.face_price, RejectCode::IssuerCannotPay)?;
+        self.debit_refund(event, seat.terms.face_price, 0, conditions).ok_or(RejectCode::IssuerCannotPay)?;
         self.insert_seat(issuer, event, seat, TicketState::Void);
         Ok(())
     }
 
     /// Returns each seat that `order` would take, with its price.
-    fn quote_seats(&self, order: &Order, conditions: &Conditions) -> Result<Vec<(Seat, Amount)>, RejectCode> {
+    fn quote_seats(
+        &mut self,
+        order: &Order,
+        conditions: &Conditions,
+    ) -> Result<Vec<(Seat, Amount)>, RejectCode> {
         if order.is_primary() {
-            let event = self.events.get(&order.event).ok_or(RejectCode::UnknownEvent)?;
-            let seats = event.select_seats(order.choice, conditions.time_ms)?;
+            let seats = self.select_unsold_seats(order.event, order.buyer, order.choice, conditions)?;
             return Ok(seats.into_iter().map(|seat| (seat, seat.terms.face_price)).collect());
         }
         conditions.require_not_cancelled(order.event)?;
@@ -134,10 +198,9 @@ impl Bucket<'_> {
         let total = total.filter(|total| *total <= order.payment).ok_or(RejectCode::PriceTooHigh)?;
         let seats: Vec<_> = quotes.iter().map(|(seat, _)| *seat).collect();
 
-        let mut royalty = 0;
-        if let Some(event) = self.events.get_mut(&order.event).filter(|_| order.is_primary()) {
-            event.mark_sold(&seats);
-            self.total.tickets = self.total.tickets.wrapping_sub(seats.len() as u64);
+        let (mut royalty, mut is_escrowed) = (0, false);
+        if order.is_primary() {
+            is_escrowed = self.record_sale(order.event, order.buyer, &seats, total);
         } else {
             for (seat, price) in quotes {
                 self.remove_ticket(order.seller, TicketId { event: order.event, seat: seat.number });
@@ -145,7 +208,8 @@ impl Bucket<'_> {
             }
         }
         let genesis = self.genesis.document;
-        let fee = compute_share(total, genesis.parameters.fee_bps).min(total - royalty);
+        let fee = compute_share(total, if is_escrowed { 0 } else { genesis.parameters.fee_bps })
+            .min(total - royalty);
         self.credit(order.seller, total - royalty - fee);
 
         let numbers = seats.iter().map(|seat| seat.number).collect();

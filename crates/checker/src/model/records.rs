@@ -30,7 +30,9 @@ fn is_one_way(step: &Step) -> bool {
     use ReceiptBody::*;
     let Step::Receipt(body) = step else { return false };
     match body {
-        Open { .. } | Credit { .. } | Ticket { .. } => true,
+        Open { .. } | Credit { .. } | Ticket { .. } | Scan { .. } | SeatHold { .. } | SeatRelease { .. } => {
+            true
+        }
         Order { .. }
         | Delivery { .. }
         | RefundClaim { .. }
@@ -39,7 +41,12 @@ fn is_one_way(step: &Step) -> bool {
         | ReturnTicket { .. }
         | Royalty { .. }
         | Fee { .. }
-        | Cancellation { .. } => false,
+        | Cancellation { .. }
+        | Capture { .. }
+        | Captured { .. }
+        | Recall { .. }
+        | Recalled { .. }
+        | RecallReturn { .. } => false,
     }
 }
 

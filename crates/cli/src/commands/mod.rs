@@ -28,6 +28,7 @@ mod replay;
 // Clients.
 mod account;
 mod audit;
+mod funds;
 mod gateway;
 mod indexer;
 mod request;
@@ -66,6 +67,7 @@ define_commands! {
     Indexer => indexer,
     Account => account,
     Transfer => transfer,
+    Funds => funds,
     Ticket => ticket,
     Request => request,
     Verify => verify,

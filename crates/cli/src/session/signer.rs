@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use mojave_client::ClientError;
 use mojave_types::{Operation, Refusal, Request, RequestId, RequestKey, Status};
 
@@ -43,6 +43,7 @@ pub fn explain_error(error: &ClientError) -> String {
 impl SignerArguments {
     /// Signs with the key `signer`, and prints the final outcome. It fails if that is a rejection.
     pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
+        operation.check_form().map_err(anyhow::Error::msg)?;
         let (account, secret_key) = session.names.load_signer(signer)?;
         self.proof.as_deref().map(require_writable).transpose()?;
         let id = self.id.unwrap_or_else(|| {
@@ -77,7 +78,7 @@ impl SignerArguments {
             format!("the outcome is final, but its proof is not saved; fetch it with `mojave request {account} {id} --proof FILE`")
         })?;
         if let Status::Rejected(code) = outcome.status() {
-            bail!("the request was rejected: {code}");
+            return Err(anyhow!(code).context("the request was rejected"));
         }
         Ok(())
     }

@@ -11,4 +11,5 @@ mod localnet;
 mod payouts;
 mod replay;
 mod support;
+mod tour;
 mod user_commands;

@@ -52,12 +52,33 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
                 | Operation::CancelEvent { .. }
                 | Operation::RotateKey { .. }
                 | Operation::FreezeAccount
-                | Operation::UnfreezeAccount,
+                | Operation::UnfreezeAccount
+                | Operation::ScanTicket { .. }
+                | Operation::RepriceListing { .. }
+                | Operation::SetSaleRules { .. }
+                | Operation::AdmitAccounts { .. }
+                | Operation::UpdateSeats { .. }
+                | Operation::SetRows { .. }
+                | Operation::HoldSeats { .. }
+                | Operation::ReleaseSeats { .. }
+                | Operation::HoldFunds { .. }
+                | Operation::CaptureFunds { .. }
+                | Operation::RecallTicket { .. }
+                | Operation::ReleaseEscrow { .. },
             ..
         } => (0, 0),
-        Step::Receipt(ReceiptBody::Open { .. } | ReceiptBody::Credit { .. }) => (1, 0),
+        Step::Receipt(
+            ReceiptBody::Open { .. }
+            | ReceiptBody::Credit { .. }
+            | ReceiptBody::Scan { .. }
+            | ReceiptBody::SeatHold { .. }
+            | ReceiptBody::SeatRelease { .. }
+            | ReceiptBody::Capture { .. },
+        ) => (1, 0),
         Step::Receipt(ReceiptBody::Ticket { .. }) => (1, is_travelling.into()),
-        Step::Receipt(ReceiptBody::Order { .. }) => (1, entry.seats.len() as u64),
+        Step::Receipt(ReceiptBody::Order { .. } | ReceiptBody::Recall { .. }) => {
+            (1, entry.seats.len() as u64)
+        }
         Step::Receipt(ReceiptBody::RefundClaim { .. }) => (1, (entry.balance_change == 0).into()),
         // These branch off the route, so they leave the order's tickets in flight.
         Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }) => (1, 0),
@@ -66,7 +87,10 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
             ReceiptBody::Delivery { .. }
             | ReceiptBody::Refund { .. }
             | ReceiptBody::Return { .. }
-            | ReceiptBody::ReturnTicket { .. },
+            | ReceiptBody::ReturnTicket { .. }
+            | ReceiptBody::Captured { .. }
+            | ReceiptBody::Recalled { .. }
+            | ReceiptBody::RecallReturn { .. },
         ) => (2, 0),
     })
 }

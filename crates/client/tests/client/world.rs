@@ -298,6 +298,7 @@ impl World {
                     key,
                     recovery_key: None,
                     is_frozen: false,
+                    has_reserves: false,
                 }))
             }
         }

@@ -66,7 +66,17 @@ impl Executor {
         {
             return Some(self.get_header().ledger_time_ms);
         }
-        self.destination.get_staging_deadline_ms().into_iter().chain(self.snapshots.get_deadline_ms()).min()
+        self.destination
+            .get_staging_deadline_ms()
+            .into_iter()
+            .chain(self.snapshots.get_deadline_ms())
+            .chain(self.block.expiry_ticks.get_next_time_ms())
+            .min()
+    }
+
+    /// Returns how many rows requests and queries have read. It wraps around.
+    pub fn count_row_reads(&self) -> u64 {
+        self.state.rows.get_read_count()
     }
 
     /// Returns the bulk work that the newest state asks of `validator`.

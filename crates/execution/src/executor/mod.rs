@@ -21,6 +21,7 @@ use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, Refused
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
 use crate::channels::{Channels, Message};
+use crate::expiry_ticks::ExpiryTicks;
 use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
 use crate::moves::{MigrationDestination, MigrationSource, create_residues, route_sealed_range};
@@ -84,6 +85,7 @@ impl Executor {
         }
         let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
         let seals = Seals::load(&network, shard, &*store);
+        let expiry_ticks = ExpiryTicks::load(&*store);
         let mut executor = Self {
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
@@ -94,7 +96,7 @@ impl Executor {
             proven_records: BTreeSet::new(),
             state: State::open(store, config, BucketTable::new(buckets), seals, header.height),
             channels: Channels::new(shard, ownership.epoch, max_backlog_bytes, channels),
-            block: BlockBuilder::new(network.id, header),
+            block: BlockBuilder::new(network.id, header, expiry_ticks),
             snapshots: SnapshotSchedule::default(),
             history: VersionHistory::default(),
             preloads: PreloadQueue::default(),
@@ -351,6 +353,7 @@ impl Executor {
         };
         system.write_row(&self.network, self.shard, &mut self.state);
         self.control.iter().for_each(|control| write_sale_forecast(&mut self.state, &control.sales));
+        self.block.expiry_ticks.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;
         let row = ShardRow {
             header: header.clone(),

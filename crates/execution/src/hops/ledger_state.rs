@@ -2,18 +2,33 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_ledger::{
-    CancellationQuota, Environment, EventReader, EventRow, LedgerState, RangeProgress, SeatPage, TicketRow,
+    CancellationQuota, Environment, EventReader, EventRow, LedgerState, RangeProgress, SaleKey, SeatPage,
+    TicketRow,
 };
 use mojave_state::keys::RowKey;
 use mojave_state::{AccountSlot, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    Account, AccountId, EventId, Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, TicketId, Value,
+    Account, AccountId, EventId, Height, Ownership, Parameters, PayoutBatch, PayoutBatchId, PayoutPage,
+    TicketId, Value,
 };
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::Channels;
 use crate::{cancellations, routing};
+
+/// Returns the highest ledger time that any owner of `account` has had.
+pub fn get_account_time_ms(
+    state: &State,
+    parameters: &Parameters,
+    ledger_time_ms: u64,
+    account: AccountId,
+) -> u64 {
+    // A handoff carries the previous owner's time as its watermark.
+    let watermark_ms = state.buckets[account.bucket()].summary.watermark_ms;
+    let retention_ms = if watermark_ms == 0 { 0 } else { parameters.record_retention_ms };
+    ledger_time_ms.max(watermark_ms.saturating_add(retention_ms))
+}
 
 /// The rows of the active buckets at one height. The open height gives the newest values.
 pub struct RowReader<'a> {
@@ -61,6 +76,10 @@ impl EventReader for RowReader<'_> {
         self.load_row(event.issuer, |partition| RowKey::for_seat_page(partition, event, page_index))
             .unwrap_or_default()
     }
+
+    fn load_sale_row<T: BorshDeserialize + Default>(&mut self, key: SaleKey) -> T {
+        self.load_row(key.get_owner(), |partition| RowKey::for_sale_row(partition, &key)).unwrap_or_default()
+    }
 }
 
 /// The newest state, with the open block.
@@ -101,6 +120,10 @@ impl EventReader for ShardLedger<'_> {
 
     fn load_seat_page(&mut self, event: EventId, page_index: u32) -> SeatPage {
         self.get_reader().load_seat_page(event, page_index)
+    }
+
+    fn load_sale_row<T: BorshDeserialize + Default>(&mut self, key: SaleKey) -> T {
+        self.get_reader().load_sale_row(key)
     }
 }
 
@@ -166,6 +189,11 @@ impl LedgerState for ShardLedger<'_> {
         self.write_row(event.issuer, build_key, Some(page));
     }
 
+    fn write_sale_row<T: BorshSerialize + Default + PartialEq>(&mut self, key: SaleKey, value: &T) {
+        let value = Some(value).filter(|value| **value != T::default());
+        self.write_row(key.get_owner(), |partition| RowKey::for_sale_row(partition, &key), value);
+    }
+
     fn load_cancellation_quota(&mut self, issuer: AccountId) -> CancellationQuota {
         let build_key = |partition| RowKey::for_cancellation_quota(partition, issuer);
         self.get_reader().load_row(issuer, build_key).unwrap_or_default()
@@ -209,11 +237,11 @@ impl LedgerState for ShardLedger<'_> {
     }
 
     fn get_account_time_ms(&self, environment: &Environment<'_>, account: AccountId) -> u64 {
-        // A handoff carries the previous owner's time as its watermark.
-        let watermark_ms = self.state.buckets[account.bucket()].summary.watermark_ms;
-        let retention_ms =
-            if watermark_ms == 0 { 0 } else { environment.genesis.parameters.record_retention_ms };
-        environment.ledger_time_ms.max(watermark_ms.saturating_add(retention_ms))
+        get_account_time_ms(self.state, &environment.genesis.parameters, environment.ledger_time_ms, account)
+    }
+
+    fn request_block_at(&mut self, time_ms: u64) {
+        self.block.expiry_ticks.insert_time(time_ms);
     }
 
     fn is_congested(&self, account: AccountId) -> bool {

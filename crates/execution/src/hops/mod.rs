@@ -12,7 +12,7 @@ use mojave_types::{
     Receipt, ReceiptBody, Refusal, RequestKey, SeatRange, SignedRequest, Status, Step,
 };
 
-pub use self::ledger_state::{RowReader, ShardLedger};
+pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
 use self::records::build_replay_entry;
 pub use self::records::{RecordKeeper, RecordRole};
 use crate::cancellations::{CancellationQueue, store_cancellation};

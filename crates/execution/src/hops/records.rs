@@ -24,18 +24,26 @@ impl RecordRole {
     #[inline]
     pub fn for_receipt(body: &ReceiptBody) -> Option<Self> {
         match body {
-            ReceiptBody::Open { .. } | ReceiptBody::Credit { .. } | ReceiptBody::Ticket { .. } => {
-                Some(Self::Counterparty)
-            }
+            ReceiptBody::Open { .. }
+            | ReceiptBody::Credit { .. }
+            | ReceiptBody::Ticket { .. }
+            | ReceiptBody::Scan { .. }
+            | ReceiptBody::SeatHold { .. }
+            | ReceiptBody::SeatRelease { .. } => Some(Self::Counterparty),
             ReceiptBody::Delivery { .. }
             | ReceiptBody::Refund { .. }
             | ReceiptBody::Return { .. }
             | ReceiptBody::ReturnTicket { .. }
-            | ReceiptBody::Cancellation { .. } => Some(Self::Sender),
+            | ReceiptBody::Cancellation { .. }
+            | ReceiptBody::Captured { .. }
+            | ReceiptBody::Recalled { .. }
+            | ReceiptBody::RecallReturn { .. } => Some(Self::Sender),
             ReceiptBody::Order { .. }
             | ReceiptBody::RefundClaim { .. }
             | ReceiptBody::Royalty { .. }
-            | ReceiptBody::Fee { .. } => None,
+            | ReceiptBody::Fee { .. }
+            | ReceiptBody::Capture { .. }
+            | ReceiptBody::Recall { .. } => None,
         }
     }
 }
@@ -147,7 +155,12 @@ impl RecordKeeper {
         seats: &[u32],
     ) {
         match RecordRole::for_receipt(&receipt.body) {
-            Some(RecordRole::Counterparty) => self.record_counterparty_hop(state, bucket, receipt, status),
+            Some(RecordRole::Counterparty) => self.record_counterparty_hop(
+                state,
+                bucket,
+                receipt,
+                Outcome { status, seats: seats.to_vec() },
+            ),
             Some(RecordRole::Sender) => {
                 self.record_sender_hop(state, bucket, receipt, Outcome { status, seats: seats.to_vec() });
             }
@@ -162,14 +175,15 @@ impl RecordKeeper {
         state: &mut State,
         bucket: BucketId,
         receipt: &Receipt,
-        status: Status,
+        outcome: Outcome,
     ) {
-        if let Some(outcome) = &mut self.request_outcome {
-            outcome.status = status;
+        if let Some(request_outcome) = &mut self.request_outcome {
+            *request_outcome = outcome;
         } else if !self.is_pruned(state, bucket, receipt.key) {
+            let Outcome { status, seats } = outcome;
             let height = state.journal.get_open_height();
             let next_hop = (!status.is_final()).then_some(receipt.key.account);
-            let record = Record { digest: receipt.digest, status, height, next_hop, seats: Vec::new() };
+            let record = Record { digest: receipt.digest, status, height, next_hop, seats };
             insert_record(state, bucket, receipt.key, &record);
         }
     }

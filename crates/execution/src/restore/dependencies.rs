@@ -60,12 +60,13 @@ impl Replay {
 }
 
 fn emits_receipt(entry: &Entry) -> bool {
-    entry.status == Status::Saved
-        && match &entry.step {
-            Step::Request { .. } => true,
-            Step::Receipt(body) => !body.is_outside_route(),
-            Step::Replay => false,
-        }
+    match &entry.step {
+        // It is settled, and still emits a fee.
+        Step::Request { operation: Operation::ReleaseEscrow { .. }, .. } => entry.status == Status::Settled,
+        Step::Request { .. } => entry.status == Status::Saved,
+        Step::Receipt(body) => entry.status == Status::Saved && !body.is_outside_route(),
+        Step::Replay => false,
+    }
 }
 
 fn cancels_event(entry: &Entry, event: EventId) -> bool {

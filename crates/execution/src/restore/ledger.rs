@@ -17,6 +17,7 @@ use mojave_types::{
 use super::list_buckets;
 use crate::block_builder::BlockBuilder;
 use crate::channels::{Channel, Channels, Message};
+use crate::expiry_ticks::ExpiryTicks;
 use crate::genesis::summarize_buckets;
 use crate::hops::{RecordRole, ShardLedger};
 
@@ -52,7 +53,7 @@ impl ReplayedLedger {
         let route_all = |peer| Ownership { epoch: Epoch(0), owners: vec![peer; BUCKET_COUNT] };
         Self {
             state,
-            block: BlockBuilder::new(network.id, BlockHeader::default()),
+            block: BlockBuilder::new(network.id, BlockHeader::default(), ExpiryTicks::default()),
             channels,
             free_routes: route_all(FREE_PEER),
             congested_routes: route_all(CONGESTED_PEER),
@@ -111,7 +112,8 @@ impl ReplayedLedger {
             let effects = self.apply_entry(environment, entry);
             let receipts = effects.map_err(|reason| format!("entry {index} {reason}: {entry:?}"))?;
             let (key, digest) = (entry.key, entry.digest);
-            let next_hop = receipts.first().map(|receipt| receipt.account);
+            let next_hop =
+                receipts.first().filter(|_| !entry.status.is_final()).map(|receipt| receipt.account);
             self.write_record(height, &block.entries[..=index], next_hop);
             for AddressedReceipt { account, body } in receipts {
                 let receipt =

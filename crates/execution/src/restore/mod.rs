@@ -35,14 +35,6 @@ struct ShardProgress {
     config: SystemConfig,
 }
 
-#[derive(Clone, Copy)]
-struct BucketProgress {
-    /// Where the current owner stores the bucket. The replay keeps every bucket in its partition of genesis.
-    partition: Partition,
-    /// The highest watermark of the previous owners.
-    watermark_ms: u64,
-}
-
 /// A move that the control shard has switched, and whose destination has not activated the bucket.
 #[derive(Clone, Copy)]
 struct Switch {
@@ -57,8 +49,8 @@ pub struct Replay {
     ledger: ReplayedLedger,
     /// Indexed by shard.
     shards: Vec<ShardProgress>,
-    /// Indexed by bucket.
-    buckets: Vec<BucketProgress>,
+    /// Where the current owner stores each bucket. The replay keeps every bucket in its partition of genesis.
+    partitions: Vec<Partition>,
     control: ControlState,
     /// The moves of the epochs that some shard has not started.
     epochs: BTreeMap<Epoch, Vec<(MoveId, BucketMove)>>,
@@ -77,11 +69,9 @@ impl Replay {
             certificate: None,
             config: SystemRow::load(&network, shard, &*store).config,
         };
-        let open_bucket =
-            |bucket| BucketProgress { partition: Partition::for_genesis(bucket), watermark_ms: 0 };
         Self {
             shards: network.shards().map(open_shard).collect(),
-            buckets: list_buckets().map(open_bucket).collect(),
+            partitions: list_buckets().map(Partition::for_genesis).collect(),
             control: ControlState::new(&network),
             epochs: BTreeMap::new(),
             switches: BTreeMap::new(),
@@ -133,7 +123,8 @@ impl Replay {
         if self.shards.iter().all(|progress| progress.header.epoch.get_generation() < generation) {
             // The restore has handed off every switched bucket at this cut.
             for bucket in list_buckets() {
-                self.buckets[bucket.index()].watermark_ms = self.get_watermark_ms(bucket);
+                self.ledger.state.buckets.get_summary_mut(bucket).watermark_ms =
+                    self.get_watermark_ms(bucket);
             }
         }
         for (event, shards) in &self.partial_cancellations {
@@ -169,7 +160,7 @@ impl Replay {
                     if header.shard == CONTROL_SHARD {
                         self.epochs.entry(header.epoch).or_default().push((id, route));
                         self.switches.insert(route.bucket, Switch { id, route, epoch: header.epoch });
-                        self.buckets[route.bucket.index()].partition = Partition::for_move(id);
+                        self.partitions[route.bucket.index()] = Partition::for_move(id);
                     }
                     if header.shard == route.source && !self.starts_generation(header) {
                         self.raise_watermark(route.bucket, header.ledger_time_ms);
@@ -201,9 +192,10 @@ impl Replay {
         }
     }
 
+    /// The watermark is in the replayed state, because the rules take the account time from it.
     fn raise_watermark(&mut self, bucket: BucketId, ledger_time_ms: u64) {
         let retention_ms = self.network.genesis.parameters.record_retention_ms;
-        let watermark_ms = &mut self.buckets[bucket.index()].watermark_ms;
+        let watermark_ms = &mut self.ledger.state.buckets.get_summary_mut(bucket).watermark_ms;
         *watermark_ms = ledger_time_ms.saturating_sub(retention_ms).max(*watermark_ms);
     }
 
@@ -217,7 +209,9 @@ impl Replay {
         };
         let ledger_time_ms = executing_shard.map_or(0, |shard| self.get_header(shard).ledger_time_ms);
         let retention_ms = self.network.genesis.parameters.record_retention_ms;
-        ledger_time_ms.saturating_sub(retention_ms).max(self.buckets[bucket.index()].watermark_ms)
+        ledger_time_ms
+            .saturating_sub(retention_ms)
+            .max(self.ledger.state.buckets[bucket].summary.watermark_ms)
     }
 
     /// Returns the size of the rows that wait in memory for `take_changes`.

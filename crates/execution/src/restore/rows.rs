@@ -129,7 +129,7 @@ impl Replay {
             summary.record_end_ms = RowKey::from_bytes(key).parse_request_key().id.timestamp_ms() + 1;
             true
         });
-        let partition = self.buckets[id.index()].partition;
+        let partition = self.partitions[id.index()];
         Bucket { status: BucketStatus::Active, partition, summary, ..Bucket::new(id, true) }
     }
 

@@ -3,7 +3,7 @@
 mod restores;
 
 use mojave_execution::CacheConfig;
-use mojave_types::testing::derive_key;
+use mojave_types::testing::{SaleScene, SaleTraffic, derive_key};
 use mojave_types::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -24,6 +24,9 @@ struct Run {
     tickets: Vec<(AccountId, TicketId)>,
     /// Bundles with their destination. They stay here, so they are also repeated much later.
     bundles: Vec<(u16, Item)>,
+    /// The share of the operations and reads that are those of `docs/sales.md`.
+    sale_share: f64,
+    sale_traffic: SaleTraffic,
 }
 
 impl Run {
@@ -72,7 +75,21 @@ impl Run {
             requests: Vec::new(),
             tickets: Vec::new(),
             bundles: Vec::new(),
+            sale_share: 0.0,
+            sale_traffic: SaleTraffic::default(),
         }
+    }
+
+    fn with_sales(seed: u64) -> Self {
+        let mut run = Self { sale_share: 0.5, ..Self::new(seed, ProtocolVersion::LATEST) };
+        let rules = SaleRules {
+            hold_ms: Some(500),
+            escrow_until_ms: Some(START_TIME_MS + 4000),
+            ..SaleRules::default()
+        };
+        let issuer = run.test.get_genesis_event().issuer;
+        assert_eq!(run.test.run(issuer, Operation::SetSaleRules { event_number: 0, rules }), Status::Settled);
+        run
     }
 
     fn choose_account(&mut self) -> AccountId {
@@ -90,7 +107,33 @@ impl Run {
         recent.choose(&mut self.rng).copied().unwrap_or(fallback)
     }
 
+    /// Returns the result of `draw` with a probability of `sale_share`.
+    fn draw_for_sale<T>(
+        &mut self,
+        draw: impl FnOnce(&SaleTraffic, &SaleScene<'_>, &mut ChaCha8Rng) -> T,
+    ) -> Option<T> {
+        if self.sale_share == 0.0 || !self.rng.random_bool(self.sale_share) {
+            return None;
+        }
+        let (event, (holder, ticket)) = (self.choose_event(), self.choose_ticket());
+        let signer = if self.rng.random_bool(0.9) { holder } else { self.choose_account() };
+        let scene = SaleScene {
+            network: &self.test.network,
+            now_ms: self.test.now_ms,
+            event,
+            end_seat: 700,
+            face_price: DERIVED_TICKET_TERMS.face_price,
+            accounts: &self.accounts,
+            ticket,
+            holder: (holder, &self.test.get_genesis_key(signer)),
+        };
+        Some(draw(&self.sale_traffic, &scene, &mut self.rng))
+    }
+
     fn choose_operation(&mut self) -> (AccountId, Operation) {
+        if let Some(choice) = self.draw_for_sale(|traffic, scene, rng| traffic.draw_operation(scene, rng)) {
+            return choice;
+        }
         let (sender, to, event) = (self.choose_account(), self.choose_account(), self.choose_event());
         let (holder, ticket) = self.choose_ticket();
         let amount = self.rng.random_range(0..11_000);
@@ -200,6 +243,9 @@ impl Run {
     }
 
     fn choose_query(&mut self) -> Query {
+        if let Some(query) = self.draw_for_sale(|_, scene, rng| scene.draw_query(rng)) {
+            return query;
+        }
         let (account, event, (holder, ticket)) =
             (self.choose_account(), self.choose_event(), self.choose_ticket());
         let (limit, has_start) = (self.rng.random_range(0..6), self.rng.random_bool(0.5));
@@ -233,6 +279,7 @@ impl Run {
         secondary.insert_prefetched(records);
         let prefetched = secondary.plan_prefetch(items.iter().map(|(_, item)| item)).run();
         for entry in self.test.commit_from(shard, items).iter().flat_map(|block| block.entries.iter()) {
+            self.sale_traffic.observe_entry(&entry);
             if let (Step::Receipt(body), true) = (entry.step, entry.status.is_final()) {
                 self.tickets.extend(body.list_tickets().into_iter().map(|ticket| (entry.account, ticket)));
             }
@@ -256,7 +303,11 @@ impl Run {
 
 /// Returns the number of epochs of the run.
 fn run_seed(seed: u64, protocol_version: ProtocolVersion) -> Epoch {
-    let mut run = Run::new(seed, protocol_version);
+    finish_run(Run::new(seed, protocol_version))
+}
+
+fn finish_run(mut run: Run) -> Epoch {
+    let protocol_version = run.test.network.genesis.protocol_version;
     for step_index in 0..STEP_COUNT {
         if protocol_version == ProtocolVersion::V1 && step_index == STEP_COUNT / 2 {
             run.test.start_activation();
@@ -295,6 +346,15 @@ fn replicas_agree_with_each_other_and_with_the_checker() {
             run_seed(seed, ProtocolVersion::LATEST) >= Epoch(3),
             "seed {seed} moved too few buckets to test anything"
         );
+    }
+}
+
+#[test]
+fn sales_agree_with_the_checker_while_buckets_move() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        let run = Run::with_sales(seed);
+        assert!(finish_run(run) >= Epoch(3), "seed {seed} moved too few buckets to test anything");
     }
 }
 

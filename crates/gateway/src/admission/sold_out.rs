@@ -24,6 +24,9 @@ impl PrimaryOrder {
         let (seat_count, takes_any_seats) = match seats {
             SeatChoice::Named(numbers) => (numbers.len(), false),
             SeatChoice::Any(count) => (usize::from(*count), true),
+            SeatChoice::Adjacent { count, .. } => (usize::from(*count), false),
+            // The buyer has its seats, also if the event has no others.
+            SeatChoice::Held(_) => return None,
         };
         (*seller == event.issuer).then_some(Self { event: *event, seat_count, takes_any_seats })
     }

@@ -35,6 +35,18 @@ enum EntryKind {
     FreezeAccount,
     UnfreezeAccount,
     Payout,
+    ScanTicket,
+    RepriceListing,
+    SetSaleRules,
+    AdmitAccounts,
+    UpdateSeats,
+    SetRows,
+    HoldSeats,
+    ReleaseSeats,
+    HoldFunds,
+    CaptureFunds,
+    RecallTicket,
+    ReleaseEscrow,
     Open,
     Credit,
     Ticket,
@@ -47,6 +59,14 @@ enum EntryKind {
     Royalty,
     Fee,
     Cancellation,
+    Scan,
+    SeatHold,
+    SeatRelease,
+    Capture,
+    Captured,
+    Recall,
+    Recalled,
+    RecallReturn,
 }
 
 impl EntryKind {
@@ -60,9 +80,12 @@ impl EntryKind {
         match step {
             Step::Request { operation, .. } => Some(map_variants!(operation, Operation:
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
-                CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout)),
+                CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout ScanTicket RepriceListing
+                SetSaleRules AdmitAccounts UpdateSeats SetRows HoldSeats ReleaseSeats HoldFunds CaptureFunds
+                RecallTicket ReleaseEscrow)),
             Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
-                Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation)),
+                Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation
+                Scan SeatHold SeatRelease Capture Captured Recall Recalled RecallReturn)),
             Step::Replay => None,
         }
     }
@@ -89,7 +112,7 @@ struct Entry {
     /// After this hop.
     balance: Decimal,
     tickets: Vec<TicketId>,
-    /// The asking price of `list_ticket`.
+    /// The asking price of `list_ticket` and `reprice_listing`.
     price: Option<Decimal>,
 }
 
@@ -101,7 +124,10 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
     };
     let IndexedEntry { sequence, shard, height, ledger_time_ms, entry, .. } = indexed;
     let (counterparty, price) = match &entry.step {
-        Step::Request { operation: Operation::ListTicket { price, .. }, .. } => (None, Some(*price)),
+        Step::Request {
+            operation: Operation::ListTicket { price, .. } | Operation::RepriceListing { price, .. },
+            ..
+        } => (None, Some(*price)),
         Step::Request { operation, .. } => (operation.get_counterparty(), None),
         Step::Receipt(_) | Step::Replay => {
             (Some(entry.key.account).filter(|sender| *sender != entry.account), None)

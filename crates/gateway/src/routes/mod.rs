@@ -5,6 +5,7 @@ mod history;
 mod monitoring;
 mod parameters;
 mod requests;
+mod sales;
 mod submission;
 mod tickets;
 
@@ -45,6 +46,10 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guar
         routes!(tickets::get_ticket),
         routes!(tickets::get_event),
         routes!(tickets::list_unsold_seats),
+        routes!(sales::get_sale),
+        routes!(sales::get_buyer),
+        routes!(sales::list_seats),
+        routes!(sales::get_reserves),
         routes!(history::get_statement),
         routes!(history::get_ticket_history),
         routes!(history::list_changes),

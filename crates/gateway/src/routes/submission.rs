@@ -164,9 +164,7 @@ impl Batch {
 
 fn decode_request(text: &str) -> Result<SignedRequest, ApiError> {
     let request: SignedRequest = decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
-    if !request.request.operation.is_well_formed() {
-        return Err(ApiError::new(Code::Malformed, "seats must be 1 to 8, distinct and in ascending order"));
-    }
+    request.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
     Ok(request)
 }
 

@@ -19,6 +19,12 @@ pub struct EventId {
     number: u32,
 }
 
+impl EventId {
+    pub fn build_not_found_error(self) -> ApiError {
+        ApiError::new(Code::NotFound, format!("account {} has no event {}", self.issuer.0, self.number))
+    }
+}
+
 impl From<EventId> for types::EventId {
     fn from(id: EventId) -> Self {
         Self { issuer: id.issuer.0, number: id.number }
@@ -57,11 +63,11 @@ impl From<TicketPath> for types::TicketId {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct HolderPath {
-    account: AccountId,
+    pub account: AccountId,
 }
 
 #[derive(Serialize, ToSchema)]
-struct TicketTerms {
+pub struct TicketTerms {
     face_price: Decimal,
     royalty_bps: u16,
     resale_cap: Decimal,
@@ -84,33 +90,47 @@ enum TicketState {
 }
 
 #[derive(Serialize, ToSchema)]
+struct Scan {
+    #[schema(format = Int64)]
+    gate: u32,
+    time_ms: u64,
+}
+
+#[derive(Serialize, ToSchema)]
 pub struct Ticket {
     id: TicketId,
     terms: TicketTerms,
     state: TicketState,
     /// The asking price of a listed ticket.
     price: Option<Decimal>,
+    /// Where and at which ledger time a scanner redeemed it.
+    scan: Option<Scan>,
 }
 
 impl From<types::Ticket> for Ticket {
     fn from(ticket: types::Ticket) -> Self {
+        let mut scan = None;
         let (state, price) = match ticket.state {
             types::TicketState::Held => (TicketState::Held, None),
             types::TicketState::Listed { price } => (TicketState::Listed, Some(price.into())),
             types::TicketState::Redeemed => (TicketState::Redeemed, None),
             types::TicketState::Void => (TicketState::Void, None),
+            types::TicketState::Scanned { gate, time_ms } => {
+                scan = Some(Scan { gate, time_ms });
+                (TicketState::Redeemed, None)
+            }
         };
-        Self { id: ticket.id.into(), terms: ticket.terms.into(), state, price }
+        Self { id: ticket.id.into(), terms: ticket.terms.into(), state, price, scan }
     }
 }
 
 /// Asks for one row more than `limit`, which shows whether there is a next page.
-fn add_lookahead(limit: PageLimit) -> u16 {
+pub fn add_lookahead(limit: PageLimit) -> u16 {
     (limit.0 + 1).min(MAX_PAGE_SIZE)
 }
 
 /// Removes the extra row, and returns the last row if a next page may exist.
-fn truncate_page<T: Copy>(rows: &mut Vec<T>, limit: PageLimit) -> Option<T> {
+pub fn truncate_page<T: Copy>(rows: &mut Vec<T>, limit: PageLimit) -> Option<T> {
     let may_have_more = rows.len() >= add_lookahead(limit).into();
     rows.truncate(limit.0.into());
     rows.last().copied().filter(|_| may_have_more)
@@ -192,10 +212,11 @@ pub struct Event {
     responses((status = OK, description = "The event", body = Event), ErrorResponses))]
 pub async fn get_event(services: State, Path(id): Path<EventId>) -> ApiResult<Event> {
     let select = |answer| if let Answer::Event(event) = answer { Some(event) } else { None };
-    let event =
-        services.client.read_with(types::Query::Event(id.into()), select).await?.ok_or_else(|| {
-            ApiError::new(Code::NotFound, format!("account {} has no event {}", id.issuer.0, id.number))
-        })?;
+    let event = services
+        .client
+        .read_with(types::Query::Event(id.into()), select)
+        .await?
+        .ok_or_else(|| id.build_not_found_error())?;
     let convert_range = |types::SeatRange { first_seat, seat_count, terms, opens_at_ms }| SeatRange {
         first_seat,
         seat_count,
@@ -211,9 +232,9 @@ pub async fn get_event(services: State, Path(id): Path<EventId>) -> ApiResult<Ev
 pub struct SeatPageQuery {
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{8}$")]
-    cursor: Option<OpaqueCursor<u32>>,
+    pub cursor: Option<OpaqueCursor<u32>>,
     #[serde(default)]
-    limit: PageLimit,
+    pub limit: PageLimit,
 }
 
 #[derive(Serialize, ToSchema)]

@@ -41,6 +41,20 @@ fn build_network() -> Network {
 fn list_requests() -> Vec<Request> {
     let key = derive_key("sender").public_key();
     let range = SeatRange { first_seat: 1, seat_count: 500, terms: TERMS, opens_at_ms: 1_800_000_000_000 };
+    let permit = mojave_types::ScanPermit {
+        holder: SENDER,
+        ticket: TICKET,
+        scanner: OTHER,
+        expires_at_ms: 1_800_000_060_000,
+    };
+    let span = mojave_types::SeatSpan { first_seat: 1, seat_count: 40 };
+    let rules = mojave_types::SaleRules {
+        max_tickets_per_account: Some(4),
+        hold_ms: Some(8000),
+        presale_ends_at_ms: None,
+        escrow_until_ms: Some(1_800_000_060_000),
+        refund_policy: Some(mojave_types::RefundPolicy::ResalePrice),
+    };
     let operations = [
         Operation::OpenAccount { account: OTHER, key, recovery_key: None },
         Operation::Transfer { to: OTHER, amount: AMOUNT },
@@ -72,6 +86,32 @@ fn list_requests() -> Vec<Request> {
                 payment_hash: 3,
             },
         },
+        Operation::ScanTicket {
+            token: Box::new(permit.sign(&build_network(), &derive_key("sender"))),
+            gate: 4,
+        },
+        Operation::RepriceListing { ticket: TICKET, price: 6000 },
+        Operation::SetSaleRules { event_number: 7, rules },
+        Operation::AdmitAccounts { event_number: 7, accounts: vec![OTHER], is_admitted: true },
+        Operation::UpdateSeats {
+            event_number: 7,
+            seats: span,
+            face_price: Some(AMOUNT),
+            opens_at_ms: None,
+            is_withdrawn: Some(false),
+        },
+        Operation::SetRows { event_number: 7, first_seat: 1, row_lengths: vec![20, 300] },
+        Operation::HoldSeats {
+            event: EVENT,
+            seats: SeatChoice::Adjacent { count: 4, within: Some(span) },
+            max_total: 9,
+        },
+        Operation::Purchase { seller: OTHER, event: EVENT, seats: SeatChoice::Held(vec![3]), max_total: 9 },
+        Operation::ReleaseSeats { event: EVENT, seats: vec![3, 17] },
+        Operation::HoldFunds { to: OTHER, amount: AMOUNT, until_ms: 1_800_000_060_000 },
+        Operation::CaptureFunds { payer: OTHER, hold: RequestId([0xc3; 16]), amount: AMOUNT },
+        Operation::RecallTicket { ticket: TICKET, holder: OTHER, refund: 5000, premium: 1 },
+        Operation::ReleaseEscrow { event_number: 7 },
     ];
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },
@@ -121,6 +161,19 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
         ReceiptBody::Royalty { amount },
         ReceiptBody::Fee { amount },
         ReceiptBody::Cancellation { event },
+        ReceiptBody::Scan {
+            ticket: TICKET,
+            gate: 4,
+            expires_at_ms: 5,
+            public_key: derive_key("sender").public_key(),
+        },
+        ReceiptBody::SeatHold { event, seats: SeatChoice::Any(2), max_total: amount },
+        ReceiptBody::SeatRelease { event, seats: vec![3] },
+        ReceiptBody::Capture { hold: transfer.key.id, amount },
+        ReceiptBody::Captured { amount },
+        ReceiptBody::Recall { ticket: TICKET, refund: amount, premium: 1, escrowed: 2 },
+        ReceiptBody::Recalled { event, seat },
+        ReceiptBody::RecallReturn { event, amount, escrowed: 2, code },
     ];
     entries.extend(receipts.map(|body| Entry {
         seats: vec![3, 17],

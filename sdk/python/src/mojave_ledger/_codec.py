@@ -162,7 +162,8 @@ def _derive_converter(hint: Any) -> Callable[[Any], Any]:
     if dataclasses.is_dataclass(hint):
         struct: Any = hint
         fields = [(name, _derive_converter(field)) for name, field in typing.get_type_hints(hint).items()]
-        return lambda value: struct(*[convert(value[name]) for name, convert in fields])
+        # An older gateway omits the newest fields, which have defaults.
+        return lambda value: struct(**{name: convert(value[name]) for name, convert in fields if name in value})
     if typing.get_origin(hint) is list:
         convert_item = _derive_converter(arguments[0])
         return lambda values: [convert_item(value) for value in values]

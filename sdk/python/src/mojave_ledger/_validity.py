@@ -2,10 +2,27 @@
 
 import time
 
+from ._scan_tokens import verify_token
 from ._wire import Parameters
 from .errors import LedgerError, RejectedError, UnresolvedError
 from .network import Network
-from .operations import MAX_SEATS_PER_PURCHASE, AnySeats, Operation, Purchase, RequestId
+from .operations import (
+    MAX_ACCOUNTS_PER_ADMISSION,
+    MAX_ROWS_PER_UPDATE,
+    MAX_SEATS_PER_PURCHASE,
+    AdjacentSeats,
+    AdmitAccounts,
+    AnySeats,
+    Digest,
+    HeldSeats,
+    HoldSeats,
+    Operation,
+    Purchase,
+    ReleaseSeats,
+    RequestId,
+    ScanTicket,
+    SetRows,
+)
 from .signing import SignedRequest
 
 # An id of another format than UUIDv7 whose time is this far ahead counts as never executable.
@@ -13,16 +30,34 @@ _ID_HORIZON_MS = 10 * 365 * 24 * 3_600_000
 _ID_REFUSAL_CODES = ("outcome_unknown", "id_in_future", "invalid_parameter")
 
 
-def describe_malformed_operation(operation: Operation) -> str | None:
+def _describe_count(name: str, count: int, limit: int) -> str | None:
+    return None if 1 <= count <= limit else f"{name} must be 1 to {limit}, got {count}"
+
+
+def _describe_seat_numbers(numbers: list[int]) -> str | None:
+    if 1 <= len(numbers) <= MAX_SEATS_PER_PURCHASE and list(numbers) == sorted(set(numbers)):
+        return None
+    return f"seats: numbers must be 1 to {MAX_SEATS_PER_PURCHASE} distinct seats in ascending order, got {numbers}"
+
+
+def describe_malformed_operation(operation: Operation, network_id: Digest) -> str | None:
     """Returns why validators never order `operation`, or None if they do."""
-    if not isinstance(operation, Purchase):
-        return None
-    seats, limit = operation.seats, MAX_SEATS_PER_PURCHASE
-    if isinstance(seats, AnySeats):
-        return None if 1 <= seats.count <= limit else f"seats: count must be 1 to {limit}, got {seats.count}"
-    if 1 <= len(seats.numbers) <= limit and list(seats.numbers) == sorted(set(seats.numbers)):
-        return None
-    return f"seats: numbers must be 1 to {limit} distinct seats in ascending order, got {seats.numbers}"
+    match operation:
+        case HoldSeats(seats=HeldSeats()):
+            return "seats: a hold takes named, any or adjacent seats"
+        case Purchase(seats=seats) | HoldSeats(seats=seats):
+            if isinstance(seats, AnySeats | AdjacentSeats):
+                return _describe_count("seats: count", seats.count, MAX_SEATS_PER_PURCHASE)
+            return _describe_seat_numbers(seats.numbers)
+        case ReleaseSeats():
+            return _describe_seat_numbers(operation.seats)
+        case AdmitAccounts():
+            return _describe_count("accounts: length", len(operation.accounts), MAX_ACCOUNTS_PER_ADMISSION)
+        case SetRows():
+            return _describe_count("row_lengths: length", len(operation.row_lengths), MAX_ROWS_PER_UPDATE)
+        case ScanTicket() if not verify_token(network_id, operation.token):
+            return "token is forged, damaged or for another network"
+    return None
 
 
 def _get_id_time_ms(request_id: RequestId) -> int:
@@ -52,7 +87,7 @@ def interpret_refusal(network: Network, request: SignedRequest, error: LedgerErr
         if not request.has_valid_signature(network.id):
             # These bytes never execute, but they may be a damaged copy of bytes that did.
             return UnresolvedError(error, request, is_final=True)
-        if reason := describe_malformed_operation(request.decode_body().operation):
+        if reason := describe_malformed_operation(request.decode_body().operation, network.id):
             return RejectedError("malformed", reason, request, None)
     elif error.code in _ID_REFUSAL_CODES and request.has_valid_signature(network.id):
         reason = describe_unusable_id(request.request_id, network.parameters)

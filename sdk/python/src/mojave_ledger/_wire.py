@@ -8,9 +8,6 @@ from ._codec import build_hex_codec
 from .operations import *
 
 
-Signature = Annotated[str, build_hex_codec(64)]
-
-
 @dataclass(frozen=True, slots=True)
 class SignedRequest:
     request: Request
@@ -215,6 +212,12 @@ RejectCode = Literal[
     "quota_exceeded",
     "already_paid",
     "batch_changed",
+    "invalid_token",
+    "token_expired",
+    "not_admitted",
+    "ticket_limit_exceeded",
+    "hold_not_found",
+    "escrow_locked",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 
@@ -301,6 +304,68 @@ class CancellationReceiptBody:
     event: EventId
 
 
+@dataclass(frozen=True, slots=True)
+class ScanReceiptBody:
+    """Redeems a ticket, if `public_key` is its holder's."""
+    ticket: TicketId
+    gate: U32
+    expires_at_ms: U64
+    public_key: PublicKey
+
+
+@dataclass(frozen=True, slots=True)
+class SeatHoldReceiptBody:
+    """Holds seats of the issuer for the sender."""
+    event: EventId
+    seats: SeatChoice
+    max_total: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class SeatReleaseReceiptBody:
+    """Ends the sender's hold of seats."""
+    event: EventId
+    seats: list[U32]
+
+
+@dataclass(frozen=True, slots=True)
+class CaptureReceiptBody:
+    """Asks the payer for held funds. Never final: it emits `Captured` or `Return`."""
+    hold: RequestId
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class CapturedReceiptBody:
+    """Completes a capture."""
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class RecallReceiptBody:
+    """Carries `refund + premium` to the holder, `escrowed` of it from the escrow. Never final: it emits `Recalled` or `RecallReturn`."""
+    ticket: TicketId
+    refund: Amount
+    premium: Amount
+    escrowed: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class RecalledReceiptBody:
+    """Completes a recall."""
+    event: EventId
+    seat: Seat
+
+
+@dataclass(frozen=True, slots=True)
+class RecallReturnReceiptBody:
+    """Returns the money of a recall to the issuer and rejects the request."""
+    event: EventId
+    amount: Amount
+    escrowed: Amount
+    code: RejectCode
+
+
 ReceiptBody = (
     OpenReceiptBody
     | CreditReceiptBody
@@ -314,6 +379,14 @@ ReceiptBody = (
     | RoyaltyReceiptBody
     | FeeReceiptBody
     | CancellationReceiptBody
+    | ScanReceiptBody
+    | SeatHoldReceiptBody
+    | SeatReleaseReceiptBody
+    | CaptureReceiptBody
+    | CapturedReceiptBody
+    | RecallReceiptBody
+    | RecalledReceiptBody
+    | RecallReturnReceiptBody
 )
 """What a receipt carries. The hop that applies it is final unless it is marked otherwise."""
 
@@ -381,7 +454,7 @@ class Entry:
     balance: Amount
     """The balance of `account` after the step. It is 0 for an unknown account and for a replay."""
     seats: list[U32]
-    """The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays."""
+    """The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays. Also the seats of a successful `SeatHold` or `Recall`."""
 
 
 @dataclass(frozen=True, slots=True)

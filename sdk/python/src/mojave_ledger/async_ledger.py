@@ -13,13 +13,14 @@ from ._batcher import MAX_BATCH_SIZE, Batcher
 from ._codec import convert_json
 from ._endpoint import parse_endpoint
 from ._id_clock import IdClock
+from ._scan_tokens import decode_token
 from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
-from .errors import LedgerError, UnresolvedError
+from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
 from .network import Network, compute_network_id
-from .operations import AccountId, Digest, EventId, RequestId, TicketId
-from .signing import SignedRequest
-from .views import Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket
+from .operations import AccountId, Digest, EventId, RequestId, ScanTicket, TicketId
+from .signing import SignedRequest, Signer
+from .views import Account, Buyer, ChangePage, Entry, Event, Outcome, RequestRecord, Reserves, Sale, SeatStatus, Ticket
 
 T = TypeVar("T")
 
@@ -147,9 +148,28 @@ class AsyncLedger(BaseLedger):
         await self._update_id_clock(results)
         return results
 
+    async def scan_ticket(self, scanner: Signer, event: EventId, token: str, gate: int) -> Outcome:
+        """Redeems the ticket of a holder's `token`, or raises as `submit` does.
+
+        A second scan raises `TicketRedeemedError`. A token that is forged or not for `event` raises `ValueError`.
+        """
+        decoded = decode_token(token, event)
+        try:
+            return await self.submit(self.sign(scanner, ScanTicket(decoded, gate)))
+        except RejectedError as error:
+            if error.code != "ticket_redeemed":
+                raise
+            ticket = None
+            with contextlib.suppress(LedgerError):
+                ticket = await self.get_ticket(decoded.permit.holder, decoded.permit.ticket)
+            raise TicketRedeemedError(error, ticket.scan if ticket else None) from None
+
+    async def _get_view(self, view: type[T], *segments: str | int) -> T:
+        return convert_json(view, await self._transport.get_json(_build_path(*segments), self._timeout_s))
+
     async def _get_optional(self, view: type[T], *segments: str | int) -> T | None:
         try:
-            return convert_json(view, await self._transport.get_json(_build_path(*segments), self._timeout_s))
+            return await self._get_view(view, *segments)
         except LedgerError as error:
             if error.code == "not_found":
                 return None
@@ -177,6 +197,18 @@ class AsyncLedger(BaseLedger):
 
     async def get_event(self, event: EventId) -> Event | None:
         return await self._get_optional(Event, "events", event.issuer, event.number)
+
+    async def get_sale(self, event: EventId) -> Sale | None:
+        return await self._get_optional(Sale, "events", event.issuer, event.number, "sale")
+
+    async def get_buyer(self, event: EventId, account: AccountId) -> Buyer:
+        return await self._get_view(Buyer, "events", event.issuer, event.number, "buyers", account)
+
+    async def get_reserves(self, account: AccountId) -> Reserves:
+        return await self._get_view(Reserves, "accounts", account, "reserves")
+
+    def list_seats(self, event: EventId, *, page_size: int = 1000) -> Items[SeatStatus]:
+        return Items(self._read_pages(SeatStatus, page_size, "events", event.issuer, event.number, "seats"))
 
     def list_tickets(self, holder: AccountId, *, page_size: int = 100) -> Items[Ticket]:
         return Items(self._read_pages(Ticket, page_size, "accounts", holder, "tickets"))

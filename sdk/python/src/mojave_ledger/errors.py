@@ -3,7 +3,7 @@
 from typing import Any
 
 from .signing import SignedRequest
-from .views import Outcome
+from .views import Outcome, Scan
 
 
 class LedgerError(Exception):
@@ -30,6 +30,15 @@ class RejectedError(LedgerError):
         super().__init__(code, message)
         self.request = request
         self.outcome = outcome
+
+
+class TicketRedeemedError(RejectedError):
+    """A scan of a used ticket. `first_scan` is None if no scanner redeemed it, or if it cannot be read."""
+
+    def __init__(self, cause: RejectedError, first_scan: Scan | None) -> None:
+        detail = f", at gate {first_scan.gate} at {first_scan.time_ms} ms" if first_scan else ""
+        super().__init__(cause.code, cause.message + detail, cause.request, cause.outcome)
+        self.first_scan = first_scan
 
 
 class UnresolvedError(LedgerError):

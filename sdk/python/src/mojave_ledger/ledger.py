@@ -12,8 +12,8 @@ from .async_ledger import AsyncLedger, Items
 from .errors import LedgerError
 from .network import Network
 from .operations import AccountId, Digest, EventId, RequestId, TicketId
-from .signing import SignedRequest
-from .views import Account, ChangePage, Entry, Event, Outcome, RequestRecord, Ticket
+from .signing import SignedRequest, Signer
+from .views import Account, Buyer, ChangePage, Entry, Event, Outcome, RequestRecord, Reserves, Sale, SeatStatus, Ticket
 
 T = TypeVar("T")
 
@@ -84,6 +84,9 @@ class Ledger(BaseLedger):
     def submit_batch(self, requests: Sequence[SignedRequest], *, wait_for: WaitFor = "settled") -> list[SubmitResult]:
         return run_coroutine(self._get_client().submit_batch(requests, wait_for=wait_for))
 
+    def scan_ticket(self, scanner: Signer, event: EventId, token: str, gate: int) -> Outcome:
+        return run_coroutine(self._get_client().scan_ticket(scanner, event, token, gate))
+
     def get_account(self, account: AccountId) -> Account | None:
         return run_coroutine(self._get_client().get_account(account))
 
@@ -95,6 +98,18 @@ class Ledger(BaseLedger):
 
     def get_event(self, event: EventId) -> Event | None:
         return run_coroutine(self._get_client().get_event(event))
+
+    def get_sale(self, event: EventId) -> Sale | None:
+        return run_coroutine(self._get_client().get_sale(event))
+
+    def get_buyer(self, event: EventId, account: AccountId) -> Buyer:
+        return run_coroutine(self._get_client().get_buyer(event, account))
+
+    def get_reserves(self, account: AccountId) -> Reserves:
+        return run_coroutine(self._get_client().get_reserves(account))
+
+    def list_seats(self, event: EventId, *, page_size: int = 1000) -> Iterator[SeatStatus]:
+        return _iterate_items(self._get_client().list_seats(event, page_size=page_size))
 
     def list_tickets(self, holder: AccountId, *, page_size: int = 100) -> Iterator[Ticket]:
         return _iterate_items(self._get_client().list_tickets(holder, page_size=page_size))

@@ -2,7 +2,7 @@
 """What a request can do. Field and union order define the signed bytes (docs/wire-format.md)."""
 
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, Literal
 
 from ._codec import build_hex_codec, build_integer_codec
 
@@ -13,6 +13,8 @@ U64 = Annotated[int, build_integer_codec(8)]
 I64 = Annotated[int, build_integer_codec(8, signed=True)]
 
 MAX_SEATS_PER_PURCHASE = 8
+MAX_ACCOUNTS_PER_ADMISSION = 32
+MAX_ROWS_PER_UPDATE = 256
 
 
 AccountId = Annotated[str, build_hex_codec(16)]
@@ -63,6 +65,13 @@ class TicketId:
 
 
 @dataclass(frozen=True, slots=True)
+class SeatSpan:
+    """`seat_count` consecutive seat numbers from `first_seat`, issued or not."""
+    first_seat: U32
+    seat_count: U32
+
+
+@dataclass(frozen=True, slots=True)
 class NamedSeats:
     """Distinct seats in ascending order."""
     numbers: list[U32]
@@ -74,9 +83,24 @@ class AnySeats:
     count: U8
 
 
+@dataclass(frozen=True, slots=True)
+class AdjacentSeats:
+    """The lowest `count` available neighbors in one row, optionally `within` a span. Primary sale only."""
+    count: U8
+    within: SeatSpan | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class HeldSeats:
+    """Seats that the buyer has on hold, distinct and in ascending order. It confirms their hold."""
+    numbers: list[U32]
+
+
 SeatChoice = (
     NamedSeats
     | AnySeats
+    | AdjacentSeats
+    | HeldSeats
 )
 
 
@@ -96,6 +120,49 @@ class PayoutSlot:
     """The checksum that the batch must have if its last payment had another manifest. A new batch has 0."""
     payment_hash: U64
     """It is added to the checksum of the batch, modulo 2^64."""
+
+
+@dataclass(frozen=True, slots=True)
+class ScanPermit:
+    """The permission of `holder` for the account `scanner` to redeem `ticket`."""
+    holder: AccountId
+    ticket: TicketId
+    scanner: AccountId
+    expires_at_ms: U64
+    """The last ledger time at which it is valid."""
+
+
+Signature = Annotated[str, build_hex_codec(64)]
+
+
+@dataclass(frozen=True, slots=True)
+class ScanToken:
+    """A permit with the signature of the holder's key."""
+    permit: ScanPermit
+    public_key: PublicKey
+    signature: Signature
+
+
+RefundPolicy = Literal[
+    "face_price",
+    "resale_price",
+]
+"""What the issuer pays for a ticket of a cancelled event. The ledger enforces the face price as the minimum."""
+
+
+@dataclass(frozen=True, slots=True)
+class SaleRules:
+    """The rules of a primary sale. An absent rule does not apply."""
+    max_tickets_per_account: U32 | None = None
+    """The most seats that one account buys and has on hold. Only purchases under a limit count."""
+    hold_ms: U32 | None = None
+    """The duration of a seat hold. Without it, seats cannot be held."""
+    presale_ends_at_ms: U64 | None = None
+    """Before this ledger time, only admitted accounts buy or hold seats."""
+    escrow_until_ms: U64 | None = None
+    """The proceeds stay reserved for refunds until `ReleaseEscrow`, which needs this ledger time."""
+    refund_policy: RefundPolicy | None = None
+    """The default is the face price."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -186,6 +253,98 @@ class Payout:
     slot: PayoutSlot
 
 
+@dataclass(frozen=True, slots=True)
+class ScanTicket:
+    """Redeems the ticket of `token`. The sender is the token's scanner."""
+    token: ScanToken
+    gate: U32
+
+
+@dataclass(frozen=True, slots=True)
+class RepriceListing:
+    ticket: TicketId
+    price: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class SetSaleRules:
+    """Replaces all rules of the sender's event."""
+    event_number: U32
+    rules: SaleRules
+
+
+@dataclass(frozen=True, slots=True)
+class AdmitAccounts:
+    """Admits accounts to the presale of the sender's event, or ends their admission."""
+    event_number: U32
+    accounts: list[AccountId]
+    is_admitted: bool
+
+
+@dataclass(frozen=True, slots=True)
+class UpdateSeats:
+    """Changes the given properties for later sales of the sender's seats."""
+    event_number: U32
+    seats: SeatSpan
+    face_price: Amount | None = None
+    opens_at_ms: U64 | None = None
+    is_withdrawn: bool | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SetRows:
+    """Divides the sender's seats from `first_seat` on into consecutive rows."""
+    event_number: U32
+    first_seat: U32
+    row_lengths: list[U16]
+
+
+@dataclass(frozen=True, slots=True)
+class HoldSeats:
+    """Takes unsold seats off sale for the event's `hold_ms`. It checks the funds and debits nothing."""
+    event: EventId
+    seats: SeatChoice
+    max_total: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ReleaseSeats:
+    """Ends the hold of `seats`, which are distinct and in ascending order."""
+    event: EventId
+    seats: list[U32]
+
+
+@dataclass(frozen=True, slots=True)
+class HoldFunds:
+    """Reserves `amount` for `to` until the ledger time `until_ms`. The request's id identifies the hold."""
+    to: AccountId
+    amount: Amount
+    until_ms: U64
+
+
+@dataclass(frozen=True, slots=True)
+class CaptureFunds:
+    """Takes `amount` from a hold for the sender, and frees the rest. An amount of 0 voids the hold."""
+    payer: AccountId
+    hold: RequestId
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class RecallTicket:
+    """The issuer takes `ticket` from `holder` and pays `refund`, at most the face price, plus `premium`."""
+    ticket: TicketId
+    holder: AccountId
+    refund: Amount
+    premium: Amount = 0
+
+
+@dataclass(frozen=True, slots=True)
+class ReleaseEscrow:
+    """Ends the escrow of the sender's event, and pays the fee on it."""
+    event_number: U32
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -201,6 +360,18 @@ Operation = (
     | FreezeAccount
     | UnfreezeAccount
     | Payout
+    | ScanTicket
+    | RepriceListing
+    | SetSaleRules
+    | AdmitAccounts
+    | UpdateSeats
+    | SetRows
+    | HoldSeats
+    | ReleaseSeats
+    | HoldFunds
+    | CaptureFunds
+    | RecallTicket
+    | ReleaseEscrow
 )
 
 

@@ -4,7 +4,18 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from ._wire import RejectCode
-from .operations import AccountId, Amount, Digest, EventId, PublicKey, RequestId, SeatRange, TicketId, TicketTerms
+from .operations import (
+    AccountId,
+    Amount,
+    Digest,
+    EventId,
+    PublicKey,
+    RequestId,
+    SaleRules,
+    SeatRange,
+    TicketId,
+    TicketTerms,
+)
 
 Status = Literal["saved", "settled", "rejected"]
 
@@ -44,13 +55,20 @@ class RequestRecord:
 
 
 @dataclass(frozen=True, slots=True)
+class Scan:
+    gate: int
+    time_ms: int
+
+
+@dataclass(frozen=True, slots=True)
 class Ticket:
-    """`price` is the asking price of a listed ticket."""
+    """`price` is the asking price of a listed ticket, and `scan` is its redemption by a scanner."""
 
     id: TicketId
     terms: TicketTerms
     state: Literal["held", "listed", "redeemed", "void"]
     price: Amount | None
+    scan: Scan | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +77,50 @@ class Event:
     ranges: list[SeatRange]
     unsold_count: int
     is_cancelled: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Sale:
+    rules: SaleRules
+    escrow: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class SeatStatus:
+    seat: int
+    state: Literal["available", "held", "sold", "withdrawn"]
+    is_row_start: bool
+
+
+@dataclass(frozen=True, slots=True)
+class HeldSeat:
+    seat: int
+    terms: TicketTerms
+    until_ms: int
+
+
+@dataclass(frozen=True, slots=True)
+class Buyer:
+    is_admitted: bool
+    bought_count: int
+    holds: list[HeldSeat]
+
+
+@dataclass(frozen=True, slots=True)
+class FundsHold:
+    id: RequestId
+    to: AccountId
+    amount: Amount
+    until_ms: int
+
+
+@dataclass(frozen=True, slots=True)
+class Reserves:
+    """`total` is the part of the balance that cannot be spent."""
+
+    total: Amount
+    escrow: Amount
+    holds: list[FundsHold]
 
 
 @dataclass(frozen=True, slots=True)

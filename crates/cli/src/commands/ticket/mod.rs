@@ -1,16 +1,18 @@
 //! `mojave ticket`.
 
+mod gate;
+mod sale;
 mod show;
 
 use anyhow::{Result, ensure};
 use mojave_types::{
     Amount, BASIS_POINTS, MAX_SEATS_PER_ISSUE, MAX_SEATS_PER_PURCHASE, Operation, SeatChoice, SeatRange,
-    TicketTerms,
+    SeatSpan, TicketTerms,
 };
 
 use crate::session::{Names, NetworkArguments, SignerArguments};
 
-/// Issue, buy, resell, transfer, redeem and refund tickets
+/// Issue, hold, buy, resell, transfer, scan and refund tickets
 ///
 /// An event is ISSUER/NUMBER and a ticket is ISSUER/NUMBER/SEAT, such as promoter/1/42. Amounts are minor units.
 #[derive(clap::Args)]
@@ -25,24 +27,48 @@ pub struct Arguments {
 enum Command {
     /// Put a range of seats on sale, and create the event if it is new
     Issue(Signed<IssueArguments>),
+    /// Replace all rules of an event's sale; an omitted rule no longer applies
+    SetRules(Signed<sale::RulesArguments>),
+    /// Admit accounts to an event's presale
+    Admit(Signed<sale::AdmitArguments>),
+    /// Divide seats into rows, for --adjacent
+    SetRows(Signed<sale::RowsArguments>),
+    /// Reprice, reschedule, withdraw or restore unsold seats
+    UpdateSeats(Signed<sale::UpdateArguments>),
+    /// Take seats off sale for a checkout; `buy --held` confirms it
+    Hold(Signed<OrderArguments>),
+    /// End a hold of seats
+    Release(Signed<ReleaseArguments>),
     /// Buy seats from their issuer, or listed tickets from their holder
     Buy(Signed<BuyArguments>),
     /// Offer a ticket for resale
     List(Signed<ListArguments>),
+    /// Change the price of a listed ticket
+    Reprice(Signed<ListArguments>),
     /// Withdraw a ticket from resale
     CancelListing(Signed<TicketArgument>),
     /// Give a ticket to another account
     Transfer(Signed<TransferArguments>),
     /// Use a ticket at the gate, which works once
     Redeem(Signed<TicketArgument>),
+    /// Print a short-lived token with which a scanner can redeem a ticket
+    Token(gate::TokenArguments),
+    /// Redeem the ticket of a token, with the scanner's key
+    Scan(Signed<gate::ScanArguments>),
     /// End an event's primary sale and allow refunds
     CancelEvent(Signed<EventNumberArgument>),
     /// Return a ticket of a cancelled event for its face price
     Refund(Signed<TicketArgument>),
+    /// Take a ticket back from its holder, with or without a refund
+    Recall(Signed<sale::RecallArguments>),
+    /// Free an event's proceeds, and pay the fee on them
+    ReleaseEscrow(Signed<EventNumberArgument>),
     /// Show the tickets of an account
     Show { account: String },
     /// Show an event's seat ranges and unsold seats
     ShowEvent { event: String },
+    /// Show an event's rules, its escrow and the state of each seat
+    ShowSale { event: String },
 }
 
 #[derive(clap::Args)]
@@ -94,18 +120,42 @@ struct IssueArguments {
 }
 
 #[derive(clap::Args)]
-struct BuyArguments {
+struct OrderArguments {
     /// ISSUER/NUMBER
     event: String,
-    /// Buy all of these seats or none
+    /// Take all of these seats or none
     #[arg(long, value_name = "SEAT,...", value_delimiter = ',', conflicts_with = "count")]
     seats: Vec<u32>,
-    /// Buy this many of the lowest unsold seats
+    /// Take this many of the lowest available seats
     #[arg(long, default_value_t = 1)]
     count: u8,
+    /// Take only neighbors in one row
+    #[arg(long, conflicts_with = "seats")]
+    adjacent: bool,
+    /// Take the neighbors from these seats
+    #[arg(long, value_name = "FIRST-LAST", value_parser = sale::parse_span, requires = "adjacent")]
+    within: Option<SeatSpan>,
     /// The most to pay; the change is returned
     #[arg(long, value_name = "AMOUNT")]
     max_total: Amount,
+}
+
+#[derive(clap::Args)]
+struct ReleaseArguments {
+    /// ISSUER/NUMBER
+    event: String,
+    /// The held seats
+    #[arg(long, value_name = "SEAT,...", value_delimiter = ',', required = true)]
+    seats: Vec<u32>,
+}
+
+#[derive(clap::Args)]
+struct BuyArguments {
+    #[command(flatten)]
+    order: OrderArguments,
+    /// Confirm the hold of --seats
+    #[arg(long, requires = "seats", conflicts_with = "seller")]
+    held: bool,
     /// Buy listed tickets from this account instead of the issuer
     #[arg(long, value_name = "ACCOUNT", requires = "seats")]
     seller: Option<String>,
@@ -155,8 +205,9 @@ fn build_issue(fields: IssueArguments, _: &Names) -> Result<Operation> {
     Ok(Operation::IssueTickets { event_number: fields.event.event_number, range })
 }
 
-fn build_purchase(fields: BuyArguments, names: &Names) -> Result<Operation> {
-    let BuyArguments { event, mut seats, count, max_total, seller } = fields;
+fn build_choice(order: &OrderArguments, is_held: bool) -> Result<SeatChoice> {
+    let OrderArguments { count, adjacent, within, .. } = *order;
+    let mut seats = order.seats.clone();
     let seat_count = if seats.is_empty() { count.into() } else { seats.len() };
     ensure!(
         (1..=MAX_SEATS_PER_PURCHASE).contains(&seat_count),
@@ -164,10 +215,18 @@ fn build_purchase(fields: BuyArguments, names: &Names) -> Result<Operation> {
     );
     seats.sort_unstable();
     ensure!(seats.is_sorted_by(|a, b| a < b), "--seats repeats a seat: {seats:?}");
-    let event = names.resolve_event(&event)?;
+    Ok(match seats.is_empty() {
+        true if adjacent => SeatChoice::Adjacent { count, within },
+        true => SeatChoice::Any(count),
+        false if is_held => SeatChoice::Held(seats),
+        false => SeatChoice::Named(seats),
+    })
+}
+
+fn build_purchase(BuyArguments { order, held, seller }: BuyArguments, names: &Names) -> Result<Operation> {
+    let (seats, event) = (build_choice(&order, held)?, names.resolve_event(&order.event)?);
     let seller = seller.map_or(Ok(event.issuer), |seller| names.resolve_account(&seller))?;
-    let seats = if seats.is_empty() { SeatChoice::Any(count) } else { SeatChoice::Named(seats) };
-    Ok(Operation::Purchase { seller, event, seats, max_total })
+    Ok(Operation::Purchase { seller, event, seats, max_total: order.max_total })
 }
 
 pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
@@ -192,6 +251,30 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         Command::Refund(signed) => signed.execute(network, |fields, names| {
             Ok(Operation::RefundTicket { ticket: names.resolve_ticket(&fields.ticket)? })
         }),
+        Command::SetRules(signed) => signed.execute(network, sale::build_rules),
+        Command::Admit(signed) => signed.execute(network, sale::build_admission),
+        Command::SetRows(signed) => signed.execute(network, sale::build_rows),
+        Command::UpdateSeats(signed) => signed.execute(network, sale::build_update),
+        Command::Recall(signed) => signed.execute(network, sale::build_recall),
+        Command::Hold(signed) => signed.execute(network, |order, names| {
+            let (seats, event) = (build_choice(&order, false)?, names.resolve_event(&order.event)?);
+            Ok(Operation::HoldSeats { event, seats, max_total: order.max_total })
+        }),
+        Command::Release(signed) => signed.execute(network, |mut fields, names| {
+            fields.seats.sort_unstable();
+            Ok(Operation::ReleaseSeats { event: names.resolve_event(&fields.event)?, seats: fields.seats })
+        }),
+        Command::Reprice(signed) => signed.execute(network, |fields, names| {
+            Ok(Operation::RepriceListing {
+                ticket: names.resolve_ticket(&fields.ticket)?,
+                price: fields.price,
+            })
+        }),
+        Command::ReleaseEscrow(signed) => signed
+            .execute(network, |fields, _| Ok(Operation::ReleaseEscrow { event_number: fields.event_number })),
+        Command::Token(arguments) => gate::print_token(&network.connect()?, arguments),
+        Command::Scan(signed) => gate::scan_ticket(&network.connect()?, signed),
+        Command::ShowSale { event } => show::show_sale(&network.connect()?, &event),
         Command::Show { account } => show::show_tickets(&network.connect()?, &account),
         Command::ShowEvent { event } => show::show_event(&network.connect()?, &event),
     }

@@ -3,9 +3,10 @@
 use std::fmt::Write;
 
 use anyhow::{Context, Result, bail};
-use mojave_types::{Amount, Answer, MAX_PAGE_SIZE, Query, Ticket, TicketState, TicketTerms};
+use mojave_types::{Amount, Answer, MAX_PAGE_SIZE, Query, SeatStatus, Ticket, TicketState, TicketTerms};
 use serde_json::{Value, json};
 
+use super::sale::read_sale;
 use crate::session::Session;
 
 /// `show-event` lists this many of the lowest unsold seats.
@@ -40,7 +41,7 @@ pub fn show_tickets(session: &Session, account: &str) -> Result<()> {
         let (state, price) = match state {
             TicketState::Held => ("held", None),
             TicketState::Listed { price } => ("listed", Some(price.to_string())),
-            TicketState::Redeemed => ("redeemed", None),
+            TicketState::Redeemed | TicketState::Scanned { .. } => ("redeemed", None),
             TicketState::Void => ("void", None),
         };
         let (terms_text, terms_json) = describe_terms(&terms);
@@ -83,4 +84,32 @@ pub fn show_event(session: &Session, name: &str) -> Result<()> {
         "lowest_unsold_seats": seats,
     });
     session.options.print(text, json)
+}
+
+pub fn show_sale(session: &Session, name: &str) -> Result<()> {
+    let event = session.names.resolve_event(name)?;
+    let sale = read_sale(session, event)?;
+    let mut seats: Vec<SeatStatus> = Vec::new();
+    loop {
+        let first_seat = seats.last().map_or(0, |last| last.seat.saturating_add(1));
+        let select = |answer| if let Answer::SeatMap(page) = answer { Some(page) } else { None };
+        let page = session
+            .client
+            .read_with(Query::SeatMap { event, first_seat, limit: MAX_PAGE_SIZE }, select)
+            .wait()?;
+        seats.extend(&page);
+        if page.len() < MAX_PAGE_SIZE.into() {
+            break;
+        }
+    }
+    let mut text = format!("rules     {}\nescrow    {}\n", json!(sale.rules), sale.escrow);
+    let mut spans = Vec::new();
+    for span in seats.chunk_by(|a, b| a.state == b.state && a.seat.checked_add(1) == Some(b.seat)) {
+        let (first_seat, last_seat, state) = (span[0].seat, span[span.len() - 1].seat, json!(span[0].state));
+        writeln!(text, "seats     {first_seat} to {last_seat}: {}", state.as_str().unwrap_or_default())?;
+        spans.push(json!({ "first_seat": first_seat, "seat_count": span.len(), "state": state }));
+    }
+    session
+        .options
+        .print(text, json!({ "rules": sale.rules, "escrow": sale.escrow.to_string(), "seats": spans }))
 }

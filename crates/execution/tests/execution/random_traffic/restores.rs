@@ -32,7 +32,11 @@ impl Run {
             queries.extend(batches.map(|batch| Query::PayoutBatch { payer: account, batch, first_page: 0 }));
         }
         for event in [self.test.get_genesis_event(), EventId { issuer: self.accounts[2], number: 1 }] {
-            queries.extend([Query::Event(event), Query::UnsoldSeats { event, first_seat: 0, limit: 1000 }]);
+            queries.extend([
+                Query::Event(event),
+                Query::Sale(event),
+                Query::UnsoldSeats { event, first_seat: 0, limit: 1000 },
+            ]);
         }
         for SignedRequest { request, .. } in &self.requests {
             let accounts = [request.key.account].into_iter().chain(request.operation.get_counterparty());
@@ -157,4 +161,17 @@ fn restores_at_any_cut_execute_each_request_once_and_conserve_value() {
         run.restore_completely();
     }
     assert!(receipt_count > 0);
+}
+
+#[test]
+fn restores_keep_holds_and_escrow() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        let mut run = Run::with_sales(seed);
+        run.run_steps(STEP_COUNT / 2);
+        run.restore_partly(8);
+        run.run_steps(STEP_COUNT / 2);
+        run.verify_entries();
+        run.restore_completely();
+    }
 }

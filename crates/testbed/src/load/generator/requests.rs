@@ -174,7 +174,19 @@ impl Generator<'_> {
             | Operation::RefundTicket { .. }
             | Operation::RotateKey { .. }
             | Operation::FreezeAccount
-            | Operation::UnfreezeAccount => RequestKind::TicketOperation,
+            | Operation::UnfreezeAccount
+            | Operation::ScanTicket { .. }
+            | Operation::RepriceListing { .. }
+            | Operation::SetSaleRules { .. }
+            | Operation::AdmitAccounts { .. }
+            | Operation::UpdateSeats { .. }
+            | Operation::SetRows { .. }
+            | Operation::HoldSeats { .. }
+            | Operation::ReleaseSeats { .. }
+            | Operation::HoldFunds { .. }
+            | Operation::CaptureFunds { .. }
+            | Operation::RecallTicket { .. }
+            | Operation::ReleaseEscrow { .. } => RequestKind::TicketOperation,
         };
         let tag = self.output.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());

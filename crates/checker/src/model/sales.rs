@@ -1,0 +1,222 @@
+//! Sale rules, seat holds, escrow and recalls, written from `docs/sales.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mojave_types::{
+    AccountId, Amount, Buyer, EventId, HeldSeat, MAX_HELD_SEATS, MAX_RESERVATION_MS, ReceiptBody, RejectCode,
+    SaleRules, Seat, SeatChoice, TicketId, TicketState,
+};
+
+use super::events::EventState;
+use super::receipts::compute_share;
+use super::{Bucket, Conditions, Effect, require};
+
+#[derive(Default)]
+pub struct SaleState {
+    pub rules: SaleRules,
+    pub escrow: Amount,
+    pub admitted_accounts: BTreeSet<AccountId>,
+    bought_counts: BTreeMap<AccountId, u32>,
+}
+
+impl Bucket<'_> {
+    /// Returns the event without its expired holds, and its sale.
+    pub(super) fn find_sale(
+        &mut self,
+        id: EventId,
+        account_time_ms: u64,
+    ) -> Result<(&mut EventState, &mut SaleState), RejectCode> {
+        let event = self.events.get_mut(&id).ok_or(RejectCode::UnknownEvent)?;
+        event.expire_holds(account_time_ms);
+        Ok((event, self.sales.entry(id).or_default()))
+    }
+
+    pub(super) fn find_uncancelled_sale(
+        &mut self,
+        id: EventId,
+        conditions: &Conditions,
+    ) -> Result<(&mut EventState, &mut SaleState), RejectCode> {
+        let (event, sale) = self.find_sale(id, conditions.account_time_ms)?;
+        require(!event.is_cancelled, RejectCode::EventCancelled)?;
+        Ok((event, sale))
+    }
+
+    pub(super) fn describe_buyer(&mut self, id: EventId, account: AccountId, account_time_ms: u64) -> Buyer {
+        let Ok((event, sale)) = self.find_sale(id, account_time_ms) else { return Buyer::default() };
+        Buyer {
+            is_admitted: sale.admitted_accounts.contains(&account),
+            bought_count: sale.bought_counts.get(&account).copied().unwrap_or(0),
+            holds: event.list_holds(account),
+        }
+    }
+
+    pub(super) fn set_sale_rules(
+        &mut self,
+        id: EventId,
+        rules: SaleRules,
+        conditions: &Conditions,
+    ) -> Result<(), RejectCode> {
+        let (event, sale) = self.find_uncancelled_sale(id, conditions)?;
+        let lead_ms = rules.escrow_until_ms.unwrap_or(0).saturating_sub(conditions.time_ms);
+        require(rules.hold_ms != Some(0) && lead_ms <= MAX_RESERVATION_MS, RejectCode::InvalidArgument)?;
+        match (sale.rules.escrow_until_ms, rules.escrow_until_ms) {
+            (Some(old_ms), new_ms) => {
+                require(new_ms.is_some_and(|new_ms| new_ms >= old_ms), RejectCode::EscrowLocked)?
+            }
+            (None, Some(_)) => require(event.count_sold_seats() == 0, RejectCode::InvalidArgument)?,
+            (None, None) => {}
+        }
+        sale.rules = rules;
+        Ok(())
+    }
+
+    /// Returns the seats that a primary order or a hold of `account` would take.
+    pub(super) fn select_unsold_seats(
+        &mut self,
+        id: EventId,
+        account: AccountId,
+        choice: &SeatChoice,
+        conditions: &Conditions,
+    ) -> Result<Vec<Seat>, RejectCode> {
+        let buyer = self.describe_buyer(id, account, conditions.account_time_ms);
+        let (event, sale) = self.find_uncancelled_sale(id, conditions)?;
+        if !matches!(choice, SeatChoice::Held(_)) {
+            let is_presale = conditions.time_ms < sale.rules.presale_ends_at_ms.unwrap_or(0);
+            require(!is_presale || buyer.is_admitted, RejectCode::NotAdmitted)?;
+            let seat_count = buyer.bought_count as usize + buyer.holds.len() + choice.count_seats();
+            let limit = sale.rules.max_tickets_per_account.map_or(usize::MAX, |limit| limit as usize);
+            require(seat_count <= limit, RejectCode::TicketLimitExceeded)?;
+        }
+        event.select_seats(account, choice, conditions.time_ms)
+    }
+
+    /// Completes a primary sale of `seats` for `total`. Returns whether the money is in escrow.
+    pub(super) fn record_sale(
+        &mut self,
+        id: EventId,
+        buyer: AccountId,
+        seats: &[Seat],
+        total: Amount,
+    ) -> bool {
+        self.events.entry(id).or_default().mark_sold(seats);
+        self.total.tickets = self.total.tickets.wrapping_sub(seats.len() as u64);
+        let sale = self.sales.entry(id).or_default();
+        if sale.rules.max_tickets_per_account.is_some() {
+            *sale.bought_counts.entry(buyer).or_default() += seats.len() as u32;
+        }
+        self.add_escrow(id, total)
+    }
+
+    /// Returns whether the event has an escrow to add `amount` to.
+    pub(super) fn add_escrow(&mut self, id: EventId, amount: Amount) -> bool {
+        let sale = self.sales.get_mut(&id).filter(|sale| sale.rules.escrow_until_ms.is_some());
+        sale.map(|sale| sale.escrow = sale.escrow.wrapping_add(amount)).is_some()
+    }
+
+    pub(super) fn hold_seats(
+        &mut self,
+        id: EventId,
+        account: AccountId,
+        choice: &SeatChoice,
+        max_total: Amount,
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
+        require(self.find_account(id.issuer).is_some(), RejectCode::UnknownRecipient)?;
+        require(!self.is_frozen(id.issuer), RejectCode::SeatUnavailable)?;
+        let hold_ms =
+            self.find_uncancelled_sale(id, conditions)?.1.rules.hold_ms.ok_or(RejectCode::NotAuthorized)?;
+        let seats = self.select_unsold_seats(id, account, choice, conditions)?;
+        let change = seats.iter().try_fold(max_total, |rest, seat| rest.checked_sub(seat.terms.face_price));
+        require(change.is_some(), RejectCode::PriceTooHigh)?;
+        let event = self.events.entry(id).or_default();
+        require(event.list_holds(account).len() + seats.len() <= MAX_HELD_SEATS, RejectCode::QuotaExceeded)?;
+        let until_ms = conditions.account_time_ms + u64::from(hold_ms);
+        seats.iter().for_each(|&seat| event.insert_hold(account, HeldSeat { seat, until_ms }));
+        Ok(Effect { seats: seats.iter().map(|seat| seat.number).collect(), ..Effect::settle() })
+    }
+
+    pub(super) fn release_seats(
+        &mut self,
+        id: EventId,
+        account: AccountId,
+        numbers: &[u32],
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
+        let (event, _) = self.find_sale(id, conditions.account_time_ms)?;
+        event.select_held_seats(account, numbers)?;
+        numbers.iter().for_each(|seat| event.remove_hold(*seat));
+        Ok(Effect::settle())
+    }
+
+    /// Debits the issuer by `refund + premium`. Returns the part that came from the escrow, or `None` if funds are lacking.
+    pub(super) fn debit_refund(
+        &mut self,
+        id: EventId,
+        refund: Amount,
+        premium: Amount,
+        conditions: &Conditions,
+    ) -> Option<Amount> {
+        let (total, escrowed) =
+            (refund.checked_add(premium)?, refund.min(self.sales.entry(id).or_default().escrow));
+        self.require_funds(id.issuer, total - escrowed, conditions).ok()?;
+        self.sales.entry(id).or_default().escrow -= escrowed;
+        self.credit(id.issuer, total.wrapping_neg());
+        Some(escrowed)
+    }
+
+    /// Applies a `Recall` to `holder`.
+    pub(super) fn recall_ticket(
+        &mut self,
+        holder: AccountId,
+        id: TicketId,
+        refund: Amount,
+        premium: Amount,
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
+        let ticket = self.tickets.get(&(holder, id)).filter(|ticket| ticket.state != TicketState::Void);
+        let terms = ticket.ok_or(RejectCode::TicketNotHeld)?.terms;
+        let allows_less = conditions.require_not_cancelled(id.event).is_ok();
+        require(
+            refund == terms.face_price || allows_less && refund < terms.face_price,
+            RejectCode::InvalidArgument,
+        )?;
+        self.remove_ticket(holder, id);
+        self.credit(holder, refund.wrapping_add(premium));
+        let body = ReceiptBody::Recalled { event: id.event, seat: Seat { number: id.seat, terms } };
+        Ok(Effect { seats: vec![id.seat], ..Effect::emit(id.event.issuer, body) })
+    }
+
+    pub(super) fn accept_recalled_seat(&mut self, id: EventId, seat: Seat) {
+        match self.events.get_mut(&id).filter(|event| !event.is_cancelled) {
+            Some(event) => {
+                event.mark_unsold(seat.number);
+                self.total.tickets += 1;
+            }
+            None => self.insert_seat(id.issuer, id, seat, TicketState::Void),
+        }
+    }
+
+    pub(super) fn release_escrow(
+        &mut self,
+        id: EventId,
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
+        let [first, last] = [0, u32::MAX].map(|seat| (id.issuer, TicketId { event: id, seat }));
+        let void_count =
+            self.tickets.range(first..=last).filter(|(_, ticket)| ticket.state == TicketState::Void).count();
+        let genesis = self.genesis.document;
+        let (event, sale) = self.find_sale(id, conditions.account_time_ms)?;
+        let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
+        require(until_ms <= conditions.time_ms, RejectCode::EscrowLocked)?;
+        require(
+            !event.is_cancelled || event.count_sold_seats() == void_count as u64,
+            RejectCode::EscrowLocked,
+        )?;
+        sale.rules.escrow_until_ms = None;
+        let amount = compute_share(std::mem::take(&mut sale.escrow), genesis.parameters.fee_bps);
+        self.credit(id.issuer, amount.wrapping_neg());
+        let receipts =
+            Vec::from_iter((amount > 0).then_some((genesis.fee_account, ReceiptBody::Fee { amount })));
+        Ok(Effect { receipts, ..Effect::settle() })
+    }
+}

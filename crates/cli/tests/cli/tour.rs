@@ -1,0 +1,80 @@
+//! The commands of a managed sale, on a network with one lying validator per committee.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::json;
+
+use crate::support::{Background, Shell, lock_machine};
+
+#[test]
+fn commands_cover_a_tour_from_the_presale_to_the_refunds() {
+    let _lock = lock_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let shell = Shell(directory.path());
+    let _localnet =
+        Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--byzantine", "lie"]);
+    for name in ["promoter", "venue", "alice", "bob"] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount 1000"));
+    }
+    let later_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() + 3_600_000;
+    check_sale(&shell, later_ms);
+    check_gate(&shell);
+    check_funds(&shell, later_ms);
+    check_refunds(&shell);
+    shell.run("audit --accounts");
+}
+
+/// Leaves alice with seats 4, 5 and 6.
+fn check_sale(shell: &Shell, later_ms: u128) {
+    let run_as_promoter = |command: &str| shell.run(&format!("ticket {command} --from promoter --event 1"));
+    run_as_promoter("issue --count 10 --price 50");
+    run_as_promoter(&format!(
+        "set-rules --max-tickets-per-account 4 --hold-ms 600000 --presale-ends-at-ms {later_ms} \
+         --escrow-until-ms {later_ms} --refund-policy resale-price"
+    ));
+    run_as_promoter("set-rows --lengths 3,7");
+    run_as_promoter("update-seats --seats 4-10 --price 100");
+    run_as_promoter("update-seats --seats 10 --withdraw");
+    run_as_promoter("admit alice");
+    shell.expect_error("ticket buy promoter/1 --from bob --max-total 100", "not admitted");
+    let hold = shell.run("ticket hold promoter/1 --from alice --count 4 --adjacent --max-total 400");
+    assert_eq!(hold["seats"], json!([4, 5, 6, 7]));
+    shell.expect_error("ticket buy promoter/1 --from alice --max-total 100", "max_tickets_per_account");
+    shell.run("ticket buy promoter/1 --from alice --held --seats 4,5,6 --max-total 300");
+    let sale = shell.run("ticket show-sale promoter/1");
+    let states: Vec<_> = sale["seats"].as_array().unwrap().iter().map(|span| &span["state"]).collect();
+    assert_eq!(states, ["available", "sold", "held", "available", "withdrawn"]);
+    assert_eq!(sale["escrow"], "300");
+    shell.expect_error("ticket release promoter/1 --from alice --seats 7,7", "distinct");
+    shell.run("ticket release promoter/1 --from alice --seats 7");
+}
+
+fn check_gate(shell: &Shell) {
+    let token = shell.run("ticket token promoter/1/4 --from alice --scanner venue");
+    let token = token["token"].as_str().unwrap();
+    let build_scan = |event, token, gate| format!("ticket scan {event} {token} --from venue --gate {gate}");
+    shell.expect_error(&build_scan("promoter/2", token, 3), "the token is for event");
+    shell.expect_error(&build_scan("promoter/1", &token[2..], 3), "damaged");
+    shell.run(&build_scan("promoter/1", token, 3));
+    shell.expect_error(&build_scan("promoter/1", token, 9), "the first scan was at gate 3");
+}
+
+fn check_funds(shell: &Shell, later_ms: u128) {
+    for (command, balance) in [("void", 1000), ("capture --amount 300", 700)] {
+        let hold = shell.run(&format!("funds hold --from bob --to venue --amount 900 --until-ms {later_ms}"));
+        assert_eq!(shell.run("funds show bob")["total"], "900");
+        shell.expect_error("transfer --from bob --to alice --amount 101", "the balance is too low");
+        shell.run(&format!("funds {command} bob {} --from venue", hold["id"].as_str().unwrap()));
+        assert_eq!(shell.get_balance("bob"), balance);
+    }
+}
+
+fn check_refunds(shell: &Shell) {
+    shell.run("ticket list promoter/1/5 --from alice --price 300");
+    shell.run("ticket reprice promoter/1/5 --from alice --price 250");
+    shell.run("ticket buy promoter/1 --from bob --seller alice --seats 5 --max-total 250");
+    shell.run("ticket recall promoter/1/6 --from promoter --holder alice --refund 100");
+    assert_eq!(shell.run("funds show promoter")["escrow"], "200");
+    shell.expect_error("ticket release-escrow --from promoter --event 1", "escrow_until_ms");
+}

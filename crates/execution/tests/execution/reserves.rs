@@ -1,0 +1,148 @@
+//! Holds of money, escrow and recalls.
+
+use mojave_types::RejectCode::*;
+use mojave_types::Status::{Rejected, Settled};
+use mojave_types::*;
+
+use crate::harness::*;
+use crate::sales::TestSale;
+
+const HOLD_MS: u64 = 3_600_000;
+const ESCROW_UNTIL_MS: u64 = START_TIME_MS + 60_000;
+
+fn hold_funds(
+    test: &mut TestNetwork,
+    payer: AccountId,
+    to: AccountId,
+    amount: Amount,
+) -> Result<RequestId, Status> {
+    let signed = test.sign(payer, Operation::HoldFunds { to, amount, until_ms: test.now_ms + HOLD_MS });
+    let status = test.settle(&signed).status;
+    if status == Settled { Ok(signed.request.key.id) } else { Err(status) }
+}
+
+fn start_escrowed_sale() -> TestSale {
+    TestSale::new(SaleRules { escrow_until_ms: Some(ESCROW_UNTIL_MS), ..SaleRules::default() })
+}
+
+fn build_recall(ticket: TicketId, holder: AccountId, refund: Amount) -> Operation {
+    Operation::RecallTicket { ticket, holder, refund, premium: 0 }
+}
+
+#[test]
+fn held_funds_are_captured_once_by_their_payee_and_cannot_be_spent() {
+    let mut test = TestNetwork::new(2);
+    let [payer, bank, other] = test.get_wallets();
+    let hold = hold_funds(&mut test, payer, bank, 70_000).unwrap();
+    test.move_bucket(payer.bucket(), 1);
+    test.wait_for_snapshots();
+    test.restart_secondary(1);
+    assert_eq!(
+        test.run(payer, Operation::Transfer { to: other, amount: 30_001 }),
+        Rejected(InsufficientFunds)
+    );
+    assert_eq!(hold_funds(&mut test, payer, bank, 30_001), Err(Rejected(InsufficientFunds)));
+    assert_eq!(test.run(payer, Operation::Transfer { to: other, amount: 30_000 }), Settled);
+
+    let build_capture = |amount| Operation::CaptureFunds { payer, hold, amount };
+    assert_eq!(test.run(other, build_capture(1)), Rejected(HoldNotFound));
+    assert_eq!(test.run(bank, build_capture(70_001)), Rejected(InvalidArgument));
+    assert_eq!(test.run(bank, build_capture(60_000)), Settled);
+    assert_eq!(test.run(bank, build_capture(1)), Rejected(HoldNotFound));
+    assert_eq!(test.run(payer, Operation::Transfer { to: other, amount: 10_000 }), Settled);
+    assert_eq!(test.get_balance(bank), INITIAL_BALANCE + 60_000);
+    test.verify_history();
+}
+
+#[test]
+fn hold_of_funds_ends_by_a_void_or_by_ledger_time() {
+    let mut test = TestNetwork::new(2);
+    let [payer, bank] = test.get_wallets();
+    for until_ms in [test.now_ms, test.now_ms + 2 * MAX_RESERVATION_MS] {
+        assert_eq!(
+            test.run(payer, Operation::HoldFunds { to: bank, amount: 1, until_ms }),
+            Rejected(InvalidArgument)
+        );
+    }
+    let holds: Vec<_> =
+        (0..MAX_FUNDS_HOLDS).map(|_| hold_funds(&mut test, payer, bank, 1).unwrap()).collect();
+    assert_eq!(hold_funds(&mut test, payer, bank, 1), Err(Rejected(QuotaExceeded)));
+    assert_eq!(test.run(payer, Operation::FreezeAccount), Settled);
+    let build_capture = |index: usize, amount| Operation::CaptureFunds { payer, hold: holds[index], amount };
+    assert_eq!(test.run(bank, build_capture(0, 1)), Rejected(AccountFrozen));
+    assert_eq!(test.run(bank, build_capture(0, 0)), Settled);
+    assert_eq!(test.run(payer, Operation::UnfreezeAccount), Settled);
+    test.now_ms += HOLD_MS;
+    assert_eq!(test.run(bank, build_capture(MAX_FUNDS_HOLDS - 1, 1)), Rejected(HoldNotFound));
+    assert_eq!(test.run(payer, Operation::Transfer { to: bank, amount: INITIAL_BALANCE }), Settled);
+    test.verify_history();
+}
+
+#[test]
+fn escrow_refunds_every_holder_once_after_the_issuer_has_paid_out() {
+    let mut sale = start_escrowed_sale();
+    let ([fan, friend], issuer) = (sale.test.get_wallets(), sale.event.issuer);
+    let [listed, redeemed, claimed, given] = [0, 1, 2, 3].map(|seat| sale.test.buy_ticket(fan, seat));
+    assert_eq!(sale.test.run(fan, Operation::ListTicket { ticket: listed, price: 6000 }), Settled);
+    assert_eq!(sale.test.run(fan, Operation::RedeemTicket { ticket: redeemed }), Settled);
+    let build_payout = |amount| Operation::Transfer { to: friend, amount };
+    assert_eq!(sale.run_as_issuer(build_payout(INITIAL_BALANCE + 1)), Rejected(InsufficientFunds));
+    assert_eq!(sale.run_as_issuer(build_payout(INITIAL_BALANCE)), Settled);
+    assert_eq!(sale.run_as_issuer(Operation::CancelEvent { event_number: 0 }), Settled);
+    sale.test.now_ms = ESCROW_UNTIL_MS;
+    assert_eq!(sale.run_as_issuer(Operation::ReleaseEscrow { event_number: 0 }), Rejected(EscrowLocked));
+
+    assert_eq!(sale.test.run(fan, Operation::RefundTicket { ticket: claimed }), Settled);
+    assert_eq!(sale.test.run(fan, Operation::TransferTicket { ticket: given, to: friend }), Settled);
+    let steps = [
+        (build_recall(claimed, fan, 5000), Rejected(TicketNotHeld)),
+        (build_recall(claimed, issuer, 5000), Rejected(TicketNotHeld)),
+        (build_recall(given, fan, 5000), Rejected(TicketNotHeld)),
+        (build_recall(listed, fan, 4999), Rejected(InvalidArgument)),
+        (build_recall(listed, fan, 5001), Rejected(InvalidArgument)),
+        (
+            Operation::RecallTicket { ticket: listed, holder: fan, refund: 5000, premium: 1 },
+            Rejected(InsufficientFunds),
+        ),
+        (build_payout(1), Rejected(InsufficientFunds)),
+        (build_recall(listed, fan, 5000), Settled),
+        (build_recall(redeemed, fan, 5000), Settled),
+        (build_recall(given, friend, 5000), Settled),
+        (Operation::ReleaseEscrow { event_number: 0 }, Settled),
+    ];
+    for (operation, expected) in steps {
+        assert_eq!(sale.run_as_issuer(operation.clone()), expected, "{operation:?}");
+    }
+    let balances = [issuer, fan, friend].map(|account| sale.test.get_balance(account));
+    assert_eq!(balances, [0, INITIAL_BALANCE - 5000, 2 * INITIAL_BALANCE + 5000]);
+    assert_eq!(sale.test.get_ticket_state(issuer, listed), Some(TicketState::Void));
+    sale.test.verify_history();
+}
+
+#[test]
+fn revoked_seat_is_sold_again_and_the_fee_is_paid_at_the_release() {
+    let mut sale = start_escrowed_sale();
+    let ([fan, other], fee_account) = (sale.test.get_wallets(), sale.test.network.genesis.fee_account);
+    let (ticket, fee_balance) = (sale.test.buy_ticket(fan, 0), sale.test.get_balance(fee_account));
+    assert_eq!(sale.test.run(other, build_recall(ticket, fan, 0)), Rejected(NotAuthorized));
+    assert_eq!(sale.run_as_issuer(build_recall(ticket, fan, 0)), Settled);
+    assert_eq!(sale.list_states(1), [SeatState::Available]);
+    sale.test.buy_ticket(other, 0);
+
+    let release = Operation::ReleaseEscrow { event_number: 0 };
+    assert_eq!(sale.run_as_issuer(release.clone()), Rejected(EscrowLocked));
+    for escrow_until_ms in [None, Some(ESCROW_UNTIL_MS - 1)] {
+        assert_eq!(
+            sale.set_rules(SaleRules { escrow_until_ms, ..SaleRules::default() }),
+            Rejected(EscrowLocked)
+        );
+    }
+    sale.test.now_ms = ESCROW_UNTIL_MS;
+    assert_eq!(sale.run_as_issuer(release.clone()), Settled);
+    assert_eq!(sale.run_as_issuer(release), Rejected(InvalidArgument));
+    assert_eq!(sale.test.get_balance(fee_account), fee_balance + 250);
+    assert_eq!(sale.run_as_issuer(Operation::Transfer { to: fan, amount: INITIAL_BALANCE + 9750 }), Settled);
+    let rules = SaleRules { escrow_until_ms: Some(ESCROW_UNTIL_MS), ..SaleRules::default() };
+    assert_eq!(sale.set_rules(rules), Rejected(InvalidArgument));
+    sale.test.verify_history();
+}

@@ -1,0 +1,129 @@
+//! Refunds that a holder claims, recalls by the issuer, and the escrow that pays for both.
+
+use mojave_types::{AccountId, Amount, EventId, ReceiptBody, RejectCode, Seat, TicketId, TicketState};
+
+use crate::managed_sale::ManagedSale;
+use crate::orders::compute_share;
+use crate::requests::Sender;
+use crate::reserves::load_available_funds;
+use crate::state::LedgerState;
+use crate::step::{Environment, require, to_change};
+use crate::tickets::{add_ticket, remove_ticket};
+
+/// Keeps the ticket as void if the issuer, `handle`, owes and has its face price.
+pub fn accept_refund_claim<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    handle: Option<S::AccountHandle>,
+    event: EventId,
+    seat: Seat,
+) -> Result<(), RejectCode> {
+    let page = state.load_event_page(event, 0).filter(|page| page.is_cancelled);
+    let has_sale_row = page.ok_or(RejectCode::EventNotCancelled)?.has_sale_row;
+    let handle = handle.ok_or(RejectCode::IssuerCannotPay)?;
+    let managed = has_sale_row.then(|| ManagedSale::load(state, environment, event)).transpose()?;
+    let (issuer, price) = (state.get_account(handle), seat.terms.face_price);
+    let escrowed = managed.as_ref().map_or(0, |managed| managed.sale.escrow.min(price));
+    let has_funds = price - escrowed <= load_available_funds(state, environment, event.issuer, &issuer);
+    require(!issuer.is_frozen && has_funds, RejectCode::IssuerCannotPay)?;
+    add_ticket(state, event.issuer, event, seat, TicketState::Void);
+    if let Some(mut managed) = managed {
+        managed.change_escrow(state, handle, -to_change(escrowed));
+        managed.sale.void_count += 1;
+        managed.save(state);
+    }
+    Ok(())
+}
+
+/// Returns the receipt for the holder.
+pub fn start_recall<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    sender: &Sender<S::AccountHandle>,
+    ticket: TicketId,
+    refund: Amount,
+    premium: Amount,
+) -> Result<ReceiptBody, RejectCode> {
+    require(sender.id == ticket.event.issuer, RejectCode::NotAuthorized)?;
+    let mut managed = ManagedSale::load(state, environment, ticket.event)?;
+    let escrowed = managed.sale.escrow.min(refund);
+    sender.check_funds(state, environment, (refund - escrowed).saturating_add(premium))?;
+    managed.change_escrow(state, sender.handle, -to_change(escrowed));
+    managed.save(state);
+    Ok(ReceiptBody::Recall { ticket, refund, premium, escrowed })
+}
+
+/// Takes the ticket from `holder`, whether it is held, listed or redeemed.
+pub fn take_recalled_ticket(
+    state: &mut impl LedgerState,
+    holder: AccountId,
+    ticket: TicketId,
+    refund: Amount,
+) -> Result<Seat, RejectCode> {
+    let row = state.load_ticket(holder, ticket).filter(|row| row.state != TicketState::Void);
+    let terms = row.ok_or(RejectCode::TicketNotHeld)?.terms;
+    let min_refund = if state.is_cancellation_known(ticket.event) { terms.face_price } else { 0 };
+    require((min_refund..=terms.face_price).contains(&refund), RejectCode::InvalidArgument)?;
+    remove_ticket(state, holder, ticket);
+    Ok(Seat { number: ticket.seat, terms })
+}
+
+fn load_recalling_sale(
+    state: &mut impl LedgerState,
+    environment: &Environment<'_>,
+    event: EventId,
+) -> ManagedSale {
+    ManagedSale::load(state, environment, event)
+        .expect("a recall starts at its event, which is never deleted")
+}
+
+/// Makes the seat unsold again, or void if the event is cancelled.
+pub fn finish_recall(
+    state: &mut impl LedgerState,
+    environment: &Environment<'_>,
+    event: EventId,
+    seat: Seat,
+) {
+    let mut managed = load_recalling_sale(state, environment, event);
+    if managed.row.is_cancelled {
+        add_ticket(state, event.issuer, event, seat, TicketState::Void);
+        managed.sale.void_count += 1;
+    } else {
+        managed.set_seats_sold(state, &[seat.number], false);
+        managed.invalidate_seats(state, &[seat.number]);
+    }
+    managed.save(state);
+}
+
+/// Reserves the money of a failed recall again, unless the escrow was released meanwhile.
+pub fn restore_escrow<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    issuer: S::AccountHandle,
+    event: EventId,
+    escrowed: Amount,
+) {
+    let mut managed = load_recalling_sale(state, environment, event);
+    if managed.sale.rules.escrow_until_ms.is_some() {
+        managed.change_escrow(state, issuer, to_change(escrowed));
+        managed.save(state);
+    }
+}
+
+/// Returns the fee that is due.
+pub fn release_escrow<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    issuer: S::AccountHandle,
+    event: EventId,
+) -> Result<Amount, RejectCode> {
+    let mut managed = ManagedSale::load(state, environment, event)?;
+    let ManagedSale { ref row, sale, .. } = managed;
+    let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
+    let owes_refunds = row.is_cancelled && sale.unsold_count + sale.void_count < row.count_seats();
+    require(environment.ledger_time_ms >= until_ms && !owes_refunds, RejectCode::EscrowLocked)?;
+    managed.change_escrow(state, issuer, -to_change(sale.escrow));
+    managed.sale.rules.escrow_until_ms = None;
+    managed.save(state);
+    Ok(compute_share(sale.escrow, environment.genesis.parameters.fee_bps))
+}

@@ -1,0 +1,96 @@
+//! The rules of an event's primary sale, and the views of its seats and buyers. `docs/sales.md` defines them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Seat};
+
+/// The most accounts in one `AdmitAccounts`.
+pub const MAX_ACCOUNTS_PER_ADMISSION: usize = 32;
+/// The most rows in one `SetRows`.
+pub const MAX_ROWS_PER_UPDATE: usize = 256;
+/// The most seats that one request withdraws, restores or arranges in rows.
+pub const MAX_SEATS_PER_UPDATE: u32 = 16_384;
+/// The most seats of one event that one account has on hold.
+pub const MAX_HELD_SEATS: usize = 16;
+
+/// `seat_count` consecutive seat numbers from `first_seat`, issued or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SeatSpan {
+    pub first_seat: u32,
+    pub seat_count: u32,
+}
+
+/// What the issuer pays for a ticket of a cancelled event. The ledger enforces the face price as the minimum.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum RefundPolicy {
+    #[default]
+    FacePrice,
+    /// The price of the ticket's last resale, if that is higher.
+    ResalePrice,
+}
+
+/// The rules of a primary sale. An absent rule does not apply.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct SaleRules {
+    /// The most seats that one account buys and has on hold. Only purchases under a limit count.
+    pub max_tickets_per_account: Option<u32>,
+    /// The duration of a seat hold. Without it, seats cannot be held.
+    pub hold_ms: Option<u32>,
+    /// Before this ledger time, only admitted accounts buy or hold seats.
+    pub presale_ends_at_ms: Option<u64>,
+    /// The proceeds stay reserved for refunds until `ReleaseEscrow`, which needs this ledger time.
+    pub escrow_until_ms: Option<u64>,
+    /// The default is the face price.
+    pub refund_policy: Option<RefundPolicy>,
+}
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Sale {
+    pub rules: SaleRules,
+    /// The part of the issuer's balance that is reserved for refunds of this event.
+    pub escrow: Amount,
+}
+
+/// A seat on hold, with its terms at the time of the hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct HeldSeat {
+    pub seat: Seat,
+    /// The first ledger time at which the hold no longer exists.
+    pub until_ms: u64,
+}
+
+/// One account in one primary sale.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Buyer {
+    pub is_admitted: bool,
+    /// The seats that it has bought under a limit.
+    pub bought_count: u32,
+    /// In ascending order of seats.
+    pub holds: Vec<HeldSeat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatState {
+    /// It can be bought once its range is open.
+    Available,
+    Held,
+    Sold,
+    Withdrawn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SeatStatus {
+    pub seat: u32,
+    pub state: SeatState,
+    /// Whether the seat is the first of a row or of a range, and so not adjacent to the previous one.
+    pub is_row_start: bool,
+}

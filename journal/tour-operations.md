@@ -1,0 +1,65 @@
+# The operations of a tour
+
+A ticketing backend could not hold seats or money, limit a fan, run a presale, sell neighbors, reprice, refund a cancelled show after a
+payout, or reject a second scan. [docs/sales.md](../docs/sales.md) has the resulting rules. The constraints were that a hop touches one
+account, that clients, the audit and the indexer know only routes of at most three hops, and that an ordinary purchase or transfer gets no
+slower or larger. The options below were compared by reasoning unless a number is given.
+
+## Four mechanisms
+
+| Mechanism | Covers |
+|---|---|
+| A sale row under the issuer, with a row per buyer and per 64 seats | Limit, presale, rows, withdrawal, seat holds |
+| A reserved part of a balance | Holds of money, escrow |
+| A recall by the issuer | Refund of a cancelled show, of one ticket, and revocation |
+| A second signature inside a request | The scanner |
+
+The ordinary paths learn of the first two from a bit in a byte that they already read: `is_cancelled` of the event and `is_frozen` of the
+account each became a `FlagPair`. So no row grows, and no look-up is added. `Operation` stays at 88 bytes and `ReceiptBody` at 72.
+A look-up of a reserves row on every debit was rejected: for an absent row it is a RocksDB read per account and snapshot.
+
+## Expiry
+
+| Option | Verdict |
+|---|---|
+| A hold carries the money, and a timer queue returns it | It needs entries without a request, a queue that moves with its bucket, and a bound on the work of a block. |
+| A FIFO of holds that orders sweep | It is out of order once `hold_ms` changes, and a bounded sweep makes results depend on the bound. |
+| **A hold moves no value, and is a predicate of time** | Chosen. Expiry writes nothing, so it cannot race: confirmation and resale are both decided on the issuer's account, by one clock. |
+
+That clock is the account time, which a move carries. With ledger time, a move to a shard whose clock is behind would revive a hold
+whose seat was already given to another fan.
+
+Wrong guess: that lazy expiry needs no block. An idle shard has no newer time, so its seat map would show the hold for good. The shard now asks for a
+tick at each expiry. Those times were first kept in memory only; the replica test found that a restarted validator then has another
+tick deadline, so they are in the snapshot.
+
+## Neighbors
+
+Rows are bits beside the seats and not ranges: every order decodes all ranges of its event, so 3,000 ranges would cost each order 100 kB.
+
+| Option | Verdict |
+|---|---|
+| A cursor per run length | A released seat moves it back, and the next order scans everything sold since. |
+| An exact tree of longest runs | Every sale rewrites a path, and expiry would have to as well. |
+| **A tree of upper bounds, each with the time until which it holds** | Chosen. Taking seats keeps a bound true, an absent node bounds nothing, and only a failed search writes. |
+
+The tree is a cache, so the checker's model has none, and compares it with a plain scan.
+
+## Escrow and refunds
+
+| Option | Verdict |
+|---|---|
+| Escrow outside the balance, or in a keyless account | Statements and the audit no longer sum balances to the supply, or each sale needs another receipt. An expired hold would need an entry. |
+| **Reserved inside the balance** | Chosen |
+| The fee is paid at the sale | The escrow lacks the fee, so the last 2.5% of the refunds fail. It is paid at the release instead. |
+| A revocation frees its part of the escrow | The issuer could empty the escrow by revoking everything. It stays until the release. |
+| Every shard refunds its own holders on a cancellation | It needs an index of tickets by event, which every ordinary purchase would write. |
+| **One recall per ticket, driven from the indexer** | Chosen. A wrong holder only returns the money, and holders can still claim from the escrow themselves. |
+
+The ledger does not enforce `resale_price`. A seller's shard does not know the event's policy, so every ticket would have to carry its last price.
+
+## The scanner
+
+The token's signature joins the batch verification of its request. Checking it during execution would give a certified rejection,
+but would put a 40 µs verification on the protocol thread for anyone who asks. The token names the scanner's account, so a photograph of the code cannot burn the
+ticket, and no shard needs a list of an event's scanners.
