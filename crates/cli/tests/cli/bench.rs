@@ -59,6 +59,22 @@ fn run_bench(directory: &Path, workload_path: &str) -> Value {
 }
 
 #[test]
+fn checkouts_pass_while_expiry_races_confirmation_across_a_move() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 6, &[]);
+    append_to_workload(directory.path(), "[[moves]]\nat_s = 2\npromoter = 'a'\n");
+    let path = directory.path().join("workload.toml");
+    let text = (std::fs::read_to_string(&path).unwrap())
+        .replace("tickets = 5000", "tickets = 600, hold_ms = 400, max_tickets_per_account = 4")
+        .replace("purchase = 55", "checkout = 300, purchase = 20");
+    std::fs::write(path, text).unwrap();
+    let report = run_bench(directory.path(), "workload.toml").to_string();
+    for reason in ["hold_not_found", "ticket_limit_exceeded"] {
+        assert!(report.contains(reason), "no request was rejected as {reason}");
+    }
+}
+
+#[test]
 fn on_sale_small_passes_with_a_move_by_the_planner() {
     let report = run_bench(tempfile::tempdir().unwrap().path(), ON_SALE_SMALL);
     let get_count = |name: &str| report["requests"][name].as_u64().unwrap();

@@ -38,6 +38,9 @@ fn list_queries(model: &TrafficModel, ticket_holders: &[AccountId]) -> Vec<Query
                 Query::Event(event),
                 Query::UnsoldSeats { event, first_seat: 0, limit: MAX_PAGE_SIZE },
             ]);
+            if model.workload.promoters.iter().any(|promoter| promoter.hold_ms.is_some()) {
+                queries.push(Query::SeatMap { event, first_seat: 0, limit: MAX_PAGE_SIZE });
+            }
         }
     }
     queries

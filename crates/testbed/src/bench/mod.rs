@@ -17,6 +17,7 @@ mod remote_drain;
 pub mod report;
 mod run;
 mod run_options;
+mod sale_rules;
 mod supervisor;
 mod usage;
 

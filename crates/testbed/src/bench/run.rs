@@ -17,7 +17,7 @@ use super::recording::Recording;
 use super::remote_drain::wait_until_quiet;
 use super::run_options::RunOptions;
 use super::supervisor::{LiveSecond, Supervisor};
-use super::{faults, final_state, to_micros};
+use super::{faults, final_state, sale_rules, to_micros};
 use crate::LocalNetwork;
 use crate::load::{Load, LoadResult, TrafficModel};
 
@@ -53,6 +53,10 @@ pub fn record_run(
     let mut follower =
         Follower::start(network, shards, clock, copy_path.as_deref(), &run.load.cpus, local.is_none())?;
     let client = connect_client(network, run.load.emulation)?;
+    if part_index == 0 {
+        let mut history = sale_rules::set_sale_rules(&client, &model, clock, run.load.clock_error)?;
+        history.drain_to(&mut File::create(directory.join("0-rules.history"))?)?;
+    }
     let started_at = start_load(run, &mut load, clock)?;
     // The figures of a run whose end could not be observed still help to find the cause.
     let record_final_state = |follower: &mut Follower, load: &LoadResult| {

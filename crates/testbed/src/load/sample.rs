@@ -16,7 +16,7 @@ pub fn get_variant_name(variant: impl Serialize) -> String {
 pub enum RequestKind {
     /// Including payments to and refunds from promoters.
     Transfer,
-    /// Primary sale and resale.
+    /// Primary sale, resale and seat hold.
     Purchase,
     /// Listing, transferring or redeeming a ticket.
     TicketOperation,

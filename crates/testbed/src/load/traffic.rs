@@ -1,5 +1,7 @@
 //! Turns arrivals into operations according to the mixes of a workload.
 
+mod checkouts;
+
 use mojave_types::{
     AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Operation, Population,
     SeatChoice, TicketId,
@@ -41,6 +43,8 @@ pub enum TicketEffect {
     None,
     Hold(Holding),
     List(Holding),
+    /// The seats are on hold. `Holding::seat` is not known yet.
+    Checkout(Holding),
 }
 
 #[derive(Clone, Debug)]
@@ -163,7 +167,7 @@ impl<'a> Traffic<'a> {
 
     pub fn apply_effect(&mut self, effect: TicketEffect) {
         match effect {
-            TicketEffect::None => {}
+            TicketEffect::None | TicketEffect::Checkout(_) => {}
             TicketEffect::Hold(holding) => self.held[holding.promoter_index as usize].push(holding),
             TicketEffect::List(holding) => self.listed.push(holding),
         }
@@ -225,6 +229,7 @@ impl<'a> Traffic<'a> {
                 Some(create_transfer(self.draw_sender(), model.get_account(account), amount))
             }
             2 => Some(create_transfer(account, self.draw_wallet().1, DERIVED_TICKET_TERMS.face_price)),
+            4 => self.draw_hold(promoter_index),
             _ => take_random(&mut self.held[promoter_index], &mut self.rng).map(|holding| Write {
                 sender: Actor::Wallet(holding.holder_rank),
                 operation: Operation::RedeemTicket { ticket: model.get_ticket(holding) },

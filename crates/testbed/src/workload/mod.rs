@@ -68,6 +68,8 @@ pub struct Promoter {
     pub placement: Placement,
     #[serde(default)]
     pub extra_state_bytes: u64,
+    pub hold_ms: Option<u32>,
+    pub max_tickets_per_account: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -128,6 +130,7 @@ pub struct PromoterMix {
     pub payment: f64,
     pub refund: f64,
     pub redeem: f64,
+    pub checkout: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -286,8 +289,8 @@ impl BackgroundMix {
 }
 
 impl PromoterMix {
-    pub fn get_weights(&self) -> [f64; 4] {
-        [self.purchase, self.payment, self.refund, self.redeem]
+    pub fn get_weights(&self) -> [f64; 5] {
+        [self.purchase, self.payment, self.refund, self.redeem, self.checkout]
     }
 }
 

@@ -20,7 +20,7 @@ fn require_range(name: &str, value: f64, max: f64) -> Result<()> {
     Ok(())
 }
 
-fn require_weights(name: &str, weights: [f64; 4], is_used: bool) -> Result<()> {
+fn require_weights<const N: usize>(name: &str, weights: [f64; N], is_used: bool) -> Result<()> {
     let total: f64 = weights.iter().sum();
     ensure!(
         total.is_finite() && weights.iter().all(|weight| *weight >= 0.0),
@@ -86,6 +86,7 @@ impl Workload {
             let name = &promoter.name;
             ensure!(self.find_promoter(name) == Some(index), "the promoter name {name:?} is repeated");
             ensure!(promoter.accounts > 0, "promoters[{index}].accounts must be at least 1, got 0");
+            ensure!(promoter.hold_ms != Some(0), "promoters[{index}].hold_ms must be at least 1, got 0");
             promoter_account_count += u64::from(promoter.accounts);
             extra_wallet_count += u128::from(promoter.extra_state_bytes.div_ceil(WALLET_ROW_BYTES));
         }
@@ -131,6 +132,14 @@ impl Workload {
             for (name, share) in shares {
                 self.require_promoter(name).context(key)?;
                 require_range(&format!("{key}.{name}"), *share, 1.0)?;
+                let has_holds = self
+                    .promoters
+                    .iter()
+                    .any(|promoter| promoter.name == *name && promoter.hold_ms.is_some());
+                ensure!(
+                    has_holds || *share == 0.0 || phase.promoter_mix.checkout == 0.0,
+                    "promoter_mix.checkout needs hold_ms in the [[promoters]] table of {name:?}"
+                );
             }
             let total: f64 = shares.values().sum();
             ensure!(total <= 1.0 + SHARE_TOLERANCE, "the total of {key} must be at most 1, got {total}");

@@ -76,6 +76,7 @@ fn errors_name_the_key_and_the_value() {
         ("duration_s = 2.5", "duration_s = 0", "the total of duration_s must be above 0"),
         ("{ a = 0.5 }", "{ a = 0.5, b = 0.6 }", "the total of promoter_share_end must be at most 1, got 1.1"),
         ("{ a = 0.5 }", "{ d = 0.5 }", "no [[promoters]] table has the name \"d\""),
+        ("purchase = 1", "checkout = 1", "promoter_mix.checkout needs hold_ms"),
         ("purchase = 1", "purchase = 0", "promoter_mix needs a weight above 0"),
         ("read = 1", "read = -1", "the weights of background_mix"),
         ("name = \"b\"", "name = \"a\"", "the promoter name \"a\" is repeated"),

@@ -20,7 +20,7 @@ use super::gateway::GatewayClient;
 use super::output::ThreadOutput;
 use super::sample::{LoadResult, Sample, get_variant_name};
 use super::sampling::{Arrival, ArrivalProcess};
-use super::traffic::{Actor, TicketEffect, Traffic};
+use super::traffic::{Actor, TicketEffect, Traffic, Write};
 use super::{CLIENT_TIMEOUT, LiveCounts, SharedLoad};
 use crate::workload::CallerKind;
 
@@ -56,6 +56,9 @@ pub(super) struct Generator<'a> {
     purposes: Vec<(Micros, Purpose)>,
     /// Keyed by the time to send and a unique number.
     delayed_duplicates: BTreeMap<(Micros, u64), (SignedRequest, RequestTag)>,
+    /// Confirmations and releases, keyed by the time to send and a unique number.
+    checkout_ends: BTreeMap<(Micros, u64), Write>,
+    checkout_count: u64,
     /// Duplicates drawn for arrivals that were not writes. The next writes take them.
     deferred_duplicate_count: u64,
     /// Present if a phase has old requests.
@@ -88,6 +91,8 @@ impl<'a> Generator<'a> {
             unsigned: Vec::new(),
             purposes: Vec::new(),
             delayed_duplicates: BTreeMap::new(),
+            checkout_ends: BTreeMap::new(),
+            checkout_count: 0,
             deferred_duplicate_count: 0,
             sent_requests: (shared.model.workload.phases.iter())
                 .any(|phase| phase.old_request_fraction > 0.0)
@@ -123,6 +128,7 @@ impl<'a> Generator<'a> {
                 next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
                 arrival_count += 1;
             }
+            self.queue_checkout_ends();
             self.sign_and_send()?;
             self.send_delayed_duplicates()?;
             self.driver.run_once(Duration::ZERO)?;
@@ -146,7 +152,7 @@ impl<'a> Generator<'a> {
     }
 
     fn has_unfinished_calls(&self) -> bool {
-        self.count_calls() > 0 || !self.delayed_duplicates.is_empty()
+        self.count_calls() > 0 || !self.delayed_duplicates.is_empty() || !self.checkout_ends.is_empty()
     }
 
     fn read_clocks(&mut self) {

@@ -138,6 +138,13 @@ impl Generator<'_> {
             _ if accepted.is_conflict => self.result.counters.id_conflicts += 1,
             Status::Rejected(code) => *self.rejection_counts.entry(code).or_default() += 1,
             Status::Saved | Status::Settled => {
+                if let TicketEffect::Checkout(holding) = effect
+                    && let Some((delay, write)) =
+                        self.traffic.draw_checkout_end(holding, &accepted.entry.seats)
+                {
+                    self.checkout_count += 1;
+                    self.checkout_ends.insert((self.now + delay, self.checkout_count), write);
+                }
                 self.traffic.apply_effect(effect);
                 self.live.settled += 1;
                 return Resolution::Settled;

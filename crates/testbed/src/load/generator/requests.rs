@@ -136,6 +136,14 @@ impl Generator<'_> {
         self.purposes.push((scheduled_at, purpose.unwrap_or(Purpose::Submit(write.effect))));
     }
 
+    pub(super) fn queue_checkout_ends(&mut self) {
+        while let Some(entry) = self.checkout_ends.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let ((scheduled_at, _), write) = entry.remove_entry();
+            let id = self.create_request_id();
+            self.queue_write(scheduled_at, write, id, None);
+        }
+    }
+
     pub(super) fn sign_and_send(&mut self) -> Result<()> {
         let SharedLoad { wallets, model, network, .. } = self.shared;
         let requests = wallets.sign_requests(model, network, std::mem::take(&mut self.unsigned));
@@ -163,7 +171,7 @@ impl Generator<'_> {
     ) -> Result<()> {
         let kind = match request.request.operation {
             Operation::Transfer { .. } | Operation::Payout { .. } => RequestKind::Transfer,
-            Operation::Purchase { .. } => RequestKind::Purchase,
+            Operation::Purchase { .. } | Operation::HoldSeats { .. } => RequestKind::Purchase,
             Operation::OpenAccount { .. }
             | Operation::IssueTickets { .. }
             | Operation::ListTicket { .. }
@@ -181,7 +189,6 @@ impl Generator<'_> {
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }
             | Operation::SetRows { .. }
-            | Operation::HoldSeats { .. }
             | Operation::ReleaseSeats { .. }
             | Operation::HoldFunds { .. }
             | Operation::CaptureFunds { .. }
