@@ -13,6 +13,8 @@ import pytest
 from postgres import Postgres, run_query
 from support import EXECUTABLE, TEST_TIMEOUT_S, Localnet, pause_processes, start_server, wait_until
 
+import mojave_ledger as mojave
+
 
 def get_statement_result(server: Any, account: str) -> int | str:
     """Returns the number of entries, or the error's message."""
@@ -81,3 +83,21 @@ def test_database_of_0_1_0_survives_a_kill_during_its_migration(postgres: Postgr
             next(entry for entry in expected if entry["kind"] == "order")["rejection"] = "unknown_event"
             with start_server("indexer", *options):
                 wait_until(lambda: list_changes(cursor=feed["next_cursor"]) == expected)
+
+
+def test_listings_are_cheapest_first_and_follow_a_resale(localnet: Localnet, postgres: Postgres) -> None:
+    issuer, seller, buyer = localnet.open_wallets(3, 1000)
+    event, terms = mojave.EventId(issuer.account, 1), mojave.TicketTerms(10, 0, 100)
+    steps: list[tuple[mojave.Signer, mojave.Operation]] = [
+        (issuer, mojave.IssueTickets(1, mojave.SeatRange(0, 4, terms))),
+        (seller, mojave.Purchase(issuer.account, event, mojave.AnySeats(4), 40)),
+        *((seller, mojave.ListTicket(mojave.TicketId(event, seat), 90 - seat)) for seat in range(4)),
+        (buyer, mojave.Purchase(seller.account, event, mojave.NamedSeats([2]), 88)),
+    ]
+    options = ["--network", localnet.directory, "--database", postgres.url, "--listen", "127.0.0.1:0"]
+    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
+        for signer, operation in steps:
+            ledger.submit(ledger.sign(signer, operation))
+        wait_until(lambda: mojave.Holding(2, buyer.account, "held", 10, 88) in ledger.list_holdings(event, page_size=1))
+        listings = list(ledger.list_listings(event, page_size=1))
+    assert listings == [mojave.Listing(seat, seller.account, 90 - seat) for seat in (3, 1, 0)]

@@ -1,13 +1,14 @@
-//! Statements, ticket histories and the change feed. Every method blocks.
+//! Statements, ticket histories, listings and the change feed. Every method blocks.
 
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-use mojave_types::{AccountId, Network, TicketId};
+use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entries_from, read_listed_entries};
+use crate::holdings::{Holding, load_applied_count, read_holdings, read_listings};
 use crate::postings::PostingKey;
 use crate::progress::Progress;
 use crate::returns::attach_return_codes;
@@ -20,6 +21,14 @@ pub struct EntryPage {
     pub entries: Vec<IndexedEntry>,
     /// Continues after the last entry. A history has none on its last page; the change feed always has one.
     pub next_cursor: Option<Cursor>,
+    /// How far the index had come when the page was read, by shard.
+    pub shards: Vec<ShardProgress>,
+}
+
+#[derive(Clone, Debug)]
+pub struct HoldingPage {
+    pub holdings: Vec<Holding>,
+    pub has_more: bool,
     /// How far the index had come when the page was read, by shard.
     pub shards: Vec<ShardProgress>,
 }
@@ -115,6 +124,43 @@ impl IndexReader {
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
         self.list_history(PostingKey::for_ticket(ticket), cursor, limit)
+    }
+
+    /// Lists the tickets of `event` that were ever sold, in ascending order of seats.
+    pub fn list_holdings(
+        &self,
+        event: EventId,
+        after_seat: Option<u32>,
+        limit: usize,
+    ) -> Result<HoldingPage, IndexError> {
+        self.read_holding_page(limit, |connection, limit| read_holdings(connection, event, after_seat, limit))
+    }
+
+    /// Lists the listed tickets of `event` in ascending order of price and seat, after the pair `after`.
+    pub fn list_listings(
+        &self,
+        event: EventId,
+        after: Option<(Amount, u32)>,
+        limit: usize,
+    ) -> Result<HoldingPage, IndexError> {
+        self.read_holding_page(limit, |connection, limit| read_listings(connection, event, after, limit))
+    }
+
+    fn read_holding_page(
+        &self,
+        limit: usize,
+        read: impl FnOnce(&mut Connection, usize) -> Result<Vec<Holding>, IndexError>,
+    ) -> Result<HoldingPage, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            let (applied_count, entry_count) = (load_applied_count(connection)?, progress.cut.entry_count);
+            if applied_count < entry_count {
+                return Err(IndexError::TicketsBehind { applied_count, entry_count });
+            }
+            let mut holdings = read(connection, limit.saturating_add(1))?;
+            let has_more = holdings.len() > limit;
+            holdings.truncate(limit);
+            Ok(HoldingPage { holdings, has_more, shards: progress.cut.shards })
+        })
     }
 
     fn list_history(

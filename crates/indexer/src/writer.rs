@@ -7,6 +7,7 @@ use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 use crate::database::Connection;
 use crate::entries::{insert_entries, read_entries_from};
 use crate::fetcher::ChainTip;
+use crate::holdings::{apply_entries, load_applied_count};
 use crate::postings::list_posting_keys;
 use crate::progress::{LogCut, Progress};
 use crate::returns::insert_returns;
@@ -15,6 +16,8 @@ use crate::{DatabaseLocation, IndexError};
 
 /// The number of entries that a restart or a backfill reads at a time.
 const SCAN_PAGE_SIZE: usize = 10_000;
+/// It exceeds what a commit of a current index adds, so that the backfill ends under load.
+const TICKET_BACKFILL_PAGE_SIZE: u64 = 200_000;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The one process that appends to a database.
@@ -22,6 +25,8 @@ pub struct IndexWriter {
     connection: Connection,
     revision: u64,
     progress: Progress,
+    /// The number of entries that table `tickets` reflects.
+    applied_count: u64,
     max_id_lead_ms: u64,
 }
 
@@ -30,7 +35,14 @@ impl IndexWriter {
     pub fn open(location: &DatabaseLocation, network: &Network) -> Result<Self, IndexError> {
         let mut connection = Connection::open(location, WRITE_TIMEOUT)?;
         let (revision, progress) = Progress::prepare_database(&mut connection, network)?;
-        Ok(Self { connection, revision, progress, max_id_lead_ms: network.genesis.parameters.max_id_lead_ms })
+        let applied_count = connection.read_snapshot(load_applied_count)?;
+        Ok(Self {
+            connection,
+            revision,
+            progress,
+            applied_count,
+            max_id_lead_ms: network.genesis.parameters.max_id_lead_ms,
+        })
     }
 
     /// Rebuilds the sequencer as it was at the last commit.
@@ -81,9 +93,14 @@ impl IndexWriter {
         for (sequence, (_, entry)) in entries.clone() {
             postings.extend(list_posting_keys(entry).map(|key| key.build_posting(sequence)));
         }
+        let applied_count = (self.applied_count == first_sequence).then_some(cut.entry_count);
+        self.applied_count = applied_count.unwrap_or(self.applied_count);
         self.commit_change(|connection, progress| {
             progress.cut = cut;
             insert_entries(connection, entries.clone())?;
+            if let Some(entry_count) = applied_count {
+                apply_entries(connection, entries.clone().map(|(_, (_, entry))| entry), entry_count)?;
+            }
             insert_returns(connection, entries.map(|(sequence, (_, entry))| (sequence, entry)))?;
             progress.chain.append_blocks(connection, first_sequence, blocks)?;
             progress.postings.insert_postings(connection, postings)
@@ -96,6 +113,21 @@ impl IndexWriter {
             progress.chain.lost_block = Some((shard, height));
             Ok(())
         })
+    }
+
+    /// Applies one page of the entries that an older indexer wrote to table `tickets`. Returns whether more remain.
+    pub(crate) fn backfill_tickets(&mut self) -> Result<bool, IndexError> {
+        let first_sequence = self.applied_count;
+        let end_sequence = self.progress.cut.entry_count.min(first_sequence + TICKET_BACKFILL_PAGE_SIZE);
+        if first_sequence < end_sequence {
+            self.commit_change(|connection, _| {
+                let page =
+                    read_entries_from(connection, first_sequence, (end_sequence - first_sequence) as usize)?;
+                apply_entries(connection, page.iter().map(|indexed| &indexed.entry), end_sequence)
+            })?;
+            self.applied_count = end_sequence;
+        }
+        Ok(end_sequence < self.progress.cut.entry_count)
     }
 
     /// Records the returns in one page of the entries of release 0.1.0, newest first. Returns whether more remain.

@@ -312,7 +312,7 @@ impl ReceiptBody {
 
     /// Returns the event and the seats of the tickets in the receipt.
     #[inline]
-    fn get_seats(&self) -> Option<(EventId, &[Seat])> {
+    pub fn get_seats(&self) -> Option<(EventId, &[Seat])> {
         match self {
             Self::Ticket { event, seat }
             | Self::RefundClaim { event, seat }

@@ -18,6 +18,8 @@ import type {
   ChangePage,
   Entry,
   Event,
+  Holding,
+  Listing,
   Outcome,
   RequestRecord,
   Reserves,
@@ -261,6 +263,16 @@ export class Ledger {
 
   listUnsoldSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<number> {
     return this.#listItems(["events", event.issuer, event.number, "unsold-seats"], getPageSize(options, 1000));
+  }
+
+  /** Yields the event's indexed listings, cheapest first. */
+  listListings(event: EventId, options: PageOptions = {}): AsyncGenerator<Listing> {
+    return this.#listItems(["events", event.issuer, event.number, "listings"], getPageSize(options, 100));
+  }
+
+  /** Yields the indexed holder of every seat that was ever sold. */
+  listHoldings(event: EventId, options: PageOptions = {}): AsyncGenerator<Holding> {
+    return this.#listItems(["events", event.issuer, event.number, "holdings"], getPageSize(options, 1000));
   }
 
   /** Yields the account's indexed entries, newest first. */

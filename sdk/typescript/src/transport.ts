@@ -12,6 +12,7 @@ const AMOUNT_FIELDS = new Set([
   "balance_change",
   "face_price",
   "resale_cap",
+  "resale_price",
   "price",
   "escrow",
   "amount",

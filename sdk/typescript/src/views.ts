@@ -93,6 +93,21 @@ export interface Reserves {
   holds: { id: RequestId; to: AccountId; amount: Amount; until_ms: number }[];
 }
 
+export interface Listing {
+  seat: number;
+  seller: AccountId;
+  price: Amount;
+}
+
+export interface Holding {
+  seat: number;
+  holder: AccountId;
+  state: "held" | "listed" | "redeemed" | "in_flight" | "returned";
+  face_price: Amount;
+  /** The price of its last resale, or 0. */
+  resale_price: Amount;
+}
+
 /** One hop of one request, on one account. docs/indexer.md describes the fields. */
 export interface Entry {
   sequence: number;

@@ -1,5 +1,6 @@
 //! `mojave indexer`.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -23,15 +24,30 @@ pub struct Arguments {
     /// The address to listen on; port 0 selects a free one
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8641")]
     listen: String,
-    /// A SQLite file or a postgresql:// URL [default: index.sqlite in the network directory]
-    #[arg(long, value_name = "FILE|URL", env = "MOJAVE_DATABASE", hide_env_values = true)]
-    database: Option<String>,
+    #[command(flatten)]
+    database: DatabaseArgument,
     /// Read old blocks straight from this archive, a directory or s3://BUCKET/PREFIX, instead of through validators
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
     /// Continue after blocks that no validator has any more; statements will lack their entries
     #[arg(long)]
     skip_gaps: bool,
+}
+
+#[derive(clap::Args)]
+pub struct DatabaseArgument {
+    /// The index: a SQLite file or a postgresql:// URL [default: index.sqlite in the network directory]
+    #[arg(long, value_name = "FILE|URL", env = "MOJAVE_DATABASE", hide_env_values = true)]
+    database: Option<String>,
+}
+
+impl DatabaseArgument {
+    pub fn locate_database(&self, network_path: &Path) -> Result<DatabaseLocation> {
+        Ok(match &self.database {
+            Some(text) => text.parse()?,
+            None => DatabaseLocation::Sqlite(locate_network(network_path).0.join(DEFAULT_DATABASE_NAME)),
+        })
+    }
 }
 
 /// `client` should serve nothing else: its thread verifies every block.
@@ -50,12 +66,7 @@ pub fn start_indexer(
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let database = match &arguments.database {
-        Some(text) => text.parse()?,
-        None => {
-            DatabaseLocation::Sqlite(locate_network(&arguments.server.network).0.join(DEFAULT_DATABASE_NAME))
-        }
-    };
+    let database = arguments.database.locate_database(&arguments.server.network)?;
     let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
     let network = load_network(&arguments.server.network)?;
     let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;

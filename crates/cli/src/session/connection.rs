@@ -26,7 +26,7 @@ pub const ID_CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct NetworkArguments {
     /// The directory with genesis.json and the key files in keys/
     #[arg(long, global = true, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
-    network: PathBuf,
+    pub network: PathBuf,
     #[command(flatten)]
     pub credential: CredentialArguments,
     /// Stop waiting for an answer after this time [default: 30, or 30 round trips if that is longer]

@@ -77,4 +77,17 @@ fn check_refunds(shell: &Shell) {
     shell.run("ticket recall promoter/1/6 --from promoter --holder alice --refund 100");
     assert_eq!(shell.run("funds show promoter")["escrow"], "200");
     shell.expect_error("ticket release-escrow --from promoter --event 1", "escrow_until_ms");
+
+    // Bob has paid 250 for a ticket of 100, and the escrow has only its face price.
+    let refund = "ticket refund-event --from promoter --event 1";
+    shell.expect_error(refund, "not cancelled");
+    shell.run("ticket list promoter/1/5 --from bob --price 999");
+    shell.run("transfer --from promoter --to venue --amount 1000");
+    shell.run("ticket cancel-event --from promoter --event 1");
+    let [alice_balance, bob_balance] = ["alice", "bob"].map(|name| shell.get_balance(name));
+    shell.expect_error(refund, "1 tickets are not refunded");
+    shell.run("transfer --from treasury --to promoter --amount 150");
+    assert_eq!([1, 0], [(); 2].map(|()| shell.run(refund)["refunded_count"].as_u64().unwrap()));
+    let balances = ["alice", "bob", "promoter"].map(|name| shell.get_balance(name));
+    assert_eq!(balances, [alice_balance + 100, bob_balance + 250, 0]);
 }

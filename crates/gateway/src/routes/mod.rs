@@ -2,6 +2,7 @@
 
 mod accounts;
 mod history;
+mod holdings;
 mod monitoring;
 mod parameters;
 mod requests;
@@ -52,6 +53,8 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guar
         routes!(sales::get_reserves),
         routes!(history::get_statement),
         routes!(history::get_ticket_history),
+        routes!(holdings::list_listings),
+        routes!(holdings::list_holdings),
         routes!(history::list_changes),
         routes!(history::get_index_status),
         routes!(monitoring::get_network),

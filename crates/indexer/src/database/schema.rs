@@ -11,7 +11,13 @@ pub const SQLITE_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS feed_digests (end_sequence INTEGER PRIMARY KEY, digest BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS returns (
         request BLOB NOT NULL, sequence INTEGER NOT NULL, code BLOB NOT NULL,
-        PRIMARY KEY (request, sequence)) WITHOUT ROWID;";
+        PRIMARY KEY (request, sequence)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS tickets (
+        ticket BLOB PRIMARY KEY, issuer BLOB NOT NULL, event_number INTEGER NOT NULL, seat INTEGER NOT NULL,
+        holder BLOB NOT NULL, state INTEGER NOT NULL, face_price INTEGER NOT NULL, listed_price INTEGER NOT NULL,
+        resale_price INTEGER NOT NULL, listing BLOB NOT NULL) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS listings ON tickets (listing) WHERE state = 1;
+    CREATE TABLE IF NOT EXISTS tickets_progress (id INTEGER PRIMARY KEY, entry_count INTEGER NOT NULL);";
 
 /// The advisory lock orders processes that create the tables at the same time. Plain storage keeps PostgreSQL
 /// from trying to compress each page.
@@ -33,5 +39,13 @@ pub const POSTGRES_SCHEMA: &str = "
             CREATE TABLE feed_digests (end_sequence BIGINT PRIMARY KEY, digest BYTEA NOT NULL);
             CREATE TABLE returns (
                 request BYTEA NOT NULL, sequence BIGINT NOT NULL, code BYTEA NOT NULL, PRIMARY KEY (request, sequence));
+        END IF;
+        IF to_regclass('tickets') IS NULL THEN
+            CREATE TABLE tickets (
+                ticket BYTEA PRIMARY KEY, issuer BYTEA NOT NULL, event_number BIGINT NOT NULL, seat BIGINT NOT NULL,
+                holder BYTEA NOT NULL, state BIGINT NOT NULL, face_price BIGINT NOT NULL, listed_price BIGINT NOT NULL,
+                resale_price BIGINT NOT NULL, listing BYTEA NOT NULL);
+            CREATE INDEX listings ON tickets (listing) WHERE state = 1;
+            CREATE TABLE tickets_progress (id BIGINT PRIMARY KEY, entry_count BIGINT NOT NULL);
         END IF;
     END $$;";

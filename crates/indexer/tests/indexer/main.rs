@@ -5,5 +5,6 @@
 mod following;
 mod forks;
 mod harness;
+mod holdings;
 mod migration;
 mod queries;

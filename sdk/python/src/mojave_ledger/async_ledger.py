@@ -20,7 +20,21 @@ from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedE
 from .network import Network, compute_network_id
 from .operations import AccountId, Digest, EventId, RequestId, ScanTicket, TicketId
 from .signing import SignedRequest, Signer
-from .views import Account, Buyer, ChangePage, Entry, Event, Outcome, RequestRecord, Reserves, Sale, SeatStatus, Ticket
+from .views import (
+    Account,
+    Buyer,
+    ChangePage,
+    Entry,
+    Event,
+    Holding,
+    Listing,
+    Outcome,
+    RequestRecord,
+    Reserves,
+    Sale,
+    SeatStatus,
+    Ticket,
+)
 
 T = TypeVar("T")
 
@@ -215,6 +229,14 @@ class AsyncLedger(BaseLedger):
 
     def list_unsold_seats(self, event: EventId, *, page_size: int = 1000) -> Items[int]:
         return Items(self._read_pages(int, page_size, "events", event.issuer, event.number, "unsold-seats"))
+
+    def list_listings(self, event: EventId, *, page_size: int = 100) -> Items[Listing]:
+        """Yields the event's indexed listings, cheapest first."""
+        return Items(self._read_pages(Listing, page_size, "events", event.issuer, event.number, "listings"))
+
+    def list_holdings(self, event: EventId, *, page_size: int = 1000) -> Items[Holding]:
+        """Yields the indexed holder of every seat that was ever sold."""
+        return Items(self._read_pages(Holding, page_size, "events", event.issuer, event.number, "holdings"))
 
     def list_statement(self, account: AccountId, *, page_size: int = 100) -> Items[Entry]:
         """Yields the account's indexed entries, newest first."""

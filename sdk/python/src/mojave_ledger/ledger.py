@@ -13,7 +13,21 @@ from .errors import LedgerError
 from .network import Network
 from .operations import AccountId, Digest, EventId, RequestId, TicketId
 from .signing import SignedRequest, Signer
-from .views import Account, Buyer, ChangePage, Entry, Event, Outcome, RequestRecord, Reserves, Sale, SeatStatus, Ticket
+from .views import (
+    Account,
+    Buyer,
+    ChangePage,
+    Entry,
+    Event,
+    Holding,
+    Listing,
+    Outcome,
+    RequestRecord,
+    Reserves,
+    Sale,
+    SeatStatus,
+    Ticket,
+)
 
 T = TypeVar("T")
 
@@ -116,6 +130,12 @@ class Ledger(BaseLedger):
 
     def list_unsold_seats(self, event: EventId, *, page_size: int = 1000) -> Iterator[int]:
         return _iterate_items(self._get_client().list_unsold_seats(event, page_size=page_size))
+
+    def list_listings(self, event: EventId, *, page_size: int = 100) -> Iterator[Listing]:
+        return _iterate_items(self._get_client().list_listings(event, page_size=page_size))
+
+    def list_holdings(self, event: EventId, *, page_size: int = 1000) -> Iterator[Holding]:
+        return _iterate_items(self._get_client().list_holdings(event, page_size=page_size))
 
     def list_statement(self, account: AccountId, *, page_size: int = 100) -> Iterator[Entry]:
         return _iterate_items(self._get_client().list_statement(account, page_size=page_size))

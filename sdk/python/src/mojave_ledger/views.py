@@ -124,6 +124,24 @@ class Reserves:
 
 
 @dataclass(frozen=True, slots=True)
+class Listing:
+    seat: int
+    seller: AccountId
+    price: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class Holding:
+    """`resale_price` is that of the ticket's last resale, or 0."""
+
+    seat: int
+    holder: AccountId
+    state: Literal["held", "listed", "redeemed", "in_flight", "returned"]
+    face_price: Amount
+    resale_price: Amount
+
+
+@dataclass(frozen=True, slots=True)
 class Entry:
     """One hop of one request, on one account. docs/indexer.md describes the fields."""
 

@@ -1,6 +1,7 @@
 //! `mojave ticket`.
 
 mod gate;
+mod refund_event;
 mod sale;
 mod show;
 
@@ -59,6 +60,8 @@ enum Command {
     CancelEvent(Signed<EventNumberArgument>),
     /// Return a ticket of a cancelled event for its face price
     Refund(Signed<TicketArgument>),
+    /// Refund every holder of a cancelled event, by its refund policy; it is safe to repeat
+    RefundEvent(refund_event::RefundArguments),
     /// Take a ticket back from its holder, with or without a refund
     Recall(Signed<sale::RecallArguments>),
     /// Free an event's proceeds, and pay the fee on them
@@ -272,6 +275,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         }),
         Command::ReleaseEscrow(signed) => signed
             .execute(network, |fields, _| Ok(Operation::ReleaseEscrow { event_number: fields.event_number })),
+        Command::RefundEvent(arguments) => refund_event::refund_event(network, arguments),
         Command::Token(arguments) => gate::print_token(&network.connect()?, arguments),
         Command::Scan(signed) => gate::scan_ticket(&network.connect()?, signed),
         Command::ShowSale { event } => show::show_sale(&network.connect()?, &event),

@@ -1,0 +1,161 @@
+//! Refunds every holder of a cancelled event: the index names the holders, and the ledger says when all are paid.
+//!
+//! A ticket is recalled at most once, so the command keeps no state and can be repeated at any time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use mojave_client::{Outcome, Pending};
+use mojave_crypto::SecretKey;
+use mojave_indexer::{Holding, HoldingState, IndexReader};
+use mojave_types::{
+    Answer, EventId, MAX_PAGE_SIZE, Operation, Query, RefundPolicy, RejectCode, Status, TicketId, TicketState,
+};
+use serde_json::json;
+
+use super::EventNumberArgument;
+use super::sale::read_sale;
+use crate::commands::indexer::DatabaseArgument;
+use crate::session::{NetworkArguments, Session};
+
+const MAX_RECALLS_IN_FLIGHT: usize = 8192;
+/// The time that the index gets to follow tickets that moved.
+const PASS_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub struct RefundArguments {
+    #[command(flatten)]
+    event: EventNumberArgument,
+    /// The issuer's key
+    #[arg(long, value_name = "KEY")]
+    from: String,
+    #[command(flatten)]
+    database: DatabaseArgument,
+}
+
+struct Refund<'a> {
+    session: &'a Session,
+    event: EventId,
+    secret_key: SecretKey,
+    pays_resale_price: bool,
+    refunded_count: u64,
+    /// The seats that this run has recalled, which the index may still show with their holders.
+    recalled_seats: BTreeSet<u32>,
+    /// Why the last pass left tickets unpaid.
+    failure_counts: BTreeMap<String, u64>,
+}
+
+impl Refund<'_> {
+    /// Returns the number of tickets that are sold and not void.
+    fn count_unpaid_tickets(&self) -> Result<u64> {
+        let (client, issuer) = (&self.session.client, self.event.issuer);
+        let select = |answer| if let Answer::Event(event) = answer { event } else { None };
+        let event = client.read_with(Query::Event(self.event), select).wait()?;
+        ensure!(event.is_cancelled, "the event is not cancelled; run `mojave ticket cancel-event` first");
+        let mut unpaid_count =
+            event.ranges.iter().map(|range| u64::from(range.seat_count)).sum::<u64>() - event.unsold_count;
+        // The last ticket of the previous event number precedes all of this one. No seat has the number `u32::MAX`.
+        let previous_event = self.event.number.checked_sub(1).map(|number| EventId { issuer, number });
+        let mut after = previous_event.map(|event| TicketId { event, seat: u32::MAX });
+        loop {
+            let select = |answer| if let Answer::Tickets(tickets) = answer { Some(tickets) } else { None };
+            let page = client
+                .read_with(Query::Tickets { holder: issuer, after, limit: MAX_PAGE_SIZE }, select)
+                .wait()?;
+            let void_tickets = page
+                .iter()
+                .filter(|ticket| ticket.id.event == self.event && ticket.state == TicketState::Void);
+            unpaid_count = unpaid_count.saturating_sub(void_tickets.count() as u64);
+            after = page.last().map(|ticket| ticket.id);
+            if page.len() < MAX_PAGE_SIZE.into() || after.is_some_and(|last| last.event > self.event) {
+                return Ok(unpaid_count);
+            }
+        }
+    }
+
+    fn start_recall(&self, holding: &Holding) -> Pending<Outcome> {
+        let Holding { seat, holder, face_price: refund, resale_price, .. } = *holding;
+        let premium = if self.pays_resale_price { resale_price.saturating_sub(refund) } else { 0 };
+        let operation =
+            Operation::RecallTicket { ticket: TicketId { event: self.event, seat }, holder, refund, premium };
+        let client = &self.session.client;
+        client.submit(client.sign(self.event.issuer, &self.secret_key, operation))
+    }
+
+    fn finish_recall(&mut self, (seat, recall): (u32, Pending<Outcome>)) -> Result<()> {
+        let reason = match recall.wait().map(|outcome| outcome.status()) {
+            Ok(Status::Rejected(code @ (RejectCode::AccountFrozen | RejectCode::NotAuthorized))) => {
+                bail!(code)
+            }
+            Ok(Status::Rejected(code)) => code.to_string(),
+            Ok(Status::Saved | Status::Settled) => {
+                self.refunded_count += 1;
+                self.recalled_seats.insert(seat);
+                return Ok(());
+            }
+            Err(error) => error.to_string(),
+        };
+        *self.failure_counts.entry(reason).or_default() += 1;
+        Ok(())
+    }
+
+    /// Recalls every ticket that the index shows with a holder.
+    fn run_pass(&mut self, index: &IndexReader) -> Result<()> {
+        self.failure_counts.clear();
+        let (mut after_seat, mut has_more, mut recalls) = (None, true, VecDeque::new());
+        while has_more {
+            let page = index.list_holdings(self.event, after_seat, MAX_PAGE_SIZE.into())?;
+            (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
+            for holding in page.holdings {
+                let has_holder = !matches!(holding.state, HoldingState::InFlight | HoldingState::Returned);
+                if has_holder && !self.recalled_seats.contains(&holding.seat) {
+                    recalls.push_back((holding.seat, self.start_recall(&holding)));
+                }
+            }
+            let excess_count = recalls.len().saturating_sub(if has_more { MAX_RECALLS_IN_FLIGHT } else { 0 });
+            recalls.drain(..excess_count).try_for_each(|recall| self.finish_recall(recall))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Result<()> {
+    let location = arguments.database.locate_database(&network.network)?;
+    let session = &network.connect()?;
+    let (issuer, secret_key) = session.names.load_signer(&arguments.from)?;
+    let event = EventId { issuer, number: arguments.event.event_number };
+    let pays_resale_price = read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice);
+    let index =
+        IndexReader::open(location, session.client.network()).context("the holders come from the index")?;
+    session.synchronize_id_clock(issuer);
+    let mut refund = Refund {
+        session,
+        event,
+        secret_key,
+        pays_resale_price,
+        refunded_count: 0,
+        recalled_seats: BTreeSet::new(),
+        failure_counts: BTreeMap::new(),
+    };
+    let timeout = Duration::from_micros(session.client.get_timeout());
+    let (mut unpaid_count, mut progressed_at) = (refund.count_unpaid_tickets()?, Instant::now());
+    while unpaid_count > 0 {
+        refund.run_pass(&index)?;
+        let previous_count = std::mem::replace(&mut unpaid_count, refund.count_unpaid_tickets()?);
+        if unpaid_count < previous_count {
+            progressed_at = Instant::now();
+            continue;
+        }
+        let lacks_funds = refund.failure_counts.contains_key(&RejectCode::InsufficientFunds.to_string());
+        ensure!(
+            !lacks_funds && progressed_at.elapsed() < timeout,
+            "{unpaid_count} tickets are not refunded; the failed recalls are {:?}. Check the issuer's funds, the shards \
+             and the indexer, and then repeat the command, which is safe.",
+            refund.failure_counts
+        );
+        std::thread::sleep(PASS_INTERVAL);
+    }
+    let text = format!("refunded {} tickets; no holder is left", refund.refunded_count);
+    session.options.print(text, json!({ "refunded_count": refund.refunded_count }))
+}

@@ -1,0 +1,116 @@
+//! The holders and the listings of an event.
+
+use mojave_indexer::HoldingState::*;
+use mojave_indexer::*;
+use mojave_types::Status::{Rejected, Saved, Settled};
+use mojave_types::*;
+
+use crate::harness::*;
+
+const ISSUER: u64 = 9;
+
+fn build_ticket(number: u32, seat: u32) -> TicketId {
+    TicketId { event: EventId { issuer: build_account(ISSUER), number }, seat }
+}
+
+/// Returns the three hops in which `seller` sells `ticket` to `buyer`.
+fn build_sale(
+    request_number: u64,
+    TicketId { event, seat }: TicketId,
+    seller: u64,
+    buyer: u64,
+) -> Vec<Entry> {
+    let (seats, sold) =
+        (SeatChoice::Named(vec![seat]), vec![Seat { number: seat, terms: DERIVED_TICKET_TERMS }]);
+    let purchase =
+        Operation::Purchase { seller: build_account(seller), event, seats: seats.clone(), max_total: 1 };
+    let order = Step::Receipt(ReceiptBody::Order { event, seats, payment: 1 });
+    vec![
+        build_request(request_number, buyer, purchase, Saved),
+        Entry { seats: vec![seat], ..build_entry(request_number, seller, order, Saved) },
+        build_entry(
+            request_number,
+            buyer,
+            Step::Receipt(ReceiptBody::Delivery { event, seats: sold, change: 0 }),
+            Settled,
+        ),
+    ]
+}
+
+/// Account 1 buys seats 0 to 4 of events 1 and 2 and lists them, and then some of event 1 change.
+fn append_market(harness: &Harness) {
+    let mut entries = Vec::new();
+    for (index, price) in [700, u64::MAX, 300, 700, 900].repeat(2).into_iter().enumerate() {
+        let ticket = build_ticket(1 + index as u32 / 5, index as u32 % 5);
+        entries.extend(build_sale(index as u64, ticket, ISSUER, 1));
+        entries.push(build_request(20 + index as u64, 1, Operation::ListTicket { ticket, price }, Settled));
+    }
+    harness.append_block(0, vec![], entries);
+    let mut entries = build_sale(40, build_ticket(1, 2), 1, 2);
+    entries.extend([
+        build_request(41, 1, Operation::RepriceListing { ticket: build_ticket(1, 4), price: 100 }, Settled),
+        build_request(
+            42,
+            3,
+            Operation::CancelListing { ticket: build_ticket(1, 0) },
+            Rejected(RejectCode::TicketNotHeld),
+        ),
+        build_request(
+            43,
+            2,
+            Operation::TransferTicket { ticket: build_ticket(1, 2), to: build_account(3) },
+            Saved,
+        ),
+    ]);
+    harness.append_block(0, vec![], entries);
+}
+
+fn check_market(reader: &IndexReader) {
+    let event = build_ticket(1, 0).event;
+    let list_listings = |after| {
+        let page = reader.list_listings(event, after, 2).unwrap();
+        (
+            Vec::from_iter(page.holdings.iter().map(|holding| (holding.listed_price, holding.seat))),
+            page.has_more,
+        )
+    };
+    assert_eq!(list_listings(None), (vec![(100, 4), (700, 0)], true));
+    assert_eq!(list_listings(Some((700, 0))), (vec![(700, 3), (u64::MAX, 1)], false));
+    let holdings = reader.list_holdings(event, Some(1), 9).unwrap().holdings;
+    let rows = holdings.iter().map(|row| (row.seat, row.holder, row.state, row.face_price, row.resale_price));
+    let [first, second] = [1, 2].map(build_account);
+    let expected =
+        [(2, second, InFlight, 5000, 300), (3, first, Listed, 5000, 0), (4, first, Listed, 5000, 0)];
+    assert_eq!(Vec::from_iter(rows), expected);
+}
+
+#[test]
+fn listings_are_cheapest_first_and_holdings_have_their_resale_price() {
+    let harness = Harness::new(1);
+    append_market(&harness);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    check_market(&harness.open_reader());
+}
+
+#[test]
+fn database_of_an_older_indexer_has_no_listings_until_it_has_caught_up() {
+    let harness = Harness::new(1);
+    append_market(&harness);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    drop(indexer);
+    let connection = rusqlite::Connection::open(harness.get_database_path()).unwrap();
+    connection.execute_batch("DROP TABLE tickets; DROP TABLE tickets_progress").unwrap();
+    let (reader, event) = (harness.open_reader(), build_ticket(1, 0).event);
+    assert!(reader.list_listings(event, None, 9).is_err());
+    drop(IndexWriter::open(&harness.location, &harness.network).unwrap());
+    let error = reader.list_listings(event, None, 9).unwrap_err();
+    assert!(error.to_string().contains("0 of 46 entries"), "{error}");
+
+    harness.append_freezes(0, 50..51);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[3]);
+    wait_until(|| reader.list_listings(event, None, 9).is_ok());
+    check_market(&reader);
+}
