@@ -90,6 +90,24 @@ fn flood_of_bad_signatures_is_mostly_refused_unverified() -> TestResult {
 }
 
 #[test]
+fn further_connections_get_a_forger_few_further_verifications() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let mut forged = script.sign_transfer(1, 2, 1);
+    for _ in 0..300 {
+        for connection in (0..20).cycle().take(100) {
+            forged.request.key = script.create_key(1);
+            send(&mut script, connection, &ClientMessage::Submit(forged.clone()));
+        }
+        script.run_for(10 * MILLISECOND)?;
+    }
+    let is_verified = |refusal| refusal == Refusal::BadSignature;
+    let verified_count: usize =
+        (0..20).map(|connection| count_refusals(&script, connection, is_verified)).sum();
+    assert!(verified_count < 5000, "{verified_count} of 30,000 were verified");
+    script.finish()
+}
+
+#[test]
 fn flood_of_status_queries_is_served_within_a_budget() -> TestResult {
     let mut script = Script::start_quiet(1)?;
     let sent_count = pay_during_flood(&mut script, 1500, |_| ClientMessage::GetStatus { id: 0 })?;

@@ -10,7 +10,8 @@ use crate::SignedRequest;
 
 /// All counts are halved after this many requests. No clock is involved, so ranks are relative to the total rate.
 const HALF_LIFE_REQUEST_COUNT: usize = 1 << 15;
-/// A caller's waste is the number of its requests without effect, less that of the others.
+/// A caller's waste is the number of its requests without effect, less twice that of the others. A caller that
+/// resends each request once, to learn its later stages, thus has none.
 const MAX_WASTE: u16 = 256;
 const MAX_TOLERATED_WASTE: u16 = 64;
 
@@ -102,11 +103,11 @@ impl SenderRanks {
             *count = (*count + 1).min(MAX_WASTE);
         } else if !self.waste_counts.is_empty() {
             let key = self.compute_key(caller);
-            self.waste_counts.entry(key).and_modify(|count| *count = count.saturating_sub(1));
+            self.waste_counts.entry(key).and_modify(|count| *count = count.saturating_sub(2));
         }
     }
 
-    fn is_wasteful(&self, caller: impl Hash) -> bool {
+    pub fn is_wasteful(&self, caller: impl Hash) -> bool {
         !self.waste_counts.is_empty()
             && self
                 .waste_counts

@@ -92,10 +92,15 @@ impl Admission {
         queued.chain(proposed).map(|origin| origin.arrived_at).chain(self.job_started_with).min()
     }
 
+    /// The wasteful connections of a credential share one limit, so further ones get a forger no more verifications.
+    fn find_signature_payer(&self, client: ClientId) -> ClientId {
+        if self.throttle.ranks.is_wasteful(client) { client.get_credential() } else { client }
+    }
+
     /// Returns whether `client` could pay for its pending requests if all had bad signatures. While it has half of its
     /// burst left, it is trusted to.
     fn has_signature_credit(&self, client: ClientId, now: Micros) -> bool {
-        let debt = self.bad_signatures.get_limiter(&client).get_debt(now);
+        let debt = self.bad_signatures.get_limiter(&self.find_signature_payer(client)).get_debt(now);
         let spent_count = (debt * MAX_BAD_SIGNATURES_PER_S).div_ceil(1_000_000);
         let count_pending = || self.client_counts.get_count(&client) as u64;
         spent_count <= BAD_SIGNATURE_BURST / 2 || spent_count + count_pending() <= BAD_SIGNATURE_BURST
@@ -211,7 +216,7 @@ impl Admission {
                 Ok(item) => self.verified.push_back((origin, item)),
                 Err(item) => {
                     self.release(&origin);
-                    self.bad_signatures.spend(origin.client, 1, now);
+                    self.bad_signatures.spend(self.find_signature_payer(origin.client), 1, now);
                     if let Item::Request(signed) = *item {
                         self.throttle.ranks.forget_request(
                             origin.client.get_credential(),
