@@ -149,26 +149,42 @@ impl Client {
 
     /// Resolves first to the first certified entry, which may be final, and second to the final outcome.
     pub fn submit_with_saved(&self, request: SignedRequest) -> (Pending<Outcome>, Pending<Outcome>) {
+        self.submit_in_stages(request, false)
+    }
+
+    /// Resolves first to the seller's entry with the seats of a purchase, or else to the final outcome, and second to
+    /// the final outcome.
+    pub fn submit_with_allocation(&self, request: SignedRequest) -> (Pending<Outcome>, Pending<Outcome>) {
+        self.submit_in_stages(request, true)
+    }
+
+    fn submit_in_stages(
+        &self,
+        request: SignedRequest,
+        awaits_allocation: bool,
+    ) -> (Pending<Outcome>, Pending<Outcome>) {
         let guard = self.create_guard();
-        let (saved_promise, saved) = Pending::new(guard.clone());
+        let (first_promise, first) = Pending::new(guard.clone());
         let (final_promise, finished) = Pending::new(guard.clone());
-        let (mut saved_promise, mut final_promise) = (Some(saved_promise), Some(final_promise));
+        let (mut first_promise, mut final_promise) = (Some(first_promise), Some(final_promise));
         let handler = move |event: Result<ClientEvent, ClientError>| match event {
-            Ok(ClientEvent::Saved { outcome, .. }) => {
-                resolve(&mut saved_promise, Ok(outcome));
+            Ok(ClientEvent::Saved { .. }) if awaits_allocation => {}
+            Ok(ClientEvent::Saved { outcome, .. } | ClientEvent::Allocated { outcome, .. }) => {
+                resolve(&mut first_promise, Ok(outcome));
             }
             Ok(ClientEvent::Finished { result, .. }) => {
-                resolve(&mut saved_promise, result.clone());
+                resolve(&mut first_promise, result.clone());
                 resolve(&mut final_promise, result);
             }
             Ok(_) => {}
             Err(error) => {
-                resolve(&mut saved_promise, Err(error.clone()));
+                resolve(&mut first_promise, Err(error.clone()));
                 resolve(&mut final_promise, Err(error));
             }
         };
-        guard.start(Box::new(|core, now| core.submit(request, now)), Box::new(handler), false);
-        (saved, finished)
+        let submit = if awaits_allocation { ClientCore::submit_with_allocation } else { ClientCore::submit };
+        guard.start(Box::new(move |core, now| submit(core, request, now)), Box::new(handler), false);
+        (first, finished)
     }
 
     pub fn read(&self, query: Query) -> Pending<ReadResult> {

@@ -33,6 +33,12 @@ pub enum ClientEvent {
         call: CallId,
         outcome: Outcome,
     },
+    /// The seller's certified entry of a purchase, with the seats that it has sold. It is not final, but only their
+    /// delivery remains, which cannot fail. See [`crate::ClientCore::submit_with_allocation`].
+    Allocated {
+        call: CallId,
+        outcome: Outcome,
+    },
     /// The end of a submission or a proof. An outcome is final.
     Finished {
         call: CallId,
@@ -66,6 +72,7 @@ impl ClientEvent {
     pub fn call(&self) -> CallId {
         match self {
             Self::Saved { call, .. }
+            | Self::Allocated { call, .. }
             | Self::Finished { call, .. }
             | Self::Read { call, .. }
             | Self::LookedUp { call, .. }

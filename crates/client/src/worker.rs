@@ -159,7 +159,7 @@ impl Worker {
             }
             self.publish_measurements();
             while let Some(event) = self.driver.core.next_event() {
-                if !matches!(event, ClientEvent::Saved { .. }) {
+                if !matches!(event, ClientEvent::Saved { .. } | ClientEvent::Allocated { .. }) {
                     self.finish(event.call(), Some(Ok(event)));
                 } else if let Some((_, handler)) = self.calls.get_mut(&event.call()) {
                     handler(Ok(event));

@@ -180,7 +180,7 @@ impl ClientHost {
     ) -> Result<Option<Box<ControlView>>, String> {
         let history = &mut records.history;
         match event {
-            ClientEvent::Saved { call, outcome } => {
+            ClientEvent::Saved { call, outcome } | ClientEvent::Allocated { call, outcome } => {
                 if let Some(Call::Submit(tag, _)) = self.calls.get(&call) {
                     history.record_outcome(
                         now,

@@ -127,7 +127,7 @@ def test_refusal_is_final_only_if_the_request_confirms_it(gateway, ledger, code,
 
 
 def test_unknown_wait_for_is_named(ledger):
-    with pytest.raises(ValueError, match="wait_for must be 'saved' or 'settled', got 'save'"):
+    with pytest.raises(ValueError, match="wait_for must be 'saved', 'allocated' or 'settled', got 'save'"):
         ledger.submit(TRANSFER, wait_for="save")
 
 

@@ -76,8 +76,8 @@ function getPageSize(options: PageOptions, defaultSize: number): number {
 function getWaitFor(options: SubmitOptions): WaitFor {
   requireKnownKeys(options, ["waitFor"], "option");
   const { waitFor = "settled" } = options;
-  if (waitFor !== "saved" && waitFor !== "settled") {
-    throw new RangeError(`waitFor must be "saved" or "settled", got ${waitFor}`);
+  if (waitFor !== "saved" && waitFor !== "allocated" && waitFor !== "settled") {
+    throw new RangeError(`waitFor must be "saved", "allocated" or "settled", got ${waitFor}`);
   }
   return waitFor;
 }

@@ -9,7 +9,8 @@ import { convertError, type ErrorJson } from "./transport.js";
 import { interpretRefusal } from "./validity.js";
 import type { Outcome } from "./views.js";
 
-export type WaitFor = "saved" | "settled";
+/** With "allocated", a purchase may return one hop early, as "saved" with the `seats` that it will get. */
+export type WaitFor = "saved" | "allocated" | "settled";
 export type SubmitResult = Outcome | RejectedError | UnresolvedError;
 
 export interface ResultJson {
@@ -51,6 +52,7 @@ export class Submission {
       return new RejectedError(outcome.rejection, detail, request, outcome);
     }
     if (outcome.status === "settled" || this.waitFor === "saved") return outcome;
+    if (this.waitFor === "allocated" && outcome.seats.length > 0) return outcome;
     this.#saved = outcome;
     const cause = error ?? new LedgerError("timeout", "the request is saved, not settled");
     return interpretRefusal(network, request, cause, outcome);

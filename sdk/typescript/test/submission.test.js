@@ -141,7 +141,7 @@ test("unknown fields and options are named", async (context) => {
     [() => ledger.sign(signer, { type: "redeem_ticket", ticket: { ...ticket, row: 2 } }), /ticket: unknown field row/],
     [() => SignedRequest.sign(network.id, signer.key, { ...transfer.decodeBody(), expiresAtMs: 1 }), /expiresAtMs/],
     [() => ledger.submit(transfer, { wait_for: "saved" }), /unknown option wait_for/],
-    [() => ledger.submit(transfer, { waitFor: "save" }), /waitFor must be "saved" or "settled", got save/],
+    [() => ledger.submit(transfer, { waitFor: "save" }), /waitFor must be "saved", "allocated" or "settled", got save/],
     [() => ledger.listTickets(other, { limit: 1 }), /unknown option limit/],
     [() => ledger.listUnsoldSeats(ticket.event, { limit: 1 }), /unknown option limit/],
     [() => ledger.listStatement(other, { limit: 1 }), /unknown option limit/],
@@ -152,4 +152,12 @@ test("unknown fields and options are named", async (context) => {
   ]) {
     await assert.rejects(async () => call(), expected);
   }
+});
+
+test("allocated needs a saved entry with seats", async (context) => {
+  const { ledger, received } = await startGateway(context, [[saved]]);
+  const outcome = ledger.network.verifyEntry(vectors.certificate, saved.outcome.proven_entry);
+  context.mock.method(ledger.network, "verifyEntry", () => ({ ...outcome, seats: received.length > 1 ? [7] : [] }));
+  const { status, seats } = await ledger.submit(transfer, { waitFor: "allocated" });
+  assert.deepEqual([status, seats, received.length], ["saved", [7], 2]);
 });

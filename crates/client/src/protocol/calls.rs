@@ -56,6 +56,21 @@ impl ClientCore {
         Ok(call)
     }
 
+    /// Like [`Self::submit`], and also watches the seller of a purchase, whose entry causes an `Allocated` event one hop
+    /// before the end. That event is omitted if the order fails, or if the final entry arrives first.
+    pub fn submit_with_allocation(
+        &mut self,
+        request: SignedRequest,
+        now: Micros,
+    ) -> Result<CallId, ClientError> {
+        let is_purchase = matches!(request.request.operation, mojave_types::Operation::Purchase { .. });
+        let call = self.submit(request, now)?;
+        if is_purchase {
+            self.submissions.await_allocation(call, &mut self.context);
+        }
+        Ok(call)
+    }
+
     /// Reads linearizably from the owner of the query's bucket, or from the control shard if it has none.
     pub fn read(&mut self, query: Query, now: Micros) -> Result<CallId, ClientError> {
         self.start_read(query, Target::Owner, now)

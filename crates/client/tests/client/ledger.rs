@@ -127,7 +127,10 @@ impl Ledger {
                 self.execution_count += 1;
                 emit(*seller, ReceiptBody::Order { event: *event, seats: seats.clone(), payment: *max_total })
             }
-            (Step::Receipt(ReceiptBody::Order { event, .. }), _) => {
+            (Step::Receipt(ReceiptBody::Order { event, seats, .. }), _) => {
+                if let SeatChoice::Named(numbers) = seats {
+                    entry.seats = numbers.clone();
+                }
                 emit(key.account, ReceiptBody::Delivery { event: *event, seats: Vec::new(), change: 0 })
             }
             (Step::Receipt(ReceiptBody::Credit { amount }), _)

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod allocation;
 mod blocks;
 mod id_clock;
 mod key_file;

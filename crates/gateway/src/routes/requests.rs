@@ -88,7 +88,7 @@ struct Outcome {
     request_id: RequestId,
     #[serde(flatten)]
     state: RequestState,
-    /// The seats of a settled purchase.
+    /// The seats of a purchase: delivered if the status is `settled`, and allocated if it is `saved`.
     seats: Vec<u32>,
     /// The index in `certificates`. That certificate followed by `proven_entry` is an encoded `OutcomeProof`.
     certificate_index: usize,
@@ -183,7 +183,7 @@ fn stream_results(resolutions: impl Stream<Item = (usize, Resolution)> + Send + 
 ///
 /// Sending the same bytes again is always safe: the ledger executes them at most once.
 #[utoipa::path(post, path = "/v1/requests", tag = "requests", request_body = Submission, responses(
-    (status = OK, description = "Saved or settled, as `wait_for` asked", body = SubmissionResult),
+    (status = OK, description = "Saved, allocated or settled, as `wait_for` asked", body = SubmissionResult),
     (status = UNPROCESSABLE_ENTITY, description = "Rejected, with a proof", body = SubmissionResult),
     ErrorResponses,
 ))]

@@ -19,11 +19,14 @@ use crate::overview::Topology;
 use crate::services::Services;
 use crate::text::decode_hex;
 
-/// `saved`: committed and irreversible on the sender's shard. `settled`: every hop is committed.
+/// `saved`: committed and irreversible on the sender's shard. `allocated`: the seller's shard has certified the
+/// seats of a purchase, and only their delivery remains; the status is then `saved` with `seats`, unless the final outcome
+/// comes first. `settled`: every hop is committed.
 #[derive(Clone, Copy, Default, PartialEq, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitFor {
     Saved,
+    Allocated,
     #[default]
     Settled,
 }
@@ -86,7 +89,7 @@ impl Call {
 
     async fn finish(mut self, wait_for: WaitFor, deadline: Instant) -> Resolution {
         let result = match wait_for {
-            WaitFor::Saved => timeout_at(deadline, &mut self.first).await,
+            WaitFor::Saved | WaitFor::Allocated => timeout_at(deadline, &mut self.first).await,
             WaitFor::Settled => timeout_at(deadline, self.wait_for_last()).await,
         };
         let error = match result {
@@ -154,7 +157,10 @@ impl Batch {
                 return Err(Refusal::BadSignature.into());
             }
         }
-        let (first, last) = client.submit_with_saved(request);
+        let (first, last) = match self.wait_for {
+            WaitFor::Allocated => client.submit_with_allocation(request),
+            WaitFor::Saved | WaitFor::Settled => client.submit_with_saved(request),
+        };
         let duration = self.topology.get_normal_latency_limit() * permit.limit_factor;
         let limit = LatencyLimit { sent_at: Instant::now(), duration };
         let call = Call { first, last: Some(last), permit: Some(permit), limit };

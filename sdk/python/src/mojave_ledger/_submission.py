@@ -10,13 +10,13 @@ from .network import Network
 from .signing import SignedRequest
 from .views import Outcome
 
-WaitFor = Literal["saved", "settled"]
+WaitFor = Literal["saved", "allocated", "settled"]
 SubmitResult = Outcome | RejectedError | UnresolvedError
 
 
 def require_wait_for(wait_for: WaitFor) -> None:
-    if wait_for not in ("saved", "settled"):
-        raise ValueError(f"wait_for must be 'saved' or 'settled', got {wait_for!r}")
+    if wait_for not in ("saved", "allocated", "settled"):
+        raise ValueError(f"wait_for must be 'saved', 'allocated' or 'settled', got {wait_for!r}")
 
 
 class Receiver(Protocol):
@@ -56,7 +56,7 @@ class Submission:
         if outcome.rejection:
             message = error.message if error and error.code == outcome.rejection else "the ledger rejected the request"
             return RejectedError(outcome.rejection, message, request, outcome)
-        if outcome.status == "settled" or self.wait_for == "saved":
+        if outcome.status == "settled" or self.wait_for == "saved" or (self.wait_for == "allocated" and outcome.seats):
             return outcome
         self._saved = outcome
         return interpret_refusal(network, request, error or LedgerError("timeout", "the request is saved, not settled"))

@@ -134,6 +134,7 @@ class AsyncLedger(BaseLedger):
     async def submit(self, request: SignedRequest, *, wait_for: WaitFor = "settled") -> Outcome:
         """Returns a verified outcome, or raises `RejectedError` or `UnresolvedError`.
 
+        With `wait_for="allocated"`, a purchase may return one hop early, as `saved` with the `seats` that it will get.
         Cancelling it stops the resends, but the request may still be executed.
         """
         result = await self._start_submission(request, wait_for)

@@ -1,5 +1,6 @@
 //! All submissions in flight, and the dispatch of certified entries and refusals to them.
 
+mod allocation;
 mod deferred;
 mod leg;
 mod replies;
@@ -63,6 +64,13 @@ impl Submissions {
             self.deferred.insert(DeferredCall { call, request, started_at: context.now });
         } else {
             self.insert(Submission::submit(call, request, context.now, context));
+        }
+    }
+
+    pub fn await_allocation(&mut self, call: CallId, context: &mut Context) {
+        if let Some(submission) = self.calls.get_mut(call) {
+            submission.awaits_allocation = true;
+            submission.watch_seller(context);
         }
     }
 
@@ -180,9 +188,11 @@ impl Submissions {
                     self.finish(call, Ok(outcome), context);
                 } else {
                     saved_calls.push(call);
+                    let allocation = submission.take_allocation(&outcome);
                     if submission.handle_saved(entry.account, context) {
                         context.events.push_back(ClientEvent::Saved { call, outcome });
                     }
+                    context.events.extend(allocation.map(|outcome| ClientEvent::Allocated { call, outcome }));
                 }
             }
         }

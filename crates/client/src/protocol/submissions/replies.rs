@@ -165,6 +165,7 @@ impl Submission {
         let is_first = self.request.take().is_some();
         if is_first {
             (self.saved_at, self.last_refusal) = (context.now, None);
+            self.watch_seller(context);
             let [sender, recipient] = &mut self.legs;
             if self.has_recipient || !sender.is_waiting() {
                 sender.stop();

@@ -35,6 +35,8 @@ pub struct Submission {
     pub(super) has_recipient: bool,
     pub(super) is_round_trip: bool,
     pub(super) class: SendClass,
+    /// Whether the caller expects an `Allocated` event.
+    pub(super) awaits_allocation: bool,
     /// Indexed by role. The recipient's leg is used only if `has_recipient`.
     pub(super) legs: [Leg; 2],
     /// The distinct permanent refusals so far.
@@ -63,6 +65,7 @@ impl Submission {
             has_recipient: counterparty != key.account,
             is_round_trip: false,
             class: SendClass::default(),
+            awaits_allocation: false,
             legs: [Leg::new(key.account), Leg::new(counterparty)],
             permanent_refusals: Vec::new(),
             timer_at: Micros::MAX,
@@ -128,7 +131,7 @@ impl Submission {
         if self.is_saved() { self.get_counterparty_shard(context) } else { self.get_sender_validator().shard }
     }
 
-    fn get_counterparty_shard(&self, context: &Context) -> ShardId {
+    pub(super) fn get_counterparty_shard(&self, context: &Context) -> ShardId {
         context.routes.get_owner(self.legs[Role::Recipient as usize].account.bucket())
     }
 
