@@ -38,6 +38,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
         ChannelMessage::Abort { .. } | ChannelMessage::ExportLost { .. } => Some(Counter::CrashesAtAbort),
         ChannelMessage::Receipt(_)
+        | ChannelMessage::FirstReceipt { .. }
         | ChannelMessage::Load(_)
         | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::SupportedVersions(_)

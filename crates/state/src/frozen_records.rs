@@ -36,7 +36,7 @@ impl FrozenRecord {
     /// Returns the newest record. `witnessed` is what a witness has proved of the sealed record, if there is one.
     pub fn get(&self, state: &State, witnessed: Option<&Option<Record>>) -> Result<Option<Record>, Refusal> {
         match state.rows.get_uncached(self.late_key) {
-            Some(value) => Ok(Some(decode_record(&value))),
+            Some(value) => Ok(Some(decode_record(self.key, &value))),
             None if self.is_sealed => witnessed.cloned().ok_or(Refusal::RecordUnavailable),
             None => Ok(state.records.get(&state.buckets, self.bucket, self.key)),
         }
@@ -45,8 +45,10 @@ impl FrozenRecord {
     /// Returns the record at `height`, or `None` if this validator cannot tell.
     pub fn get_at(&self, state: &mut State, height: Height) -> Option<Option<Record>> {
         let late_record = match state.journal.undo.find_row(height, &self.late_key) {
-            Some(old_value) => old_value.as_deref().map(decode_record),
-            None => state.rows.get_uncached(self.late_key).as_deref().map(decode_record),
+            Some(old_value) => old_value.as_deref().map(|value| decode_record(self.key, value)),
+            None => {
+                state.rows.get_uncached(self.late_key).as_deref().map(|value| decode_record(self.key, value))
+            }
         };
         if late_record.is_some() {
             return Some(late_record);
@@ -124,6 +126,6 @@ impl FrozenRecord {
             return None;
         }
         let row = witness.proof.iter_from(key).next()?.iter_rows().find(|(row_key, _)| *row_key == key);
-        Some(row.map(|(_, value)| decode_record(value)))
+        Some(row.map(|(_, value)| decode_record(self.key, value)))
     }
 }

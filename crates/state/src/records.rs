@@ -1,7 +1,7 @@
 //! Reads and writes of request records. The caller checks the watermark.
 
 use mojave_types::storage::{Partition, SharedReader};
-use mojave_types::{BUCKET_COUNT, BucketId, Height, Record, RequestKey, encode};
+use mojave_types::{BUCKET_COUNT, BucketId, Height, Record, Request, RequestKey, encode};
 
 use crate::bucket::BucketTable;
 use crate::config::CacheConfig;
@@ -9,7 +9,7 @@ use crate::journal::Journal;
 use crate::keys::{EncodedRow, RowKey};
 use crate::prefetched_records::PrefetchedRecords;
 use crate::record_cache::RecordCache;
-use crate::values::{RecordValue, decode_record};
+use crate::values::{RecordValue, TransferRecordValue, decode_record};
 
 /// Which records of a bucket were put in the cache. It never affects a block.
 struct Coverage {
@@ -50,13 +50,13 @@ impl RecordStore {
             return None;
         }
         if let Some((_, value)) = self.cache.find(state.partition, key) {
-            return Some(decode_record(value));
+            return Some(decode_record(key, value));
         }
         if !self.may_be_uncached(state.partition, bucket, key) {
             return None;
         }
         let value = self.prefetched.get_or_read(RowKey::for_record(state.partition, key), &*self.store);
-        value.as_deref().map(decode_record)
+        value.as_deref().map(|value| decode_record(key, value))
     }
 
     /// Returns false only if the cache has the record of `key`, should it exist.
@@ -97,13 +97,14 @@ impl RecordStore {
             if row.written_height > height
                 && let Some(old_value) = journal.undo.find_row(height, &RowKey::for_record(partition, key))
             {
-                return old_value.as_deref().map(decode_record);
+                return old_value.as_deref().map(|value| decode_record(key, value));
             }
         }
         self.get(buckets, bucket, key)
     }
 
-    /// Writes the record of `key`, which `bucket` does not have yet.
+    /// Writes the record of `key`, which `bucket` does not have yet. `request` is that of its digest, if the row may be
+    /// compact.
     #[inline]
     pub fn insert(
         &mut self,
@@ -112,10 +113,14 @@ impl RecordStore {
         bucket: BucketId,
         key: RequestKey,
         record: &Record,
+        request: Option<&Request>,
     ) {
         let (partition, height) = (buckets[bucket].partition, journal.get_open_height());
         let row_key = RowKey::for_record(partition, key);
-        let value = journal.write_log.append_value(&row_key, &RecordValue(record));
+        let value = match request.and_then(|request| TransferRecordValue::new(record, request)) {
+            Some(value) => journal.write_log.append_value(&row_key, &value),
+            None => journal.write_log.append_value(&row_key, &RecordValue(record)),
+        };
         self.cache.write(partition, key, value, height, height);
         let summary = buckets.get_summary_mut(bucket);
         summary.record_bytes[0] += (row_key.as_bytes().len() + value.len()) as u64;

@@ -1,5 +1,7 @@
 //! The canonical encoding: Borsh, with trailing bytes rejected.
 
+use std::io::Write;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, hash_parts};
 
@@ -23,8 +25,16 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
 }
 
 /// Returns SHA-256 of `tag` followed by the encoding of `value`. No tag may be a prefix of another.
+#[inline]
 pub fn hash_value<T: BorshSerialize + ?Sized>(tag: &str, value: &T) -> Digest {
-    hash_parts(&[tag.as_bytes(), &encode(value)])
+    // A request fits, and then needs no allocation.
+    let mut buffer = [0; 192];
+    let mut spare = &mut buffer[..];
+    if spare.write_all(tag.as_bytes()).and_then(|()| value.serialize(&mut spare)).is_err() {
+        return hash_parts(&[tag.as_bytes(), &encode(value)]);
+    }
+    let spare_bytes = spare.len();
+    hash_parts(&[&buffer[..buffer.len() - spare_bytes]])
 }
 
 /// Two flags in one byte. While the second is false, the encoding is that of the first alone.

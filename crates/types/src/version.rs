@@ -116,6 +116,8 @@ pub struct ProtocolConfig {
     /// Whether a block may be signed before its decision. Its order then comes from the coin of its own round instead of
     /// the next, and its header depends on the consensus position.
     pub has_tentative_blocks: bool,
+    /// Whether first receipts and the records of transfers leave out a digest that follows from their other fields.
+    pub omits_implied_digests: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -143,6 +145,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
     has_tentative_blocks: false,
+    omits_implied_digests: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -167,6 +170,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
     has_tentative_blocks: false,
+    omits_implied_digests: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -180,6 +184,7 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     segment_limit_bytes: 24 << 10,
     has_early_relay: true,
     has_tentative_blocks: true,
+    omits_implied_digests: true,
     ..PROTOCOL_2
 };
 

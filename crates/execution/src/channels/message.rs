@@ -6,7 +6,7 @@ use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
     AccountId, BucketId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt,
-    SystemConfig, ValidatorSet, decode, encode_into,
+    ReceiptBody, RequestKey, SystemConfig, ValidatorSet, decode, encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -88,13 +88,24 @@ pub enum Message {
     },
     /// To the control shard.
     UpcomingSale(UpcomingSale),
+    /// Replaces `Receipt` if `Request::infer_from_receipt` gives its request, and thus its digest.
+    FirstReceipt {
+        key: RequestKey,
+        expires_at_ms: Option<u64>,
+        account: AccountId,
+        body: ReceiptBody,
+    },
 }
 
 impl Message {
     /// Returns the account that executing the message reads, if there is one.
     #[inline]
     pub fn get_addressee(&self) -> Option<AccountId> {
-        if let Self::Receipt(receipt) = self { Some(receipt.account) } else { None }
+        if let Self::Receipt(Receipt { account, .. }) | Self::FirstReceipt { account, .. } = self {
+            Some(*account)
+        } else {
+            None
+        }
     }
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use mojave_control::{ControlEffect, ControlState};
 use mojave_state::TOUCH_BATCH_SIZE;
-use mojave_types::{BucketMove, Bundle, Epoch, MoveId, ShardEvent, ShardId, SignedPlan, SystemConfig};
+use mojave_types::{
+    BucketMove, Bundle, Epoch, MoveId, Receipt, Request, ShardEvent, ShardId, SignedPlan, SystemConfig,
+};
 
 use super::Executor;
 use crate::block::ExecutionError;
@@ -86,7 +88,15 @@ impl Executor {
     ) -> Result<(), ExecutionError> {
         let Self { state, source, destination, .. } = self;
         match message {
-            Message::Receipt(receipt) => self.create_hop_executor().accept_receipt(receipt),
+            Message::Receipt(receipt) => self.create_hop_executor().accept_receipt(receipt, None),
+            Message::FirstReceipt { key, expires_at_ms, account, body } => {
+                let Some(request) = Request::infer_from_receipt(key, expires_at_ms, account, &body) else {
+                    let sequence = self.channels[sender].get_state(sender).received_count;
+                    return Err(ExecutionError::UndecodableMessage { sender, sequence });
+                };
+                let receipt = Receipt { key, digest: request.compute_digest(), account, body };
+                self.create_hop_executor().accept_receipt(receipt, Some(&request));
+            }
             Message::Epoch { .. } | Message::ConfiguredEpoch { .. } if epoch <= self.block.header.epoch => {}
             Message::Epoch { moves } => self.start_epoch(epoch, moves, None)?,
             Message::ConfiguredEpoch { moves, config } => self.start_epoch(epoch, moves, Some(config))?,
@@ -99,7 +109,7 @@ impl Executor {
             }
             Message::CancellationConfirmed => {
                 if let Some(receipt) = self.cancellations.count_confirmation(state, sender) {
-                    self.create_hop_executor().route_receipt(receipt);
+                    self.create_hop_executor().route_receipt(receipt, None);
                 }
             }
             Message::Prepare { id, route } => source.prepare_move(state, id, route),

@@ -9,7 +9,7 @@ use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffect
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
     AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, Operation, RECEIPT_COST, REQUEST_COST,
-    Receipt, ReceiptBody, Refusal, RequestKey, SeatRange, SignedRequest, Status, Step,
+    Receipt, ReceiptBody, Refusal, Request, RequestKey, SeatRange, SignedRequest, Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
@@ -69,16 +69,22 @@ impl HopExecutor<'_> {
             self.announce_sale(bucket, range);
         }
         self.records.start_request(status);
+        let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);
         let counterparty = receipt.as_ref().map(|receipt| receipt.account);
         if let Some(AddressedReceipt { account, body }) = receipt {
             let receipt = Receipt { key, digest, account, body };
             if let ReceiptBody::Cancellation { event } = receipt.body {
                 self.announce_cancellation(event, receipt);
             } else {
-                self.route_receipt(receipt);
+                let is_inferred = |request: &&Request| {
+                    Request::infer_from_receipt(key, request.expires_at_ms, account, &receipt.body).as_ref()
+                        == Some(request)
+                };
+                let inferred_request = compact_request.filter(is_inferred);
+                self.route_receipt(receipt, inferred_request);
             }
         }
-        self.records.finish_request(self.ledger.state, bucket, key, digest, counterparty);
+        self.records.finish_request(self.ledger.state, bucket, key, (digest, compact_request), counterparty);
         Ok(())
     }
 
@@ -100,7 +106,7 @@ impl HopExecutor<'_> {
         let ShardLedger { state, block, channels, .. } = &mut self.ledger;
         store_cancellation(state, block, event);
         if let Some(receipt) = self.cancellations.announce_cancellation(state, channels, event, receipt) {
-            self.route_receipt(receipt);
+            self.route_receipt(receipt, None);
         }
     }
 
@@ -120,45 +126,55 @@ impl HopExecutor<'_> {
         Ok(true)
     }
 
-    /// Takes `receipt` from a channel.
+    /// Takes `receipt` from a channel. See [`Self::route_receipt`] for `request`.
     #[inline]
-    pub fn accept_receipt(&mut self, receipt: Receipt) {
+    pub fn accept_receipt(&mut self, receipt: Receipt, request: Option<&Request>) {
         let totals = &mut self.ledger.block.header.totals;
         totals.received = totals.received.wrapping_add(receipt.body.get_value());
-        self.route_receipt(receipt);
+        self.route_receipt(receipt, request);
     }
 
     /// Takes `receipt` from those that waited for a handoff.
     pub fn accept_parked_receipt(&mut self, receipt: Receipt) {
         let totals = &mut self.ledger.block.header.totals;
         totals.parked = totals.parked.wrapping_sub(receipt.body.get_value());
-        self.route_receipt(receipt);
+        self.route_receipt(receipt, None);
     }
 
-    /// Applies, parks or sends `receipt`, depending on where its bucket is.
+    /// Applies, parks or sends `receipt`, depending on where its bucket is. `request` is given only if
+    /// `Request::infer_from_receipt` yields it, and lets a message or a record leave out the digest.
     #[inline]
-    pub fn route_receipt(&mut self, receipt: Receipt) {
+    pub fn route_receipt(&mut self, receipt: Receipt, request: Option<&Request>) {
         let ShardLedger { state, block, channels, ownership } = &mut self.ledger;
         let (bucket, totals) = (receipt.account.bucket(), &mut block.header.totals);
         match state.buckets[bucket].status {
-            BucketStatus::Active => self.apply_receipt(bucket, receipt),
+            BucketStatus::Active => self.apply_receipt(bucket, receipt, request),
             BucketStatus::AwaitingHandoff(id) => {
                 totals.parked = totals.parked.wrapping_add(receipt.body.get_value());
                 self.destination.park_receipt(state, id, &receipt);
             }
             BucketStatus::Absent => {
                 totals.sent = totals.sent.wrapping_add(receipt.body.get_value());
-                channels.send_message(state, ownership.get_owner(bucket), Message::Receipt(receipt));
+                let message = match request {
+                    None => Message::Receipt(receipt),
+                    Some(&Request { key, expires_at_ms, .. }) => Message::FirstReceipt {
+                        key,
+                        expires_at_ms,
+                        account: receipt.account,
+                        body: receipt.body,
+                    },
+                };
+                channels.send_message(state, ownership.get_owner(bucket), message);
             }
         }
     }
 
-    fn apply_receipt(&mut self, bucket: BucketId, receipt: Receipt) {
+    fn apply_receipt(&mut self, bucket: BucketId, receipt: Receipt, request: Option<&Request>) {
         let slot = self.load_account(bucket, receipt.account);
         let ReceiptEffects { status, balance_change, seats, receipts } =
             mojave_ledger::apply_receipt(&mut self.ledger, &self.environment, &receipt, slot);
         self.add_cost(bucket, RECEIPT_COST * (1 + receipts.len() as u32));
-        self.records.record_hop(self.ledger.state, bucket, &receipt, status, &seats);
+        self.records.record_hop(self.ledger.state, bucket, (&receipt, request), status, &seats);
         // Only the counterparty can be unknown, because accounts are never deleted. Its hop then returns the value.
         let balance = slot.map_or(0, |slot| self.change_balance(slot, balance_change));
         let Receipt { key, digest, account, body } = receipt;
@@ -166,7 +182,7 @@ impl HopExecutor<'_> {
             Entry { key, digest, account, step: Step::Receipt(body), status, balance_change, balance, seats };
         self.ledger.block.entries.push(&entry);
         for AddressedReceipt { account, body } in receipts {
-            self.route_receipt(Receipt { key, digest, account, body });
+            self.route_receipt(Receipt { key, digest, account, body }, None);
         }
     }
 

@@ -4,7 +4,8 @@ use mojave_crypto::Digest;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, BucketId, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, RequestKey, Status, Step,
+    AccountId, BucketId, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, Request, RequestKey,
+    Status, Step,
 };
 
 /// The status of a request and the seats that it bought.
@@ -62,10 +63,17 @@ pub fn build_replay_entry(key: RequestKey, account: AccountId, record: Record) -
     Entry { key, digest, account, step: Step::Replay, status, balance_change: 0, balance: 0, seats }
 }
 
+/// With `request`, whose digest is that of `record`, the row may be more compact.
 #[inline]
-fn insert_record(state: &mut State, bucket: BucketId, key: RequestKey, record: &Record) {
+fn insert_record(
+    state: &mut State,
+    bucket: BucketId,
+    key: RequestKey,
+    record: &Record,
+    request: Option<&Request>,
+) {
     match FrozenRecord::find(state, bucket, key) {
-        None => state.records.insert(&mut state.buckets, &mut state.journal, bucket, key, record),
+        None => state.records.insert(&mut state.buckets, &mut state.journal, bucket, key, record, request),
         Some(frozen) => frozen.write(state, record),
     }
 }
@@ -135,13 +143,13 @@ impl RecordKeeper {
         state: &mut State,
         bucket: BucketId,
         key: RequestKey,
-        digest: Digest,
+        (digest, request): (Digest, Option<&Request>),
         counterparty: Option<AccountId>,
     ) {
         let Outcome { status, seats } = self.request_outcome.take().expect("the request was started");
         let next_hop = counterparty.filter(|_| !status.is_final());
         let record = Record { digest, status, height: state.journal.get_open_height(), next_hop, seats };
-        insert_record(state, bucket, key, &record);
+        insert_record(state, bucket, key, &record, request);
     }
 
     /// Records that `receipt` was applied in `bucket`, with `status` and `seats` as the result.
@@ -150,7 +158,7 @@ impl RecordKeeper {
         &mut self,
         state: &mut State,
         bucket: BucketId,
-        receipt: &Receipt,
+        (receipt, request): (&Receipt, Option<&Request>),
         status: Status,
         seats: &[u32],
     ) {
@@ -158,7 +166,7 @@ impl RecordKeeper {
             Some(RecordRole::Counterparty) => self.record_counterparty_hop(
                 state,
                 bucket,
-                receipt,
+                (receipt, request),
                 Outcome { status, seats: seats.to_vec() },
             ),
             Some(RecordRole::Sender) => {
@@ -174,7 +182,7 @@ impl RecordKeeper {
         &mut self,
         state: &mut State,
         bucket: BucketId,
-        receipt: &Receipt,
+        (receipt, request): (&Receipt, Option<&Request>),
         outcome: Outcome,
     ) {
         if let Some(request_outcome) = &mut self.request_outcome {
@@ -184,7 +192,7 @@ impl RecordKeeper {
             let height = state.journal.get_open_height();
             let next_hop = (!status.is_final()).then_some(receipt.key.account);
             let record = Record { digest: receipt.digest, status, height, next_hop, seats };
-            insert_record(state, bucket, receipt.key, &record);
+            insert_record(state, bucket, receipt.key, &record, request);
         }
     }
 

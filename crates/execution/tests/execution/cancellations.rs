@@ -76,7 +76,7 @@ fn cancellation_waits_for_a_stopped_shard_while_its_issuer_moves() {
 fn cancellation_is_refused_while_any_channel_is_congested() {
     let mut test = TestNetwork::with_parameters(
         3,
-        Parameters { max_channel_backlog_bytes: 100, ..Parameters::default() },
+        Parameters { max_channel_backlog_bytes: 70, ..Parameters::default() },
     );
     let ([_, sender, to], issuer) = (test.get_wallets(), test.get_genesis_event().issuer);
     let transfer = test.sign(sender, Operation::Transfer { to, amount: 1 });

@@ -112,7 +112,7 @@ fn long_outage_keeps_bundles_small_and_loses_nothing() {
 fn congested_channel_refuses_only_the_requests_that_need_it() {
     let mut test = TestNetwork::with_parameters(
         3,
-        Parameters { max_channel_backlog_bytes: 100, ..Parameters::default() },
+        Parameters { max_channel_backlog_bytes: 70, ..Parameters::default() },
     );
     send_transfers(&mut test, 1);
     let [sender, unreachable, reachable, local] = test.get_wallets();

@@ -287,7 +287,7 @@ fn large_backlog_is_sent_in_bounded_parts_under_traffic() {
         runs.flat_map(|(_, run)| &run.segments).map(Vec::len).sum::<usize>()
     };
     advance_to_ready(&mut test);
-    (0..8).for_each(|_| _ = send_transfers(&mut test, 3000));
+    (0..13).for_each(|_| _ = send_transfers(&mut test, 3000));
     assert!(test.relay(2, 1));
     for _ in 0..2 {
         assert!((400_000..800_000).contains(&send_transfers(&mut test, 100)));

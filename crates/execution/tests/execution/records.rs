@@ -128,3 +128,34 @@ fn records_and_watermark_follow_a_move_to_a_shard_whose_time_is_behind() {
     assert_eq!(test.get_balance(to), INITIAL_BALANCE + 1);
     test.verify_history();
 }
+
+#[test]
+fn protocol_3_omits_the_digest_from_the_receipt_and_the_records_of_a_transfer() {
+    let measure_sizes = |version, expires_at_ms| {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let [sender, to] = test.get_wallets();
+        let request =
+            Request { expires_at_ms, ..test.build_request(sender, Operation::Transfer { to, amount: 7 }) };
+        let (key, digest) = (request.key, request.compute_digest());
+        let signed = test.sign_with(request, &test.get_genesis_key(sender));
+        let segment_bytes = test.commit(0, vec![Item::Request(signed)])[0].sent[0].1.segments[0].len();
+        test.drain();
+        test.wait_for_snapshots();
+        let mut sizes = vec![segment_bytes];
+        for (shard, account) in [sender, to].into_iter().enumerate() {
+            assert_eq!(test.get_record(key, account).unwrap().digest, digest);
+            let replica = &test.shards[shard].primary;
+            let rows = replica.read_partitions(&replica.live_partitions).0;
+            sizes.extend(
+                rows.iter()
+                    .filter(|(row_key, _)| row_key[5..].starts_with(&key.id.0))
+                    .map(|(_, value)| value.len()),
+            );
+        }
+        test.verify_history();
+        sizes
+    };
+    assert_eq!(measure_sizes(ProtocolVersion::V2, None), [102, 51, 35]);
+    assert_eq!(measure_sizes(ProtocolVersion::V3, None), [71, 19, 19]);
+    assert_eq!(measure_sizes(ProtocolVersion::V3, Some(1 << 47)), [79, 25, 25]);
+}
