@@ -57,6 +57,11 @@ impl CommitQueue {
         self.entries[self.entries.len() - 1].round
     }
 
+    /// Returns a log position at or after the end of the newest commit or jump.
+    pub fn get_record_end(&self) -> LogPosition {
+        self.entries[self.entries.len() - 1].record_end
+    }
+
     pub fn get_consumed_round(&self) -> Round {
         self.entries[self.cursor].round
     }

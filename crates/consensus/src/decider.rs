@@ -163,9 +163,6 @@ impl Decider {
         let batches = read_batches(&decision.batches, batch_store, log)?;
         let (decision, record_end) = self.commits.pop_decision()?;
         decision.batches.iter().for_each(|(_, digest)| batch_store.evict_batch(digest));
-        if log.get_durable_end() < record_end {
-            log.request_sync();
-        }
         Some(Commit {
             round: decision.leader_round,
             timestamp_ms: decision.timestamp_ms,

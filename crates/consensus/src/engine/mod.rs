@@ -84,7 +84,6 @@ impl Consensus {
         if self.unsupported_version.is_some() {
             return;
         }
-        let commit_round = self.decider.commits.get_commit_round();
         self.store.fence.poll_query(&mut self.context);
         self.poll_inbox(log);
         self.certify_vertices(log);
@@ -111,7 +110,8 @@ impl Consensus {
             let progress = create_view(store, decider, claims, proposer).build_progress();
             self.server.poll_queue(ReplySource { store, log, progress }, context);
         }
-        if decider.commits.get_commit_round() != commit_round {
+        // In an active committee, a decision shares the sync of the next vote or proposal.
+        if !proposer.is_active() && log.get_durable_end() < decider.commits.get_record_end() {
             log.request_sync();
         }
     }

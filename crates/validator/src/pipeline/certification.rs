@@ -293,7 +293,9 @@ impl Certification {
         outbox: &mut Outbox,
         now: Micros,
     ) -> Vec<(Certificate, PendingBlock)> {
-        if let Some((_, newest)) = self.pending.back() {
+        // Only a first signature and a flush depend on a durable decision.
+        let needs_sync = |block: &PendingBlock| block.tentative_signature.is_none() || block.snapshot.is_some();
+        if let Some((_, newest)) = self.pending.iter().rfind(|(_, block)| needs_sync(block)) {
             outbox.require_durable(newest.durable_after, log);
         }
         while let Some(certificate) = self.prefetcher.pop_certificate(self.get_certifiable_height()) {
