@@ -145,7 +145,10 @@ fn visit_addressees(channels: &Channels, bundle: &Bundle, visit: &mut impl FnMut
     let Some(channel) = channels.as_slice().get(bundle.source().index()) else { return };
     let segments = (bundle.run.first_sequence..bundle.run.end_sequence()).zip(&bundle.run.segments);
     for (_, segment) in segments.filter(|(sequence, _)| channel.needs_segment(*sequence)) {
-        parse_segment(segment).1.filter_map(|message| message.get_addressee()).for_each(&mut *visit);
+        parse_segment(segment)
+            .1
+            .filter_map(|message| message.get_hop())
+            .for_each(|(_, account)| visit(account));
     }
 }
 

@@ -5,9 +5,12 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{Account, AccountId, Amount, BUCKET_COUNT, BucketId, Height};
+
+use crate::cpu_cache::prefetch_value;
+use crate::row_index::RowIndex;
 
 /// The memory of one row and its share of the index.
 const BYTES_PER_ROW: usize = 74;
@@ -56,10 +59,21 @@ pub struct AccountSlot {
     index: u32,
 }
 
+/// It takes one cache line.
 #[derive(Default)]
+#[repr(align(64))]
 struct Table {
-    index: HashTable<u32>,
+    index: RowIndex,
     rows: Vec<AccountRow>,
+}
+
+impl Table {
+    /// Makes the capacity `row_count`, which is at least the number of rows.
+    fn set_capacity(&mut self, hasher: &RandomState, row_count: usize) {
+        self.rows.shrink_to(row_count);
+        self.rows.reserve_exact(row_count - self.rows.len());
+        self.index = RowIndex::build(row_count, self.rows.iter().map(|row| hash_id(hasher, row.id)));
+    }
 }
 
 pub struct AccountCache {
@@ -72,8 +86,8 @@ pub struct AccountCache {
     row_count: usize,
     max_row_count: usize,
     next_eviction_index: usize,
-    /// The working memory of `touch`.
-    touches: Vec<(BucketId, u64)>,
+    /// The buckets and the hashes of the accounts that `finish_prefetch` will load.
+    prefetches: Vec<(BucketId, u64)>,
 }
 
 #[inline]
@@ -91,32 +105,33 @@ impl AccountCache {
             row_count: 0,
             max_row_count: max_bytes / BYTES_PER_ROW,
             next_eviction_index: 0,
-            touches: Vec::new(),
+            prefetches: Vec::new(),
         }
     }
 
     #[inline]
     pub fn find(&self, bucket: BucketId, id: AccountId) -> Option<AccountSlot> {
         let table = &self.tables[bucket.index()];
-        let index =
-            table.index.find(hash_id(&self.hasher, id), |index| table.rows[*index as usize].id == id)?;
-        Some(AccountSlot { bucket, index: *index })
+        let index = table.index.find(hash_id(&self.hasher, id), |index| table.rows[index].id == id)?;
+        Some(AccountSlot { bucket, index: index as u32 })
     }
 
-    /// Loads the cached rows of `ids` into the CPU cache. Each pass is a short loop of independent loads, so the
-    /// CPU overlaps their misses, which it cannot do across whole requests.
-    pub fn touch(&mut self, ids: impl Iterator<Item = AccountId>) {
-        self.touches.clear();
-        self.touches.extend(ids.map(|id| (id.bucket(), hash_id(&self.hasher, id))));
-        for (bucket, hash_or_index) in &mut self.touches {
-            let index = self.tables[bucket.index()].index.find(*hash_or_index, |_| true);
-            *hash_or_index = index.map_or(0, |index| u64::from(*index));
+    #[inline]
+    pub fn start_prefetch(&mut self, bucket: BucketId, id: AccountId) {
+        prefetch_value(&self.tables[bucket.index()]);
+        self.prefetches.push((bucket, hash_id(&self.hasher, id)));
+    }
+
+    /// Loads the rows named by `start_prefetch` into the CPU cache. A look-up is a chain of three loads. Each pass
+    /// starts one of them for all accounts, so that their misses overlap.
+    pub fn finish_prefetch(&mut self) {
+        for (bucket, hash) in &self.prefetches {
+            self.tables[bucket.index()].index.prefetch(*hash);
         }
-        let rows = self
-            .touches
-            .iter()
-            .filter_map(|(bucket, index)| self.tables[bucket.index()].rows.get(*index as usize));
-        std::hint::black_box(rows.fold(0, |sum, row| sum ^ row.balance));
+        for (bucket, hash) in self.prefetches.drain(..) {
+            let Table { index, rows } = &self.tables[bucket.index()];
+            index.find(hash, |_| true).into_iter().for_each(|index| prefetch_value(&rows[index]));
+        }
     }
 
     #[inline]
@@ -162,15 +177,15 @@ impl AccountCache {
 
     /// Adds the row of `id`, which must not be cached.
     pub fn insert(&mut self, bucket: BucketId, id: AccountId, account: Option<&Account>) -> AccountSlot {
-        let Table { index, rows } = &mut self.tables[bucket.index()];
-        let slot = AccountSlot { bucket, index: rows.len() as u32 };
-        if rows.len() == rows.capacity() {
+        let table = &mut self.tables[bucket.index()];
+        let index = table.rows.len();
+        if index == table.index.get_capacity() {
             // Doubling would waste half of a preloaded table on its first new account.
-            rows.reserve_exact(rows.len() / 4 + 4);
+            table.set_capacity(&self.hasher, index + index / 4 + 4);
         }
-        rows.push(AccountRow { id, balance: 0, key: PublicKey([0; 32]), stamp: 0 });
-        let rehash = |index: &u32| hash_id(&self.hasher, rows[*index as usize].id);
-        index.insert_unique(hash_id(&self.hasher, id), slot.index, rehash);
+        table.rows.push(AccountRow { id, balance: 0, key: PublicKey([0; 32]), stamp: 0 });
+        table.index.insert(hash_id(&self.hasher, id), index);
+        let slot = AccountSlot { bucket, index: index as u32 };
         self.row_count += 1;
         if let Some(account) = account {
             self.set_account(slot, account);
@@ -199,10 +214,10 @@ impl AccountCache {
 
     /// Makes room for `account_count` rows in all in the table of `bucket`.
     pub fn reserve(&mut self, bucket: BucketId, account_count: usize) {
-        let Table { index, rows } = &mut self.tables[bucket.index()];
-        let additional_count = account_count.saturating_sub(rows.len());
-        rows.reserve_exact(additional_count);
-        index.reserve(additional_count, |index| hash_id(&self.hasher, rows[*index as usize].id));
+        let table = &mut self.tables[bucket.index()];
+        if account_count > table.index.get_capacity() {
+            table.set_capacity(&self.hasher, account_count);
+        }
     }
 
     pub fn mark_complete(&mut self, bucket: BucketId) {
@@ -232,7 +247,7 @@ impl AccountCache {
     }
 
     fn evict_table(&mut self, table_index: usize, evictable_height: Height) {
-        let Table { index, rows } = &mut self.tables[table_index];
+        let rows = &mut self.tables[table_index].rows;
         let old_count = rows.len();
         rows.retain_mut(|row| {
             let is_kept = row.get_written_height() > evictable_height || row.stamp & IS_RECENT != 0;
@@ -247,11 +262,8 @@ impl AccountCache {
         }
         self.row_count -= old_count - rows.len();
         self.complete_flags[table_index] = false;
-        rows.shrink_to_fit();
-        *index = HashTable::with_capacity(rows.len());
-        let rehash = |index: &u32| hash_id(&self.hasher, rows[*index as usize].id);
-        for row_index in 0..rows.len() as u32 {
-            index.insert_unique(rehash(&row_index), row_index, rehash);
-        }
+        // Without spare rows, the next insertion would rebuild the index again.
+        let row_count = rows.len() + rows.len() / 4;
+        self.tables[table_index].set_capacity(&self.hasher, row_count.min(old_count));
     }
 }

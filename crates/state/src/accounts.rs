@@ -104,7 +104,7 @@ impl AccountStore {
 
     /// Returns whether every account of every active bucket is cached.
     pub fn has_all_accounts(&self, buckets: &BucketTable) -> bool {
-        let flags = buckets.get_active_flags().iter().zip(self.cache.get_complete_flags());
+        let flags = buckets.list_active_flags().zip(self.cache.get_complete_flags());
         // Without an early exit the loop is vectorized.
         flags.fold(true, |has_all, (is_active, is_complete)| has_all & (!is_active | is_complete))
     }
@@ -128,9 +128,18 @@ impl AccountStore {
         }
     }
 
-    /// Loads the cached rows of `ids` into the CPU cache, with overlapping memory accesses.
-    pub fn touch(&mut self, ids: impl Iterator<Item = AccountId>) {
-        self.cache.touch(ids);
+    /// Starts loading into the CPU cache what a hop on `id` reads, if its `bucket` is active. Call
+    /// [`Self::finish_prefetch`] after a group of accounts.
+    #[inline]
+    pub fn start_prefetch(&mut self, buckets: &BucketTable, bucket: BucketId, id: AccountId) {
+        if buckets.is_active(bucket) {
+            buckets.prefetch_bucket(bucket);
+            self.cache.start_prefetch(bucket, id);
+        }
+    }
+
+    pub fn finish_prefetch(&mut self) {
+        self.cache.finish_prefetch();
     }
 
     #[inline]

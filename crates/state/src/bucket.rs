@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::storage::Partition;
 use mojave_types::{BUCKET_COUNT, BucketId, Height, MoveId, Value};
 
+use crate::cpu_cache::prefetch_two_lines;
 use crate::journal::Journal;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,12 +78,36 @@ struct ChangeHeights {
     total: Height,
 }
 
+/// Everything of a bucket that a hop touches, in two cache lines.
+#[repr(align(128))]
+struct Slot {
+    bucket: Bucket,
+    change_heights: ChangeHeights,
+}
+
+/// A `BucketStatus` in one byte.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StatusKind {
+    Absent,
+    AwaitingHandoff,
+    Active,
+}
+
+impl From<BucketStatus> for StatusKind {
+    fn from(status: BucketStatus) -> Self {
+        match status {
+            BucketStatus::Absent => Self::Absent,
+            BucketStatus::AwaitingHandoff(_) => Self::AwaitingHandoff,
+            BucketStatus::Active => Self::Active,
+        }
+    }
+}
+
 /// All buckets of the network, as one shard sees them.
 pub struct BucketTable {
-    buckets: Box<[Bucket; BUCKET_COUNT]>,
-    change_heights: Box<[ChangeHeights; BUCKET_COUNT]>,
-    /// Per bucket, whether its status is `Active`. Unlike `buckets`, it stays in the CPU cache during admission.
-    active_flags: Box<[bool; BUCKET_COUNT]>,
+    slots: Box<[Slot; BUCKET_COUNT]>,
+    /// Unlike `slots`, these stay in the CPU cache during admission and routing.
+    status_kinds: Box<[StatusKind; BUCKET_COUNT]>,
     held: Value,
 }
 
@@ -91,7 +116,7 @@ impl Index<BucketId> for BucketTable {
 
     #[inline]
     fn index(&self, bucket: BucketId) -> &Bucket {
-        &self.buckets[bucket.index()]
+        &self.slots[bucket.index()].bucket
     }
 }
 
@@ -104,11 +129,10 @@ impl BucketTable {
         let active = buckets.iter().filter(|bucket| bucket.status == BucketStatus::Active);
         let held = active.fold(Value::default(), |sum, bucket| sum.wrapping_add(bucket.summary.held));
         Self {
-            change_heights: collect_per_bucket(buckets.iter().map(|_| ChangeHeights::default())),
-            active_flags: collect_per_bucket(
-                buckets.iter().map(|bucket| bucket.status == BucketStatus::Active),
+            status_kinds: collect_per_bucket(buckets.iter().map(|bucket| bucket.status.into())),
+            slots: collect_per_bucket(
+                buckets.into_iter().map(|bucket| Slot { bucket, change_heights: ChangeHeights::default() }),
             ),
-            buckets: collect_per_bucket(buckets.into_iter()),
             held,
         }
     }
@@ -116,11 +140,26 @@ impl BucketTable {
     /// `bucket` may be out of range.
     #[inline]
     pub fn is_active(&self, bucket: BucketId) -> bool {
-        self.active_flags.get(bucket.index()) == Some(&true)
+        self.status_kinds.get(bucket.index()) == Some(&StatusKind::Active)
     }
 
-    pub(crate) fn get_active_flags(&self) -> &[bool] {
-        &*self.active_flags
+    #[inline]
+    pub fn get_status(&self, bucket: BucketId) -> BucketStatus {
+        match self.status_kinds[bucket.index()] {
+            StatusKind::Absent => BucketStatus::Absent,
+            StatusKind::AwaitingHandoff => self[bucket].status,
+            StatusKind::Active => BucketStatus::Active,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, bucket: BucketId) {
+        prefetch_two_lines(&self.slots[bucket.index()]);
+    }
+
+    /// Iterates over `is_active` of all buckets.
+    pub(crate) fn list_active_flags(&self) -> impl Iterator<Item = bool> {
+        self.status_kinds.iter().map(|kind| *kind == StatusKind::Active)
     }
 
     pub fn list_active(&self) -> impl Iterator<Item = BucketId> + '_ {
@@ -134,7 +173,7 @@ impl BucketTable {
 
     /// Returns the last block that changed the status of `bucket`, or 0.
     pub fn get_status_height(&self, bucket: BucketId) -> Height {
-        self.change_heights[bucket.index()].status
+        self.slots[bucket.index()].change_heights.status
     }
 
     /// Returns the id time below which the active `bucket` has no records at `ledger_time_ms`.
@@ -145,14 +184,14 @@ impl BucketTable {
 
     #[inline]
     pub fn get_summary_mut(&mut self, bucket: BucketId) -> &mut BucketSummary {
-        &mut self.buckets[bucket.index()].summary
+        &mut self.slots[bucket.index()].bucket.summary
     }
 
     /// Adds `change`, whose fields may be negative in two's complement, to the totals of an active bucket.
     #[inline]
     pub fn change_held(&mut self, journal: &mut Journal, bucket: BucketId, change: Value) {
-        let held = &mut self.buckets[bucket.index()].summary.held;
-        let total_height = &mut self.change_heights[bucket.index()].total;
+        let slot = &mut self.slots[bucket.index()];
+        let (held, total_height) = (&mut slot.bucket.summary.held, &mut slot.change_heights.total);
         if *total_height != journal.get_open_height() {
             *total_height = journal.get_open_height();
             journal.undo.current.bucket_totals.push(bucket, *held);
@@ -172,31 +211,31 @@ impl BucketTable {
 
     /// Starts the retention period `period_count` after the current one, for the size estimates.
     pub fn advance_record_periods(&mut self, period_count: u64) {
-        for bucket in self.buckets.iter_mut() {
-            let record_bytes = &mut bucket.summary.record_bytes;
+        for slot in self.slots.iter_mut() {
+            let record_bytes = &mut slot.bucket.summary.record_bytes;
             *record_bytes = [0, if period_count == 1 { record_bytes[0] } else { 0 }];
         }
     }
 
     #[inline]
     pub fn add_cost(&mut self, bucket: BucketId, cost: u32) {
-        self.buckets[bucket.index()].cost += u64::from(cost);
+        self.slots[bucket.index()].bucket.cost += u64::from(cost);
     }
 
     pub fn reset_costs(&mut self) {
-        self.buckets.iter_mut().for_each(|bucket| bucket.cost = 0);
+        self.slots.iter_mut().for_each(|slot| slot.bucket.cost = 0);
     }
 
     pub fn raise_min_move_id(&mut self, bucket: BucketId, min_id: MoveId) {
-        let min_move_id = &mut self.buckets[bucket.index()].min_move_id;
+        let min_move_id = &mut self.slots[bucket.index()].bucket.min_move_id;
         *min_move_id = min_id.max(*min_move_id);
     }
 
     /// `height` is that of the open block, here and below.
     pub(crate) fn set_status(&mut self, height: Height, bucket: BucketId, status: BucketStatus) {
-        self.buckets[bucket.index()].status = status;
-        self.active_flags[bucket.index()] = status == BucketStatus::Active;
-        self.change_heights[bucket.index()].status = height;
+        self.slots[bucket.index()].bucket.status = status;
+        self.status_kinds[bucket.index()] = status.into();
+        self.slots[bucket.index()].change_heights.status = height;
     }
 
     pub(crate) fn activate(
@@ -207,7 +246,7 @@ impl BucketTable {
         summary: BucketSummary,
     ) {
         self.set_status(height, bucket, BucketStatus::Active);
-        let state = &mut self.buckets[bucket.index()];
+        let state = &mut self.slots[bucket.index()].bucket;
         (state.partition, state.summary, state.cost) = (partition, summary, 0);
         self.held = self.held.wrapping_add(summary.held);
     }

@@ -1,7 +1,7 @@
 //! Local memory budgets. They affect speed and which versions can be read, never a block.
 
 /// The number of rows that are loaded into the CPU cache together.
-pub const TOUCH_BATCH_SIZE: usize = 64;
+pub const PREFETCH_BATCH_SIZE: usize = 64;
 
 /// Budgets for rows that are also in the store. Rows that are not flushed yet stay in memory regardless; the
 /// snapshot intervals bound those.

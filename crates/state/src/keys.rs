@@ -277,6 +277,12 @@ impl RowKey {
         self.bytes[PARTITION_BYTES]
     }
 
+    /// Returns the partition and the table as one number, which orders like the keys.
+    #[inline]
+    pub(crate) fn get_table_prefix(&self) -> u64 {
+        u64::from_be_bytes(read_array(&self.bytes, 0)) >> (8 * (size_of::<u64>() - PARTITION_BYTES - 1))
+    }
+
     /// Returns the table and the fields, which stay the same when the bucket moves.
     pub fn get_suffix(&self) -> &[u8] {
         &self.as_bytes()[PARTITION_BYTES..]

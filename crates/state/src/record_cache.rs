@@ -6,12 +6,13 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::HashMap;
 use mojave_types::storage::Partition;
 use mojave_types::{Height, RequestKey};
 
 use crate::evicted_records::EvictedRecords;
 use crate::keys::RowKey;
+use crate::row_index::RowIndex;
 
 const SLICE_MS: u64 = 128;
 /// Clients are expected to send ids younger than this, so evicting them makes new requests read the disk.
@@ -32,16 +33,17 @@ pub struct RecordRow {
 
 #[derive(Default)]
 struct Slice {
-    index: HashTable<u32>,
+    index: RowIndex,
     rows: Vec<RecordRow>,
     /// Encoded records. A rewritten record leaves its old value behind.
     values: Vec<u8>,
     written_height: Height,
 }
 
+/// Few keys are in several partitions. Without the partition, a prefetch need not wait for the bucket.
 #[inline]
-fn hash_key(hasher: &RandomState, partition: Partition, key: RequestKey) -> u64 {
-    hasher.hash_one((u128::from_le_bytes(key.id.0), u128::from_le_bytes(key.account.0), partition.0))
+fn hash_key(hasher: &RandomState, key: RequestKey) -> u64 {
+    hasher.hash_one((u128::from_le_bytes(key.id.0), u128::from_le_bytes(key.account.0)))
 }
 
 impl Slice {
@@ -49,7 +51,8 @@ impl Slice {
     fn with_capacity_of(model: &Self) -> Self {
         let row_count = model.rows.len() / 8 * 9;
         Self {
-            index: HashTable::with_capacity(row_count),
+            // Most look-ups are for new ids, and probe to the next empty slot.
+            index: RowIndex::build(2 * row_count, std::iter::empty()),
             rows: Vec::with_capacity(row_count),
             values: Vec::with_capacity(model.values.len() / 8 * 9),
             written_height: Height(0),
@@ -58,7 +61,7 @@ impl Slice {
 
     fn get_size_bytes(&self) -> usize {
         let row_bytes = self.rows.capacity() * size_of::<RecordRow>();
-        size_of::<Self>() + self.index.allocation_size() + row_bytes + self.values.capacity()
+        size_of::<Self>() + self.index.get_size_bytes() + row_bytes + self.values.capacity()
     }
 
     fn get_value(&self, row: &RecordRow) -> &[u8] {
@@ -67,11 +70,7 @@ impl Slice {
 
     #[inline]
     fn find(&self, hash: u64, partition: Partition, key: RequestKey) -> Option<usize> {
-        let is_match = |index: &u32| {
-            let row = &self.rows[*index as usize];
-            row.key == key && row.partition == partition
-        };
-        self.index.find(hash, is_match).map(|index| *index as usize)
+        self.index.find(hash, |index| self.rows[index].key == key && self.rows[index].partition == partition)
     }
 
     /// Inserts `row` with `value`. An existing row keeps its `created_height`.
@@ -81,27 +80,22 @@ impl Slice {
         row.value_length = value.len() as u32;
         self.values.extend_from_slice(value);
         self.written_height = self.written_height.max(row.written_height);
-        let hash = hash_key(hasher, row.partition, row.key);
+        let hash = hash_key(hasher, row.key);
         if let Some(index) = self.find(hash, row.partition, row.key) {
             self.rows[index] = RecordRow { created_height: self.rows[index].created_height, ..row };
             return;
         }
-        if self.index.len() == self.index.capacity() {
+        if self.rows.len() == self.index.get_capacity() {
             self.grow_index(hasher);
         }
-        self.index
-            .insert_unique(hash, self.rows.len() as u32, |_| unreachable!("the index has spare capacity"));
+        self.index.insert(hash, self.rows.len());
         self.rows.push(row);
     }
 
-    /// Rehashes in row order, which reads memory sequentially.
     #[cold]
     fn grow_index(&mut self, hasher: &RandomState) {
-        self.index = HashTable::with_capacity(self.rows.len() * 4 + 3);
-        for (index, row) in self.rows.iter().enumerate() {
-            let hash = hash_key(hasher, row.partition, row.key);
-            self.index.insert_unique(hash, index as u32, |_| unreachable!("the index has spare capacity"));
-        }
+        let hashes = self.rows.iter().map(|row| hash_key(hasher, row.key));
+        self.index = RowIndex::build(self.rows.len() * 4 + 3, hashes);
     }
 
     /// Returns a slice with the rows written above `height`.
@@ -129,10 +123,18 @@ pub struct RecordCache {
 }
 
 impl RecordCache {
+    /// Starts loading into the CPU cache the index entry of `key`.
+    #[inline]
+    pub fn prefetch(&self, key: RequestKey) {
+        if let Some(slice) = self.slices.get(&(key.id.timestamp_ms() / SLICE_MS)) {
+            slice.index.prefetch(hash_key(&self.hasher, key));
+        }
+    }
+
     #[inline]
     pub fn find(&self, partition: Partition, key: RequestKey) -> Option<(&RecordRow, &[u8])> {
         let slice = self.slices.get(&(key.id.timestamp_ms() / SLICE_MS))?;
-        let row = &slice.rows[slice.find(hash_key(&self.hasher, partition, key), partition, key)?];
+        let row = &slice.rows[slice.find(hash_key(&self.hasher, key), partition, key)?];
         Some((row, slice.get_value(row)))
     }
 
@@ -181,12 +183,10 @@ impl RecordCache {
 
     /// Returns false only if the record of `key` was never evicted.
     #[inline]
-    pub fn may_be_evicted(&self, partition: Partition, key: RequestKey) -> bool {
+    pub fn may_be_evicted(&self, key: RequestKey) -> bool {
         let time_ms = key.id.timestamp_ms();
         time_ms < self.complete_from_ms
-            && self
-                .evicted
-                .may_contain((time_ms / SLICE_MS + 1) * SLICE_MS, hash_key(&self.hasher, partition, key))
+            && self.evicted.may_contain((time_ms / SLICE_MS + 1) * SLICE_MS, hash_key(&self.hasher, key))
     }
 
     /// Removes rows written at or below `evictable_height`, oldest id first, while their age is above `max_age_ms`
@@ -213,7 +213,7 @@ impl RecordCache {
                 let remainder = slice.copy_newer_rows(&self.hasher, evictable_height);
                 size_bytes = size_bytes - slice.get_size_bytes() + remainder.get_size_bytes();
                 self.complete_from_ms = self.complete_from_ms.max(end_ms);
-                let hashes = slice.rows.iter().map(|row| hash_key(&self.hasher, row.partition, row.key));
+                let hashes = slice.rows.iter().map(|row| hash_key(&self.hasher, row.key));
                 self.evicted.insert(end_ms, hashes);
                 *slice = remainder;
             }

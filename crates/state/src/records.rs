@@ -1,6 +1,6 @@
 //! Reads and writes of request records. The caller checks the watermark.
 
-use mojave_types::storage::{Partition, SharedReader};
+use mojave_types::storage::SharedReader;
 use mojave_types::{BUCKET_COUNT, BucketId, Height, Record, Request, RequestKey, encode};
 
 use crate::bucket::BucketTable;
@@ -25,6 +25,8 @@ pub struct RecordStore {
     pub(crate) prefetched: PrefetchedRecords,
     /// Indexed by bucket.
     coverage: Vec<Coverage>,
+    /// The highest `inherited_end_ms`, which spares a new id the cache miss in `coverage`.
+    max_inherited_end_ms: u64,
 }
 
 impl RecordStore {
@@ -37,8 +39,18 @@ impl RecordStore {
             store,
             cache: RecordCache::default(),
             prefetched: PrefetchedRecords::default(),
+            max_inherited_end_ms: coverage
+                .clone()
+                .map(|coverage| coverage.inherited_end_ms)
+                .max()
+                .unwrap_or(0),
             coverage: coverage.collect(),
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: RequestKey) {
+        self.cache.prefetch(key);
     }
 
     /// Returns the newest record of `key` in the active `bucket`.
@@ -52,7 +64,7 @@ impl RecordStore {
         if let Some((_, value)) = self.cache.find(state.partition, key) {
             return Some(decode_record(key, value));
         }
-        if !self.may_be_uncached(state.partition, bucket, key) {
+        if !self.may_be_uncached(bucket, key) {
             return None;
         }
         let value = self.prefetched.get_or_read(RowKey::for_record(state.partition, key), &*self.store);
@@ -61,10 +73,13 @@ impl RecordStore {
 
     /// Returns false only if the cache has the record of `key`, should it exist.
     #[inline]
-    fn may_be_uncached(&self, partition: Partition, bucket: BucketId, key: RequestKey) -> bool {
-        let coverage = &self.coverage[bucket.index()];
-        let cached_from_ms = coverage.inherited_end_ms.min(coverage.loaded_from_ms.unwrap_or(u64::MAX));
-        key.id.timestamp_ms() < cached_from_ms || self.cache.may_be_evicted(partition, key)
+    fn may_be_uncached(&self, bucket: BucketId, key: RequestKey) -> bool {
+        let time_ms = key.id.timestamp_ms();
+        let is_inherited = time_ms < self.max_inherited_end_ms && {
+            let coverage = &self.coverage[bucket.index()];
+            time_ms < coverage.inherited_end_ms.min(coverage.loaded_from_ms.unwrap_or(u64::MAX))
+        };
+        is_inherited || self.cache.may_be_evicted(key)
     }
 
     /// Returns the row that [`Self::get`] would read from the store, if any.
@@ -75,10 +90,8 @@ impl RecordStore {
         bucket: BucketId,
         key: RequestKey,
     ) -> Option<RowKey> {
-        let partition = buckets[bucket].partition;
-        let needs_read =
-            self.may_be_uncached(partition, bucket, key) && self.cache.find(partition, key).is_none();
-        needs_read.then(|| RowKey::for_record(partition, key))
+        let partition = self.may_be_uncached(bucket, key).then(|| buckets[bucket].partition)?;
+        self.cache.find(partition, key).is_none().then(|| RowKey::for_record(partition, key))
     }
 
     pub fn get_at(
@@ -170,6 +183,7 @@ impl RecordStore {
 
     pub(crate) fn inherit_bucket(&mut self, bucket: BucketId, record_end_ms: u64) {
         self.coverage[bucket.index()].inherited_end_ms = record_end_ms;
+        self.max_inherited_end_ms = self.max_inherited_end_ms.max(record_end_ms);
     }
 
     pub(crate) fn discard_bucket(&mut self, bucket: BucketId) {

@@ -8,6 +8,7 @@ use mojave_types::Height;
 use mojave_types::storage::{Partition, StateReader};
 
 use crate::keys::{EncodedRow, RowKey};
+use crate::row_map::RowMap;
 
 /// The memory of one row besides its value.
 const ROW_OVERHEAD_BYTES: usize = 128;
@@ -18,14 +19,21 @@ struct CachedRow {
     written_height: Height,
 }
 
+/// Returns what the row `key` with `value` adds to `RowCache::ticketing_bytes`.
+fn measure_ticketing_row(key: &RowKey, value: Option<&[u8]>) -> usize {
+    value.filter(|_| key.is_ticketing_row()).map_or(0, |value| ROW_OVERHEAD_BYTES + value.len())
+}
+
 #[derive(Default)]
 pub struct RowCache {
-    rows: BTreeMap<RowKey, CachedRow>,
+    rows: RowMap<CachedRow>,
     /// Keys without a row, each with the height of its deletion or 0. They are separate so that no scan passes them.
     /// An entry in `rows` is newer.
-    absent_rows: BTreeMap<RowKey, Height>,
-    /// The size of the cached rows that the store has too, as of the last eviction, plus those loaded since.
+    absent_rows: RowMap<Height>,
+    /// The size of the cached rows that an eviction could remove, as of the last flush, plus those loaded since.
     loaded_bytes: usize,
+    /// The size of the cached events, seats and tickets.
+    ticketing_bytes: usize,
     /// The partitions whose events, seats and tickets are all cached.
     complete_partitions: BTreeSet<Partition>,
     /// The start and the end of other ranges whose rows are all cached. They neither overlap nor touch.
@@ -54,6 +62,7 @@ impl RowCache {
             return None;
         };
         self.loaded_bytes += value.len();
+        self.ticketing_bytes += measure_ticketing_row(&key, Some(&value));
         Some(&entry.insert(CachedRow { value: value.into(), written_height: Height(0) }).value)
     }
 
@@ -64,6 +73,7 @@ impl RowCache {
             live_count += 1;
             self.rows.entry(key).or_insert_with(|| {
                 self.loaded_bytes += ROW_OVERHEAD_BYTES + value.len();
+                self.ticketing_bytes += measure_ticketing_row(&key, Some(&value));
                 CachedRow { value, written_height: Height(0) }
             });
         }
@@ -117,6 +127,7 @@ impl RowCache {
         value: Option<Box<[u8]>>,
         written_height: Height,
     ) -> Option<Box<[u8]>> {
+        self.ticketing_bytes += measure_ticketing_row(&key, value.as_deref());
         let old_row = match value {
             Some(value) => self.rows.insert(key, CachedRow { value, written_height }),
             None => {
@@ -124,7 +135,9 @@ impl RowCache {
                 self.rows.remove(&key)
             }
         };
-        Some(old_row?.value)
+        let old_value = old_row?.value;
+        self.ticketing_bytes -= measure_ticketing_row(&key, Some(&old_value));
+        Some(old_value)
     }
 
     pub fn get_loaded_bytes(&self) -> usize {
@@ -133,23 +146,18 @@ impl RowCache {
 
     /// Removes the rows written at or below `evictable_height` that are absent or belong to no bucket.
     pub fn remove_transient_rows(&mut self, evictable_height: Height) {
-        self.loaded_bytes = self.complete_ranges.len() * ROW_OVERHEAD_BYTES;
-        self.absent_rows.retain(|_, height| *height > evictable_height);
-        self.rows.retain(|key, row| {
-            if row.written_height > evictable_height {
-                return true;
-            }
-            self.loaded_bytes +=
-                if key.is_ticketing_row() { ROW_OVERHEAD_BYTES + row.value.len() } else { 0 };
-            key.is_ticketing_row()
-        });
+        self.loaded_bytes = self.complete_ranges.len() * ROW_OVERHEAD_BYTES + self.ticketing_bytes;
+        self.absent_rows.retain(|_| true, |height| *height > evictable_height);
+        self.rows.retain(|key| !key.is_ticketing_row(), |row| row.written_height > evictable_height);
     }
 
     /// Removes all rows written at or below `evictable_height`.
     pub fn evict(&mut self, evictable_height: Height) {
-        // Rebuilding from sorted input is linear, unlike removing rows one by one.
-        let Self { rows, absent_rows, .. } = std::mem::take(self);
-        self.rows = rows.into_iter().filter(|(_, row)| row.written_height > evictable_height).collect();
-        self.absent_rows = absent_rows.into_iter().filter(|(_, height)| *height > evictable_height).collect();
+        let Self { mut rows, mut absent_rows, .. } = std::mem::take(self);
+        rows.retain(|_| true, |row| row.written_height > evictable_height);
+        absent_rows.retain(|_| true, |height| *height > evictable_height);
+        let ticketing_bytes =
+            rows.iter().map(|(key, row)| measure_ticketing_row(key, Some(&row.value))).sum();
+        *self = Self { rows, absent_rows, ticketing_bytes, ..Self::default() };
     }
 }

@@ -29,7 +29,8 @@ pub struct TrailingInteger(pub u64);
 impl BorshSerialize for TrailingInteger {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.0.to_le_bytes()[..count_bytes(self.0)])
+        // A copy of a variable size would be a call of `memcpy`.
+        self.0.to_le_bytes()[..count_bytes(self.0)].iter().try_for_each(|byte| writer.write_all(&[*byte]))
     }
 }
 

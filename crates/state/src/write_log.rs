@@ -11,7 +11,7 @@ use mojave_crypto::{Digest, hash_bulk};
 use mojave_types::encode_into;
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition};
 
-use crate::config::TOUCH_BATCH_SIZE;
+use crate::cpu_cache::{prefetch_two_lines, prefetch_value};
 use crate::keys::{RowKey, parse_partition, read_array};
 
 /// A write is `key length (1) || value length (4) || key || value`.
@@ -22,13 +22,21 @@ const DELETION: u32 = u32::MAX;
 const SORT_PREFIX_BYTES: usize = 24;
 /// The length in the prefix of a key that does not fit.
 const TRUNCATED: u8 = SORT_PREFIX_BYTES as u8;
+/// How many writes ahead a flush loads into the CPU cache.
+const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE_BYTES: usize = 64 * PREFETCH_DISTANCE;
+/// A new buffer has room for this many blocks like the previous one, unless that passes `MAX_RESERVED_BYTES`.
+const BLOCKS_PER_BUFFER: usize = 8;
+const MAX_RESERVED_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct WriteLog {
-    block: Vec<u8>,
-    /// The end of the writes in `block` that `visit_new_writes` has seen.
+    /// Whole blocks, and then the current one. They stay where they were written, because a copy costs as much again.
+    buffer: Vec<u8>,
+    block_offset: usize,
+    /// The end of the writes in `buffer` that `visit_new_writes` has seen.
     visited_offset: usize,
-    finished_blocks: Vec<Box<[u8]>>,
+    full_buffers: Vec<Vec<u8>>,
     finished_bytes: u64,
 }
 
@@ -36,33 +44,33 @@ impl WriteLog {
     #[inline]
     fn append_header(&mut self, key: &RowKey, value_length: u32) {
         let [a, b, c, d] = value_length.to_le_bytes();
-        self.block.extend_from_slice(&[key.as_bytes().len() as u8, a, b, c, d]);
-        self.block.extend_from_slice(key.as_bytes());
+        self.buffer.extend_from_slice(&[key.as_bytes().len() as u8, a, b, c, d]);
+        self.buffer.extend_from_slice(key.as_bytes());
     }
 
     /// Appends a write, or a deletion if `value` is `None`.
     pub fn append(&mut self, key: &RowKey, value: Option<&[u8]>) {
         self.append_header(key, value.map_or(DELETION, |value| value.len() as u32));
-        self.block.extend_from_slice(value.unwrap_or_default());
+        self.buffer.extend_from_slice(value.unwrap_or_default());
     }
 
     /// Appends a write of `value` and returns its encoding.
     #[inline]
     pub fn append_value(&mut self, key: &RowKey, value: &impl BorshSerialize) -> &[u8] {
-        let header_offset = self.block.len();
+        let header_offset = self.buffer.len();
         self.append_header(key, 0);
-        let value_offset = self.block.len();
-        encode_into(value, &mut self.block);
-        let value_length = (self.block.len() - value_offset) as u32;
-        self.block[header_offset + 1..header_offset + HEADER_BYTES]
+        let value_offset = self.buffer.len();
+        encode_into(value, &mut self.buffer);
+        let value_length = (self.buffer.len() - value_offset) as u32;
+        self.buffer[header_offset + 1..header_offset + HEADER_BYTES]
             .copy_from_slice(&value_length.to_le_bytes());
-        &self.block[value_offset..]
+        &self.buffer[value_offset..]
     }
 
     /// Visits the writes of the current block since the previous call.
     pub fn visit_new_writes(&mut self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
-        while self.visited_offset < self.block.len() {
-            let write = parse_write(&self.block, self.visited_offset);
+        while self.visited_offset < self.buffer.len() {
+            let write = parse_write(&self.buffer, self.visited_offset);
             visit(write.key, write.value);
             self.visited_offset = write.end_offset;
         }
@@ -70,12 +78,20 @@ impl WriteLog {
 
     /// Returns the hash of the current block's writes and starts the next block.
     pub fn finish_block(&mut self) -> Digest {
-        let hash = hash_bulk(&self.block);
-        self.finished_bytes += self.block.len() as u64;
-        self.finished_blocks.push(self.block.as_slice().into());
-        self.block.clear();
-        self.visited_offset = 0;
+        let block = &self.buffer[self.block_offset..];
+        let (hash, size_bytes) = (hash_bulk(block), block.len());
+        self.finished_bytes += size_bytes as u64;
+        let expected_bytes = size_bytes + size_bytes / 4;
+        if self.buffer.capacity() - self.buffer.len() < expected_bytes {
+            self.replace_buffer((BLOCKS_PER_BUFFER * size_bytes).min(MAX_RESERVED_BYTES).max(expected_bytes));
+        }
+        (self.block_offset, self.visited_offset) = (self.buffer.len(), self.buffer.len());
         hash
+    }
+
+    fn replace_buffer(&mut self, capacity_bytes: usize) {
+        self.full_buffers.push(std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity_bytes)));
+        (self.block_offset, self.visited_offset) = (0, 0);
     }
 
     pub fn get_finished_bytes(&self) -> u64 {
@@ -84,9 +100,9 @@ impl WriteLog {
 
     /// Removes all writes. Those in `dropped_partitions` are left out of the result.
     pub fn take_changes(&mut self, dropped_partitions: BTreeSet<Partition>) -> LoggedChanges {
-        self.finish_block();
+        self.replace_buffer(0);
         self.finished_bytes = 0;
-        LoggedChanges { blocks: std::mem::take(&mut self.finished_blocks), dropped_partitions }
+        LoggedChanges { buffers: std::mem::take(&mut self.full_buffers), dropped_partitions }
     }
 }
 
@@ -97,46 +113,47 @@ struct Write<'a> {
 }
 
 #[inline]
-fn parse_write(block: &[u8], offset: usize) -> Write<'_> {
+fn parse_write(buffer: &[u8], offset: usize) -> Write<'_> {
     let key_offset = offset + HEADER_BYTES;
-    let value_offset = key_offset + usize::from(block[offset]);
-    let value_length = u32::from_le_bytes(read_array(block, offset + 1));
+    let value_offset = key_offset + usize::from(buffer[offset]);
+    let value_length = u32::from_le_bytes(read_array(buffer, offset + 1));
     let value =
-        (value_length != DELETION).then(|| &block[value_offset..value_offset + value_length as usize]);
+        (value_length != DELETION).then(|| &buffer[value_offset..value_offset + value_length as usize]);
     Write {
-        key: &block[key_offset..value_offset],
+        key: &buffer[key_offset..value_offset],
         value,
         end_offset: value_offset + value.map_or(0, <[u8]>::len),
     }
 }
 
 pub struct LoggedChanges {
-    blocks: Vec<Box<[u8]>>,
+    buffers: Vec<Vec<u8>>,
     dropped_partitions: BTreeSet<Partition>,
 }
 
-/// Orders writes by the start of their key, then by execution order.
+/// Orders writes by a part of their key, then by execution order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SortEntry {
     prefix: [u64; SORT_PREFIX_BYTES / 8],
-    block_index: u32,
+    buffer_index: u32,
     offset: u32,
 }
 
 impl LoggedChanges {
     fn get_write(&self, entry: &SortEntry) -> Write<'_> {
-        parse_write(&self.blocks[entry.block_index as usize], entry.offset as usize)
+        parse_write(&self.buffers[entry.buffer_index as usize], entry.offset as usize)
     }
 
     /// Returns the writes of each partition that is not dropped, in ascending order of partition.
     fn group_by_partition(&self) -> Vec<(Partition, Vec<SortEntry>)> {
         let mut groups: HashMap<Partition, Vec<SortEntry>> = HashMap::new();
-        for (block_index, block) in self.blocks.iter().enumerate() {
+        for (buffer_index, buffer) in self.buffers.iter().enumerate() {
             let mut offset = 0;
-            while offset < block.len() {
-                let Write { key, end_offset, .. } = parse_write(block, offset);
-                let prefix = get_sort_prefix(key);
-                let entry = SortEntry { prefix, block_index: block_index as u32, offset: offset as u32 };
+            while offset < buffer.len() {
+                let Write { key, end_offset, .. } = parse_write(buffer, offset);
+                let prefix = get_sort_prefix(&key[size_of::<Partition>()..]);
+                buffer.get(offset + PREFETCH_DISTANCE_BYTES).into_iter().for_each(prefetch_value);
+                let entry = SortEntry { prefix, buffer_index: buffer_index as u32, offset: offset as u32 };
                 groups.entry(parse_partition(key)).or_default().push(entry);
                 offset = end_offset;
             }
@@ -149,30 +166,25 @@ impl LoggedChanges {
         groups
     }
 
-    /// Sorts `entries` by key and keeps the last write of each.
-    fn sort_and_deduplicate(&self, entries: &mut Vec<SortEntry>) {
+    fn prefetch_write(&self, entry: &SortEntry) {
+        prefetch_two_lines(&self.buffers[entry.buffer_index as usize][entry.offset as usize]);
+    }
+
+    /// Appends the last write of each key to `kept`, in ascending order. The keys of `entries` are equal before
+    /// `key_offset`, and their prefixes start there.
+    fn sort_and_deduplicate(&self, entries: &mut [SortEntry], key_offset: usize, kept: &mut Vec<SortEntry>) {
         entries.sort_unstable();
-        let mut kept_count = 0;
-        let mut start = 0;
-        while start < entries.len() {
-            let prefix = entries[start].prefix;
-            let end = start + entries[start..].iter().take_while(|entry| entry.prefix == prefix).count();
-            let is_whole_key = prefix[2] as u8 != TRUNCATED;
-            if !is_whole_key {
-                entries[start..end].sort_by_key(|entry| self.get_write(entry).key);
+        for run in entries.chunk_by_mut(|left, right| left.prefix == right.prefix) {
+            if run.len() == 1 || run[0].prefix[2] as u8 != TRUNCATED {
+                kept.extend(run.last());
+                continue;
             }
-            for index in start..end {
-                let is_last = index + 1 == end
-                    || !is_whole_key
-                        && self.get_write(&entries[index]).key != self.get_write(&entries[index + 1]).key;
-                if is_last {
-                    entries[kept_count] = entries[index];
-                    kept_count += 1;
-                }
+            let next_offset = key_offset + SORT_PREFIX_BYTES - 1;
+            for entry in run.iter_mut() {
+                entry.prefix = get_sort_prefix(&self.get_write(entry).key[next_offset..]);
             }
-            start = end;
+            self.sort_and_deduplicate(run, next_offset, kept);
         }
-        entries.truncate(kept_count);
     }
 }
 
@@ -191,19 +203,16 @@ fn get_sort_prefix(key: &[u8]) -> [u64; 3] {
 
 impl ChangeSet for LoggedChanges {
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
+        let mut kept = Vec::new();
         for (_, mut entries) in self.group_by_partition() {
-            self.sort_and_deduplicate(&mut entries);
-            for batch in entries.chunks(TOUCH_BATCH_SIZE) {
-                // The writes are scattered over the log. Loading a batch first overlaps the cache misses.
-                let touch = |entry: &SortEntry| {
-                    let bytes = &self.blocks[entry.block_index as usize][entry.offset as usize..];
-                    bytes[0] ^ bytes[64.min(bytes.len() - 1)]
-                };
-                std::hint::black_box(batch.iter().fold(0, |sum, entry| sum ^ touch(entry)));
-                for entry in batch {
-                    let Write { key, value, .. } = self.get_write(entry);
-                    visit(key, value);
-                }
+            kept.clear();
+            self.sort_and_deduplicate(&mut entries, size_of::<Partition>(), &mut kept);
+            // The writes are scattered over the log, so each is loaded while the earlier ones are visited.
+            kept.iter().take(PREFETCH_DISTANCE).for_each(|entry| self.prefetch_write(entry));
+            for (index, entry) in kept.iter().enumerate() {
+                kept.get(index + PREFETCH_DISTANCE).into_iter().for_each(|entry| self.prefetch_write(entry));
+                let Write { key, value, .. } = self.get_write(entry);
+                visit(key, value);
             }
         }
     }

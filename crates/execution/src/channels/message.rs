@@ -98,11 +98,11 @@ pub enum Message {
 }
 
 impl Message {
-    /// Returns the account that executing the message reads, if there is one.
+    /// Returns the request and the addressee of a receipt.
     #[inline]
-    pub fn get_addressee(&self) -> Option<AccountId> {
-        if let Self::Receipt(Receipt { account, .. }) | Self::FirstReceipt { account, .. } = self {
-            Some(*account)
+    pub fn get_hop(&self) -> Option<(RequestKey, AccountId)> {
+        if let Self::Receipt(Receipt { key, account, .. }) | Self::FirstReceipt { key, account, .. } = self {
+            Some((*key, *account))
         } else {
             None
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_control::{ControlEffect, ControlState};
-use mojave_state::TOUCH_BATCH_SIZE;
+use mojave_state::PREFETCH_BATCH_SIZE;
 use mojave_types::{
     BucketMove, Bundle, Epoch, MoveId, Receipt, Request, ShardEvent, ShardId, SignedPlan, SystemConfig,
 };
@@ -50,13 +50,17 @@ impl Executor {
     fn execute_segment(&mut self, source: ShardId, segment: &[u8]) -> Result<(), ExecutionError> {
         self.finish_full_block();
         let (epoch, mut messages) = parse_segment(segment);
-        let mut batch = Vec::with_capacity(TOUCH_BATCH_SIZE.min(segment.len() / 64));
+        let mut batch = Vec::with_capacity(PREFETCH_BATCH_SIZE.min(segment.len() / 48));
         loop {
-            batch.extend(messages.by_ref().take(TOUCH_BATCH_SIZE));
+            batch.extend(messages.by_ref().take(PREFETCH_BATCH_SIZE));
             if batch.is_empty() {
                 break;
             }
-            self.state.accounts.touch(batch.iter().filter_map(Message::get_addressee));
+            for (key, account) in batch.iter().filter_map(Message::get_hop) {
+                self.state.records.prefetch(key);
+                self.state.accounts.start_prefetch(&self.state.buckets, account.bucket(), account);
+            }
+            self.state.accounts.finish_prefetch();
             for message in batch.drain(..) {
                 self.execute_message(source, epoch, message)?;
             }

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use mojave_control::ControlState;
 use mojave_ledger::Environment;
 use mojave_state::keys::RowKey;
-use mojave_state::{BucketTable, CacheConfig, Seals, State, TOUCH_BATCH_SIZE};
+use mojave_state::{BucketTable, CacheConfig, PREFETCH_BATCH_SIZE, Seals, State, prefetch_value};
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
 use mojave_types::{
     AccountId, Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ProtocolVersion,
-    Refusal, RequestKey, ShardId, SystemConfig, ValidatorIndex, VerifiedItem,
+    Refusal, RequestKey, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
 };
 
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
@@ -160,9 +160,9 @@ impl Executor {
             self.start_generation();
         }
         self.resume_early_segments()?;
-        for items in input.items.chunks(TOUCH_BATCH_SIZE) {
+        for items in input.items.chunks(PREFETCH_BATCH_SIZE) {
             self.finish_full_block();
-            self.touch_accounts(items);
+            self.prefetch_rows(items);
             for (author, item) in items {
                 self.execute_item(*author, item)?;
             }
@@ -191,14 +191,19 @@ impl Executor {
         }
     }
 
-    fn touch_accounts(&mut self, items: &[(ValidatorIndex, &VerifiedItem)]) {
-        let requests = items.iter().filter_map(|(_, item)| {
-            if let Item::Request(signed) = item.item() { Some(&signed.request) } else { None }
-        });
-        let senders = requests.clone().map(|request| request.key.account);
-        self.state
-            .accounts
-            .touch(senders.chain(requests.filter_map(|request| request.operation.get_counterparty())));
+    /// Loads into the CPU cache what the hops of `items` on this shard and their routing will read.
+    fn prefetch_rows(&mut self, items: &[(ValidatorIndex, &VerifiedItem)]) {
+        let State { accounts, buckets, records, .. } = &mut self.state;
+        for (_, item) in items {
+            let Item::Request(SignedRequest { request, .. }) = item.item() else { continue };
+            records.prefetch(request.key);
+            accounts.start_prefetch(buckets, request.key.account.bucket(), request.key.account);
+            if let Some(account) = request.operation.get_counterparty() {
+                prefetch_value(&self.ownership.owners[account.bucket().index()]);
+                accounts.start_prefetch(buckets, account.bucket(), account);
+            }
+        }
+        accounts.finish_prefetch();
     }
 
     #[inline]

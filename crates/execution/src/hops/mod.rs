@@ -147,7 +147,7 @@ impl HopExecutor<'_> {
     pub fn route_receipt(&mut self, receipt: Receipt, request: Option<&Request>) {
         let ShardLedger { state, block, channels, ownership } = &mut self.ledger;
         let (bucket, totals) = (receipt.account.bucket(), &mut block.header.totals);
-        match state.buckets[bucket].status {
+        match state.buckets.get_status(bucket) {
             BucketStatus::Active => self.apply_receipt(bucket, receipt, request),
             BucketStatus::AwaitingHandoff(id) => {
                 totals.parked = totals.parked.wrapping_add(receipt.body.get_value());

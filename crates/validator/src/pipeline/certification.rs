@@ -294,7 +294,8 @@ impl Certification {
         now: Micros,
     ) -> Vec<(Certificate, PendingBlock)> {
         // Only a first signature and a flush depend on a durable decision.
-        let needs_sync = |block: &PendingBlock| block.tentative_signature.is_none() || block.snapshot.is_some();
+        let needs_sync =
+            |block: &PendingBlock| block.tentative_signature.is_none() || block.snapshot.is_some();
         if let Some((_, newest)) = self.pending.iter().rfind(|(_, block)| needs_sync(block)) {
             outbox.require_durable(newest.durable_after, log);
         }
