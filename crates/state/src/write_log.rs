@@ -131,30 +131,39 @@ pub struct LoggedChanges {
     dropped_partitions: BTreeSet<Partition>,
 }
 
-/// Orders writes by a part of their key, then by execution order.
+/// The position of a write. Positions ascend in execution order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SortEntry {
-    prefix: [u64; SORT_PREFIX_BYTES / 8],
+struct WritePosition {
     buffer_index: u32,
     offset: u32,
 }
 
+/// Orders writes by a part of their key, then by execution order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SortEntry {
+    prefix: [u64; SORT_PREFIX_BYTES / 8],
+    position: WritePosition,
+}
+
 impl LoggedChanges {
-    fn get_write(&self, entry: &SortEntry) -> Write<'_> {
-        parse_write(&self.buffers[entry.buffer_index as usize], entry.offset as usize)
+    fn get_write(&self, position: WritePosition) -> Write<'_> {
+        parse_write(&self.buffers[position.buffer_index as usize], position.offset as usize)
+    }
+
+    fn prefetch_write(&self, position: &WritePosition) {
+        prefetch_two_lines(&self.buffers[position.buffer_index as usize][position.offset as usize]);
     }
 
     /// Returns the writes of each partition that is not dropped, in ascending order of partition.
-    fn group_by_partition(&self) -> Vec<(Partition, Vec<SortEntry>)> {
-        let mut groups: HashMap<Partition, Vec<SortEntry>> = HashMap::new();
+    fn group_by_partition(&self) -> Vec<(Partition, Vec<WritePosition>)> {
+        let mut groups: HashMap<Partition, Vec<WritePosition>> = HashMap::new();
         for (buffer_index, buffer) in self.buffers.iter().enumerate() {
             let mut offset = 0;
             while offset < buffer.len() {
-                let Write { key, end_offset, .. } = parse_write(buffer, offset);
-                let prefix = get_sort_prefix(&key[size_of::<Partition>()..]);
                 buffer.get(offset + PREFETCH_DISTANCE_BYTES).into_iter().for_each(prefetch_value);
-                let entry = SortEntry { prefix, buffer_index: buffer_index as u32, offset: offset as u32 };
-                groups.entry(parse_partition(key)).or_default().push(entry);
+                let Write { key, end_offset, .. } = parse_write(buffer, offset);
+                let position = WritePosition { buffer_index: buffer_index as u32, offset: offset as u32 };
+                groups.entry(parse_partition(key)).or_default().push(position);
                 offset = end_offset;
             }
         }
@@ -166,24 +175,32 @@ impl LoggedChanges {
         groups
     }
 
-    fn prefetch_write(&self, entry: &SortEntry) {
-        prefetch_two_lines(&self.buffers[entry.buffer_index as usize][entry.offset as usize]);
-    }
-
-    /// Appends the last write of each key to `kept`, in ascending order. The keys of `entries` are equal before
-    /// `key_offset`, and their prefixes start there.
-    fn sort_and_deduplicate(&self, entries: &mut [SortEntry], key_offset: usize, kept: &mut Vec<SortEntry>) {
+    /// Visits the last write of each key among `positions`, in ascending order. The keys are equal before `key_offset`.
+    fn visit_last_writes(
+        &self,
+        positions: &[WritePosition],
+        key_offset: usize,
+        visit: &mut ChangeVisitor<'_>,
+    ) {
+        // The writes are scattered over the log. Those of one partition then stay in the CPU cache.
+        positions.iter().take(PREFETCH_DISTANCE).for_each(|position| self.prefetch_write(position));
+        let build_entry = |(index, &position): (usize, _)| {
+            positions[index..]
+                .get(PREFETCH_DISTANCE)
+                .into_iter()
+                .for_each(|position| self.prefetch_write(position));
+            SortEntry { prefix: get_sort_prefix(&self.get_write(position).key[key_offset..]), position }
+        };
+        let mut entries: Vec<_> = positions.iter().enumerate().map(build_entry).collect();
         entries.sort_unstable();
-        for run in entries.chunk_by_mut(|left, right| left.prefix == right.prefix) {
-            if run.len() == 1 || run[0].prefix[2] as u8 != TRUNCATED {
-                kept.extend(run.last());
-                continue;
+        for run in entries.chunk_by(|left, right| left.prefix == right.prefix) {
+            if run.len() > 1 && run[0].prefix[2] as u8 == TRUNCATED {
+                let positions: Vec<_> = run.iter().map(|entry| entry.position).collect();
+                self.visit_last_writes(&positions, key_offset + SORT_PREFIX_BYTES - 1, visit);
+            } else {
+                let Write { key, value, .. } = self.get_write(run[run.len() - 1].position);
+                visit(key, value);
             }
-            let next_offset = key_offset + SORT_PREFIX_BYTES - 1;
-            for entry in run.iter_mut() {
-                entry.prefix = get_sort_prefix(&self.get_write(entry).key[next_offset..]);
-            }
-            self.sort_and_deduplicate(run, next_offset, kept);
         }
     }
 }
@@ -203,17 +220,8 @@ fn get_sort_prefix(key: &[u8]) -> [u64; 3] {
 
 impl ChangeSet for LoggedChanges {
     fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
-        let mut kept = Vec::new();
-        for (_, mut entries) in self.group_by_partition() {
-            kept.clear();
-            self.sort_and_deduplicate(&mut entries, size_of::<Partition>(), &mut kept);
-            // The writes are scattered over the log, so each is loaded while the earlier ones are visited.
-            kept.iter().take(PREFETCH_DISTANCE).for_each(|entry| self.prefetch_write(entry));
-            for (index, entry) in kept.iter().enumerate() {
-                kept.get(index + PREFETCH_DISTANCE).into_iter().for_each(|entry| self.prefetch_write(entry));
-                let Write { key, value, .. } = self.get_write(entry);
-                visit(key, value);
-            }
+        for (_, positions) in self.group_by_partition() {
+            self.visit_last_writes(&positions, size_of::<Partition>(), visit);
         }
     }
 }
