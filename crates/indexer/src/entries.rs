@@ -2,8 +2,8 @@
 
 use mojave_types::{BlockHeader, Entry, Height, RejectCode, ShardId, decode, encode_into};
 
-use crate::IndexError;
 use crate::database::{Connection, Parameter, Row};
+use crate::{IndexError, SaleAmounts};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexedEntry {
@@ -15,6 +15,8 @@ pub struct IndexedEntry {
     pub entry: Entry,
     /// Why this hop returned its receipt to the sender. It is known once that return is indexed.
     pub return_code: Option<RejectCode>,
+    /// The amounts of a successful order. They are known once its delivery is indexed.
+    pub sale: Option<SaleAmounts>,
 }
 
 fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
@@ -25,6 +27,7 @@ fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
         ledger_time_ms: row.get_unsigned(3)?,
         entry: decode(row.get_bytes(4)?)?,
         return_code: None,
+        sale: None,
     })
 }
 

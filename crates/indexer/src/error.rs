@@ -17,9 +17,9 @@ pub enum IndexError {
     #[error("the database indexes network {actual}, but genesis is that of network {expected}")]
     WrongNetwork { expected: Digest, actual: Digest },
     #[error(
-        "table tickets reflects {applied_count} of {entry_count} entries so far; retry once the indexer has caught up"
+        "listings, holdings and event feeds reflect {applied_count} of {entry_count} entries so far; retry once the indexer has caught up"
     )]
-    TicketsBehind { applied_count: u64, entry_count: u64 },
+    BooksBehind { applied_count: u64, entry_count: u64 },
     #[error("another indexer writes to this database")]
     ConcurrentWriter,
     #[error("the cursor is from another database, or from entries that a restore of this one has replaced")]

@@ -110,7 +110,7 @@ fn follow_logs(
         if !blocks.is_empty() {
             writer.commit_blocks(&blocks, sequencer.get_cut())?;
         }
-        if result? < MAX_ENTRIES_PER_COMMIT && !writer.backfill_returns()? && !writer.backfill_tickets()? {
+        if result? < MAX_ENTRIES_PER_COMMIT && !writer.backfill_returns()? && !writer.backfill_books()? {
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
         }
     }

@@ -1,7 +1,4 @@
 //! Table `tickets`: where each sold ticket is now, and the listings of each event by price.
-//!
-//! It is derived from table `entries`, up to the sequence number in `tickets_progress`. So a database that an older
-//! indexer has filled catches up by the same code.
 
 use std::collections::BTreeMap;
 
@@ -142,20 +139,9 @@ impl Holding {
     }
 }
 
-/// Returns the number of entries that table `tickets` reflects.
-pub(crate) fn load_applied_count(connection: &mut Connection) -> Result<u64, IndexError> {
-    let counts =
-        connection.query_rows("SELECT entry_count FROM tickets_progress WHERE id = 0", &[], |row| {
-            row.get_unsigned(0)
-        })?;
-    Ok(counts.first().copied().unwrap_or(0))
-}
-
-/// Applies the next `entries`, after which the table reflects `entry_count`.
 pub(crate) fn apply_entries<'a>(
     connection: &mut Connection,
     entries: impl Iterator<Item = &'a Entry>,
-    entry_count: u64,
 ) -> Result<(), IndexError> {
     let mut changes: BTreeMap<TicketId, Vec<_>> = BTreeMap::new();
     for (entry, state) in entries.filter_map(|entry| Some((entry, find_new_state(entry)?))) {
@@ -163,11 +149,7 @@ pub(crate) fn apply_entries<'a>(
             .into_iter()
             .for_each(|ticket| changes.entry(ticket).or_default().push((entry, state)));
     }
-    if !changes.is_empty() {
-        rewrite_rows(connection, &changes)?;
-    }
-    let sql = "INSERT INTO tickets_progress VALUES (0, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1";
-    connection.execute_statement(sql, &[Parameter::from_unsigned(entry_count)]).map(drop)
+    if changes.is_empty() { Ok(()) } else { rewrite_rows(connection, &changes) }
 }
 
 fn rewrite_rows(

@@ -4,6 +4,7 @@
 //! postings and its progress in one transaction. [`IndexReader`] works on any database that a writer fills.
 
 mod archived_source;
+mod books;
 mod chain;
 mod database;
 mod entries;
@@ -11,10 +12,12 @@ mod error;
 mod fetcher;
 mod follower;
 mod holdings;
+mod key_search;
 mod postings;
 mod progress;
 mod reader;
 mod returns;
+mod sale_amounts;
 mod sequencer;
 mod writer;
 
@@ -28,5 +31,6 @@ pub use follower::{FollowerOptions, Indexer};
 pub use holdings::{Holding, HoldingState};
 pub use postings::list_entry_tickets;
 pub use progress::{Gap, ShardProgress};
-pub use reader::{EntryPage, HoldingPage, IndexReader, IndexStatus};
+pub use reader::{EntryPage, FeedFilter, HoldingPage, IndexReader, IndexStatus, TimeRange};
+pub use sale_amounts::SaleAmounts;
 pub use writer::IndexWriter;

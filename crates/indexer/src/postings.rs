@@ -1,4 +1,4 @@
-//! The index from an account or ticket to its entries: sorted runs of postings, packed into rows.
+//! The index from an account, ticket or event to its entries: sorted runs of postings, packed into rows.
 //!
 //! A B-tree index on the account would dirty one random page per entry (`journal/indexer-storage.md`). Here each
 //! commit appends one sorted run, and runs of similar size are merged a key range at a time. Every merge step is
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    AccountId, Entry, Operation, ReceiptBody, RejectCode, Status, Step, TicketId, hash_value,
+    AccountId, Entry, EventId, Operation, ReceiptBody, RejectCode, Status, Step, TicketId, hash_value,
 };
 
 use crate::IndexError;
@@ -26,7 +26,7 @@ const MAX_PAGES_PER_STEP: usize = 64;
 /// The key, then the complement of the sequence number in big-endian order, so that newer entries sort first.
 pub(crate) type Posting = [u8; POSTING_BYTES];
 
-/// A kind byte, then an account id or the first 16 bytes of a ticket id's hash.
+/// A kind byte, then an account id or the first 16 bytes of the hash of a ticket's or an event's id.
 #[derive(Clone, Copy)]
 pub(crate) struct PostingKey([u8; KEY_BYTES]);
 
@@ -43,6 +43,10 @@ impl PostingKey {
 
     pub fn for_ticket(ticket: TicketId) -> Self {
         Self::new(2, &hash_value("mojave/ticket:", &ticket).0)
+    }
+
+    pub fn for_event(event: EventId) -> Self {
+        Self::new(3, &hash_value("mojave/event:", &event).0)
     }
 
     pub fn build_posting(self, sequence: u64) -> Posting {

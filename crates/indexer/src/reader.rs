@@ -5,16 +5,33 @@ use std::time::Duration;
 
 use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 
+use crate::books::require_current_books;
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entries_from, read_listed_entries};
-use crate::holdings::{Holding, load_applied_count, read_holdings, read_listings};
+use crate::holdings::{Holding, read_holdings, read_listings};
+use crate::key_search::KeySearch;
 use crate::postings::PostingKey;
 use crate::progress::Progress;
 use crate::returns::attach_return_codes;
+use crate::sale_amounts::attach_sale_amounts;
 use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Ledger times. Both ends are included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TimeRange {
+    pub since_ms: Option<u64>,
+    pub until_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum FeedFilter {
+    Account(AccountId),
+    /// The entries that name the event or carry its seats.
+    Event(EventId),
+}
 
 #[derive(Clone, Debug)]
 pub struct EntryPage {
@@ -102,7 +119,28 @@ impl IndexReader {
                 cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
             let entries = read_entries_from(connection, first_sequence, limit)?;
             let sequence = first_sequence + entries.len() as u64;
-            build_page(connection, progress, entries, Some(sequence))
+            self.build_page(connection, progress, entries, Some(sequence))
+        })
+    }
+
+    /// Like [`Self::list_changes`], for the entries that `filter` selects. A page may be short, but is empty only at the end.
+    pub fn list_filtered_changes(
+        &self,
+        filter: FeedFilter,
+        cursor: Option<Cursor>,
+        limit: usize,
+    ) -> Result<EntryPage, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            let key = match filter {
+                FeedFilter::Account(account) => PostingKey::for_account(account),
+                FeedFilter::Event(event) => {
+                    require_current_books(connection, &progress).map(|()| PostingKey::for_event(event))?
+                }
+            };
+            let start = cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
+            let (entries, end) =
+                KeySearch { connection, progress: &progress, key }.read_oldest(start, limit)?;
+            self.build_page(connection, progress, entries, Some(end))
         })
     }
 
@@ -113,7 +151,32 @@ impl IndexReader {
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
-        self.list_history(PostingKey::for_account(account), cursor, limit)
+        self.list_statement(account, TimeRange::default(), cursor, limit)
+    }
+
+    /// Lists the entries on `account` in `range`, newest first.
+    pub fn list_statement(
+        &self,
+        account: AccountId,
+        range: TimeRange,
+        cursor: Option<Cursor>,
+        limit: usize,
+    ) -> Result<EntryPage, IndexError> {
+        self.list_history(PostingKey::for_account(account), range, cursor, limit)
+    }
+
+    /// Returns the balance of `account` after its entries up to `time_ms`, or `None` if it has no entry at any time.
+    pub fn find_balance(&self, account: AccountId, time_ms: u64) -> Result<Option<Amount>, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            let mut search =
+                KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
+            let boundary = search.find_time_boundary(time_ms)?;
+            if let Some(previous) = search.read_newest(0, boundary)? {
+                return Ok(Some(previous.entry.balance));
+            }
+            let first = search.read_oldest(boundary, 1)?.0.pop();
+            Ok(first.map(|first| first.entry.balance.wrapping_sub_signed(first.entry.balance_change)))
+        })
     }
 
     /// Lists the entries about `ticket`, newest first.
@@ -123,7 +186,7 @@ impl IndexReader {
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
-        self.list_history(PostingKey::for_ticket(ticket), cursor, limit)
+        self.list_history(PostingKey::for_ticket(ticket), TimeRange::default(), cursor, limit)
     }
 
     /// Lists the tickets of `event` that were ever sold, in ascending order of seats.
@@ -152,10 +215,7 @@ impl IndexReader {
         read: impl FnOnce(&mut Connection, usize) -> Result<Vec<Holding>, IndexError>,
     ) -> Result<HoldingPage, IndexError> {
         self.read_snapshot(|connection, progress| {
-            let (applied_count, entry_count) = (load_applied_count(connection)?, progress.cut.entry_count);
-            if applied_count < entry_count {
-                return Err(IndexError::TicketsBehind { applied_count, entry_count });
-            }
+            require_current_books(connection, &progress)?;
             let mut holdings = read(connection, limit.saturating_add(1))?;
             let has_more = holdings.len() > limit;
             holdings.truncate(limit);
@@ -166,31 +226,42 @@ impl IndexReader {
     fn list_history(
         &self,
         key: PostingKey,
+        range: TimeRange,
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
-            let end_sequence = cursor
-                .map_or(Ok(progress.cut.entry_count), |cursor| progress.resolve_cursor(connection, cursor))?;
+            let end_sequence = match (cursor, range.until_ms) {
+                (Some(cursor), _) => progress.resolve_cursor(connection, cursor)?,
+                (None, Some(until_ms)) => {
+                    KeySearch { connection, progress: &progress, key }.find_time_boundary(until_ms)?
+                }
+                (None, None) => progress.cut.entry_count,
+            };
             let sequences =
                 progress.postings.find_sequences(connection, key, end_sequence, limit.saturating_add(1))?;
-            let entries = read_listed_entries(connection, &sequences[..limit.min(sequences.len())])?;
-            let next_sequence = entries.last().filter(|_| sequences.len() > limit).map(|last| last.sequence);
-            build_page(connection, progress, entries, next_sequence)
+            let mut entries = read_listed_entries(connection, &sequences)?;
+            let is_in_range = |indexed: &&IndexedEntry| Some(indexed.ledger_time_ms) >= range.since_ms;
+            let entry_count = entries.iter().take_while(is_in_range).count();
+            entries.truncate(entry_count.min(limit));
+            let next_sequence = entries.last().filter(|_| entry_count > limit).map(|last| last.sequence);
+            self.build_page(connection, progress, entries, next_sequence)
         })
     }
-}
 
-fn build_page(
-    connection: &mut Connection,
-    progress: Progress,
-    mut entries: Vec<IndexedEntry>,
-    next_sequence: Option<u64>,
-) -> Result<EntryPage, IndexError> {
-    if progress.is_migrated() {
-        attach_return_codes(connection, &mut entries)?;
+    fn build_page(
+        &self,
+        connection: &mut Connection,
+        progress: Progress,
+        mut entries: Vec<IndexedEntry>,
+        next_sequence: Option<u64>,
+    ) -> Result<EntryPage, IndexError> {
+        if progress.is_migrated() {
+            attach_return_codes(connection, &mut entries)?;
+        }
+        attach_sale_amounts(connection, &mut entries, self.network.genesis.parameters.fee_bps)?;
+        let next_cursor =
+            next_sequence.map(|sequence| progress.build_cursor(connection, sequence)).transpose()?;
+        Ok(EntryPage { entries, next_cursor, shards: progress.cut.shards })
     }
-    let next_cursor =
-        next_sequence.map(|sequence| progress.build_cursor(connection, sequence)).transpose()?;
-    Ok(EntryPage { entries, next_cursor, shards: progress.cut.shards })
 }

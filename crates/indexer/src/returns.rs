@@ -11,7 +11,7 @@ use crate::database::{Connection, Parameter};
 use crate::entries::IndexedEntry;
 
 /// The id comes first because it starts with a time, which keeps insertions near the end of the table.
-fn encode_request_key(entry: &Entry) -> Vec<u8> {
+pub(crate) fn encode_request_key(entry: &Entry) -> Vec<u8> {
     [entry.key.id.0, entry.key.account.0].concat()
 }
 

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 
+use crate::books::{apply_entries, load_applied_count};
 use crate::database::Connection;
 use crate::entries::{insert_entries, read_entries_from};
 use crate::fetcher::ChainTip;
-use crate::holdings::{apply_entries, load_applied_count};
 use crate::postings::list_posting_keys;
 use crate::progress::{LogCut, Progress};
 use crate::returns::insert_returns;
@@ -17,7 +17,7 @@ use crate::{DatabaseLocation, IndexError};
 /// The number of entries that a restart or a backfill reads at a time.
 const SCAN_PAGE_SIZE: usize = 10_000;
 /// It exceeds what a commit of a current index adds, so that the backfill ends under load.
-const TICKET_BACKFILL_PAGE_SIZE: u64 = 200_000;
+const BOOKS_BACKFILL_PAGE_SIZE: u64 = 200_000;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The one process that appends to a database.
@@ -25,7 +25,7 @@ pub struct IndexWriter {
     connection: Connection,
     revision: u64,
     progress: Progress,
-    /// The number of entries that table `tickets` reflects.
+    /// The number of entries that the books reflect.
     applied_count: u64,
     max_id_lead_ms: u64,
 }
@@ -93,13 +93,19 @@ impl IndexWriter {
         for (sequence, (_, entry)) in entries.clone() {
             postings.extend(list_posting_keys(entry).map(|key| key.build_posting(sequence)));
         }
-        let applied_count = (self.applied_count == first_sequence).then_some(cut.entry_count);
-        self.applied_count = applied_count.unwrap_or(self.applied_count);
+        let has_current_books = self.applied_count == first_sequence;
+        if has_current_books {
+            self.applied_count = cut.entry_count;
+        }
         self.commit_change(|connection, progress| {
             progress.cut = cut;
             insert_entries(connection, entries.clone())?;
-            if let Some(entry_count) = applied_count {
-                apply_entries(connection, entries.clone().map(|(_, (_, entry))| entry), entry_count)?;
+            if has_current_books {
+                postings.extend(apply_entries(
+                    connection,
+                    first_sequence,
+                    entries.clone().map(|(_, (_, entry))| entry),
+                )?);
             }
             insert_returns(connection, entries.map(|(sequence, (_, entry))| (sequence, entry)))?;
             progress.chain.append_blocks(connection, first_sequence, blocks)?;
@@ -115,15 +121,17 @@ impl IndexWriter {
         })
     }
 
-    /// Applies one page of the entries that an older indexer wrote to table `tickets`. Returns whether more remain.
-    pub(crate) fn backfill_tickets(&mut self) -> Result<bool, IndexError> {
+    /// Applies one page of the entries that an older indexer wrote to the books. Returns whether more remain.
+    pub(crate) fn backfill_books(&mut self) -> Result<bool, IndexError> {
         let first_sequence = self.applied_count;
-        let end_sequence = self.progress.cut.entry_count.min(first_sequence + TICKET_BACKFILL_PAGE_SIZE);
+        let end_sequence = self.progress.cut.entry_count.min(first_sequence + BOOKS_BACKFILL_PAGE_SIZE);
         if first_sequence < end_sequence {
-            self.commit_change(|connection, _| {
+            self.commit_change(|connection, progress| {
                 let page =
                     read_entries_from(connection, first_sequence, (end_sequence - first_sequence) as usize)?;
-                apply_entries(connection, page.iter().map(|indexed| &indexed.entry), end_sequence)
+                let postings =
+                    apply_entries(connection, first_sequence, page.iter().map(|indexed| &indexed.entry))?;
+                progress.postings.insert_postings(connection, postings)
             })?;
             self.applied_count = end_sequence;
         }

@@ -6,7 +6,7 @@ import { type HeaderValues, parseEndpoint } from "./endpoint.js";
 import { LedgerError, RejectedError, TicketRedeemedError, UnresolvedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
 import { computeNetworkId, Network } from "./network.js";
-import type { AccountId, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
+import type { AccountId, Amount, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
 import { decodeToken, signPermit } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
@@ -45,6 +45,8 @@ export interface ConnectOptions {
 export interface ChangeOptions {
   limit?: number;
   waitMs?: number;
+  /** Selects the entries of one account or event. */
+  about?: AccountId | EventId;
 }
 
 export interface SignOptions {
@@ -62,6 +64,12 @@ export interface TokenOptions {
 
 export interface PageOptions {
   pageSize?: number;
+}
+
+/** Both ledger times are included. */
+export interface StatementOptions extends PageOptions {
+  sinceMs?: number;
+  untilMs?: number;
 }
 
 function buildPath(segments: Segments): string {
@@ -211,11 +219,19 @@ export class Ledger {
     }
   }
 
-  async *#listItems<T>(segments: Segments, limit: number): AsyncGenerator<T> {
+  async *#listItems<T>(
+    segments: Segments,
+    limit: number,
+    filters: Record<string, number | undefined> = {},
+  ): AsyncGenerator<T> {
     type Page = { items: T[]; next_cursor: string | null };
     let cursor: string | null = null;
     do {
-      const page: Page = await this.#transport.getJson(buildPath(segments), this.#timeoutMs, { limit, cursor });
+      const page: Page = await this.#transport.getJson(buildPath(segments), this.#timeoutMs, {
+        ...filters,
+        limit,
+        cursor,
+      });
       yield* page.items;
       cursor = page.next_cursor;
     } while (cursor);
@@ -276,8 +292,16 @@ export class Ledger {
   }
 
   /** Yields the account's indexed entries, newest first. */
-  listStatement(account: AccountId, options: PageOptions = {}): AsyncGenerator<Entry> {
-    return this.#listItems(["accounts", account, "statement"], getPageSize(options, 100));
+  listStatement(account: AccountId, options: StatementOptions = {}): AsyncGenerator<Entry> {
+    requireKnownKeys(options, ["pageSize", "sinceMs", "untilMs"], "option");
+    const { pageSize = 100, sinceMs, untilMs } = options;
+    return this.#listItems(["accounts", account, "statement"], pageSize, { since_ms: sinceMs, until_ms: untilMs });
+  }
+
+  /** Returns the balance after the account's entries up to that ledger time. */
+  async getPastBalance(account: AccountId, timeMs: number): Promise<Amount> {
+    const path = buildPath(["accounts", account, "balance"]);
+    return (await this.#transport.getJson<{ balance: Amount }>(path, this.#timeoutMs, { time_ms: timeMs })).balance;
   }
 
   /** Yields the ticket's indexed entries, newest first. */
@@ -292,8 +316,15 @@ export class Ledger {
 
   /** Returns the entries after `cursor`, or from the start. If there are none, it waits up to `waitMs`. */
   async readChanges(cursor?: string | null, options: ChangeOptions = {}): Promise<ChangePage> {
-    requireKnownKeys(options, ["limit", "waitMs"], "option");
-    const { limit = 1000, waitMs = 0 } = options;
-    return this.#transport.getJson("/v1/changes", this.#timeoutMs, { cursor, limit, wait_ms: Math.ceil(waitMs) });
+    requireKnownKeys(options, ["limit", "waitMs", "about"], "option");
+    const { limit = 1000, waitMs = 0, about } = options;
+    const filter =
+      typeof about === "object" ? { account: about.issuer, event_number: about.number } : { account: about };
+    return this.#transport.getJson("/v1/changes", this.#timeoutMs, {
+      ...filter,
+      cursor,
+      limit,
+      wait_ms: Math.ceil(waitMs),
+    });
   }
 }

@@ -32,6 +32,7 @@ mod funds;
 mod gateway;
 mod indexer;
 mod request;
+mod statement;
 mod ticket;
 mod transfer;
 mod verify;
@@ -70,6 +71,7 @@ define_commands! {
     Funds => funds,
     Ticket => ticket,
     Request => request,
+    Statement => statement,
     Verify => verify,
     Audit => audit,
 

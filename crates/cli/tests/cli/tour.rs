@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 
-use crate::support::{Background, Shell, lock_machine};
+use crate::support::{Background, Shell, expect_success, lock_machine};
 
 #[test]
 fn commands_cover_a_tour_from_the_presale_to_the_refunds() {
@@ -22,6 +22,7 @@ fn commands_cover_a_tour_from_the_presale_to_the_refunds() {
     check_gate(&shell);
     check_funds(&shell, later_ms);
     check_refunds(&shell);
+    check_statement(&shell);
     shell.run("audit --accounts");
 }
 
@@ -90,4 +91,20 @@ fn check_refunds(shell: &Shell) {
     assert_eq!([1, 0], [(); 2].map(|()| shell.run(refund)["refunded_count"].as_u64().unwrap()));
     let balances = ["alice", "bob", "promoter"].map(|name| shell.get_balance(name));
     assert_eq!(balances, [alice_balance + 100, bob_balance + 250, 0]);
+}
+
+fn check_statement(shell: &Shell) {
+    let list_rows = |options: &[&str]| -> Vec<Vec<String>> {
+        let csv = expect_success(shell.0, &[&["statement", "alice"], options].concat());
+        csv.lines().map(|line| line.split(',').map(str::to_owned).collect()).collect()
+    };
+    let rows = list_rows(&[]);
+    assert!(rows.iter().all(|row| row.len() == 12), "{rows:?}");
+    let resale = rows.iter().find(|row| row[3] == "order").unwrap();
+    let [proceeds, gross, fee, royalty] = [6, 8, 9, 10].map(|column| resale[column].parse::<u64>().unwrap());
+    assert_eq!((gross, proceeds + fee + royalty), (250, 250));
+    assert_eq!(
+        list_rows(&["--since-ms", &resale[0], "--until-ms", &resale[0]]),
+        [rows[0].clone(), resale.clone()]
+    );
 }

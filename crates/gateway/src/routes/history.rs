@@ -1,12 +1,13 @@
 //! Statements, ticket histories and the change feed, from the indexer's database.
 
 use axum::Json;
-use mojave_indexer::{Cursor, IndexReader, IndexedEntry, list_entry_tickets};
+use mojave_indexer::{Cursor, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Operation, ReceiptBody, Step};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
+use super::books::{FilterQuery, TimeRangeQuery};
 use super::parameters::WaitQuery;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
@@ -91,6 +92,14 @@ impl EntryKind {
     }
 }
 
+/// The seller receives `gross - fee - royalty`.
+#[derive(Serialize, ToSchema)]
+struct SaleAmounts {
+    gross: Decimal,
+    fee: Decimal,
+    royalty: Decimal,
+}
+
 /// One hop of one request, on one account.
 #[derive(Serialize, ToSchema)]
 struct Entry {
@@ -114,6 +123,8 @@ struct Entry {
     tickets: Vec<TicketId>,
     /// The asking price of `list_ticket` and `reprice_listing`.
     price: Option<Decimal>,
+    /// The amounts of a successful `order`, once its `delivery` is indexed.
+    sale: Option<SaleAmounts>,
 }
 
 fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
@@ -122,7 +133,7 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
     } else {
         indexed.entry.status.into()
     };
-    let IndexedEntry { sequence, shard, height, ledger_time_ms, entry, .. } = indexed;
+    let IndexedEntry { sequence, shard, height, ledger_time_ms, entry, sale, .. } = indexed;
     let (counterparty, price) = match &entry.step {
         Step::Request {
             operation: Operation::ListTicket { price, .. } | Operation::RepriceListing { price, .. },
@@ -148,6 +159,11 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
         balance: entry.balance.into(),
         tickets: list_entry_tickets(&entry).into_iter().map(TicketId::from).collect(),
         price: price.map(Decimal::from),
+        sale: sale.map(|sale| SaleAmounts {
+            gross: sale.gross.into(),
+            fee: sale.fee.into(),
+            royalty: sale.royalty.into(),
+        }),
     })
 }
 
@@ -186,16 +202,20 @@ impl EntryPageQuery {
 ///
 /// Newest first. The index trails the ledger, so the newest entries may be missing.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "history",
-    params(("account" = AccountId, Path), EntryPageQuery),
+    params(("account" = AccountId, Path), EntryPageQuery, TimeRangeQuery),
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn get_statement(
     services: State,
     Path(account): Path<AccountId>,
+    Query(TimeRangeQuery { since_ms, until_ms }): Query<TimeRangeQuery>,
     Query(page): Query<EntryPageQuery>,
 ) -> ApiResult<EntryPage> {
     let (cursor, limit) = page.into_parts();
-    let read_page =
-        || services.query_index(move |index| index.list_account_entries(account.0, cursor, limit));
+    let read_page = || {
+        services.query_index(move |index| {
+            index.list_statement(account.0, TimeRange { since_ms, until_ms }, cursor, limit)
+        })
+    };
     let mut page = read_page().await?;
     if let Err(error) = services.require_current_index(&page.shards).await {
         if !services.wait_for_account_entries(account.0, &page.shards).await {
@@ -227,17 +247,24 @@ pub async fn get_ticket_history(
 /// Follow all entries
 ///
 /// Oldest first, each exactly once. A request's hops are in order, and so are an account's entries across moves.
-#[utoipa::path(get, path = "/v1/changes", tag = "history", params(EntryPageQuery, WaitQuery),
+#[utoipa::path(get, path = "/v1/changes", tag = "history", params(EntryPageQuery, WaitQuery, FilterQuery),
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn list_changes(
     services: State,
     Query(page): Query<EntryPageQuery>,
     Query(wait): Query<WaitQuery>,
+    Query(filter): Query<FilterQuery>,
 ) -> ApiResult<EntryPage> {
     let deadline = Instant::now() + wait.get_duration()?;
     let (cursor, limit) = page.into_parts();
+    let filter = filter.build_filter()?;
     loop {
-        let page = services.query_index(move |index| index.list_changes(cursor, limit)).await?;
+        let page = services
+            .query_index(move |index| match filter {
+                Some(filter) => index.list_filtered_changes(filter, cursor, limit),
+                None => index.list_changes(cursor, limit),
+            })
+            .await?;
         if page.entries.is_empty() {
             services.require_current_index(&page.shards).await?;
         }

@@ -1,6 +1,7 @@
 //! The routes and their OpenAPI document, which is derived from the handlers.
 
 mod accounts;
+mod books;
 mod history;
 mod holdings;
 mod monitoring;
@@ -52,6 +53,7 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guar
         routes!(sales::list_seats),
         routes!(sales::get_reserves),
         routes!(history::get_statement),
+        routes!(books::get_past_balance),
         routes!(history::get_ticket_history),
         routes!(holdings::list_listings),
         routes!(holdings::list_holdings),

@@ -49,6 +49,15 @@ impl Connection {
         self.run_script(self.select_dialect(SQLITE_SCHEMA, POSTGRES_SCHEMA))
     }
 
+    /// Returns whether `table` exists and may be read. One of a newer release is absent until its indexer has started.
+    pub fn has_table(&mut self, table: &str) -> Result<bool, IndexError> {
+        let sql = self.select_dialect(
+            "SELECT 1 FROM sqlite_schema WHERE name = CAST($1 AS TEXT)",
+            "SELECT 1 WHERE has_table_privilege(to_regclass(convert_from($1, 'UTF8')), 'SELECT')",
+        );
+        Ok(self.execute_statement(sql, &[Parameter::Bytes(table.as_bytes())])? > 0)
+    }
+
     pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
         if matches!(self, Self::Sqlite(_)) { sqlite } else { postgres }
     }

@@ -17,7 +17,10 @@ pub const SQLITE_SCHEMA: &str = "
         holder BLOB NOT NULL, state INTEGER NOT NULL, face_price INTEGER NOT NULL, listed_price INTEGER NOT NULL,
         resale_price INTEGER NOT NULL, listing BLOB NOT NULL) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS listings ON tickets (listing) WHERE state = 1;
-    CREATE TABLE IF NOT EXISTS tickets_progress (id INTEGER PRIMARY KEY, entry_count INTEGER NOT NULL);";
+    CREATE TABLE IF NOT EXISTS sale_parts (
+        request BLOB NOT NULL, sequence INTEGER NOT NULL, part INTEGER NOT NULL, amount INTEGER NOT NULL,
+        PRIMARY KEY (request, sequence)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS books_progress (id INTEGER PRIMARY KEY, entry_count INTEGER NOT NULL);";
 
 /// The advisory lock orders processes that create the tables at the same time. Plain storage keeps PostgreSQL
 /// from trying to compress each page.
@@ -46,6 +49,9 @@ pub const POSTGRES_SCHEMA: &str = "
                 holder BYTEA NOT NULL, state BIGINT NOT NULL, face_price BIGINT NOT NULL, listed_price BIGINT NOT NULL,
                 resale_price BIGINT NOT NULL, listing BYTEA NOT NULL);
             CREATE INDEX listings ON tickets (listing) WHERE state = 1;
-            CREATE TABLE tickets_progress (id BIGINT PRIMARY KEY, entry_count BIGINT NOT NULL);
+            CREATE TABLE sale_parts (
+                request BYTEA NOT NULL, sequence BIGINT NOT NULL, part BIGINT NOT NULL, amount BIGINT NOT NULL,
+                PRIMARY KEY (request, sequence));
+            CREATE TABLE books_progress (id BIGINT PRIMARY KEY, entry_count BIGINT NOT NULL);
         END IF;
     END $$;";

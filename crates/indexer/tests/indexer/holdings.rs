@@ -101,9 +101,10 @@ fn database_of_an_older_indexer_has_no_listings_until_it_has_caught_up() {
     harness.wait_for_heights(&[2]);
     drop(indexer);
     let connection = rusqlite::Connection::open(harness.get_database_path()).unwrap();
-    connection.execute_batch("DROP TABLE tickets; DROP TABLE tickets_progress").unwrap();
+    connection.execute_batch("DROP TABLE tickets; DROP TABLE sale_parts; DROP TABLE books_progress").unwrap();
     let (reader, event) = (harness.open_reader(), build_ticket(1, 0).event);
     assert!(reader.list_listings(event, None, 9).is_err());
+    assert!(reader.list_changes(None, 99).unwrap().entries.iter().all(|indexed| indexed.sale.is_none()));
     drop(IndexWriter::open(&harness.location, &harness.network).unwrap());
     let error = reader.list_listings(event, None, 9).unwrap_err();
     assert!(error.to_string().contains("0 of 46 entries"), "{error}");

@@ -18,7 +18,7 @@ from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
 from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
 from .network import Network, compute_network_id
-from .operations import AccountId, Digest, EventId, RequestId, ScanTicket, TicketId
+from .operations import AccountId, Amount, Digest, EventId, RequestId, ScanTicket, TicketId
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
@@ -190,8 +190,10 @@ class AsyncLedger(BaseLedger):
                 return None
             raise
 
-    async def _read_pages(self, view: type[T], page_size: int, *segments: str | int) -> AsyncIterator[list[T]]:
-        query: dict[str, Any] = {"limit": page_size}
+    async def _read_pages(
+        self, view: type[T], page_size: int, *segments: str | int, **filters: int | None
+    ) -> AsyncIterator[list[T]]:
+        query: dict[str, Any] = {"limit": page_size, **filters}
         while True:
             page = await self._transport.get_json(_build_path(*segments), self._timeout_s, query)
             yield [convert_json(view, item) for item in page["items"]]
@@ -239,9 +241,13 @@ class AsyncLedger(BaseLedger):
         """Yields the indexed holder of every seat that was ever sold."""
         return Items(self._read_pages(Holding, page_size, "events", event.issuer, event.number, "holdings"))
 
-    def list_statement(self, account: AccountId, *, page_size: int = 100) -> Items[Entry]:
-        """Yields the account's indexed entries, newest first."""
-        return Items(self._read_pages(Entry, page_size, "accounts", account, "statement"))
+    def list_statement(
+        self, account: AccountId, *, page_size: int = 100, since_ms: int | None = None, until_ms: int | None = None
+    ) -> Items[Entry]:
+        """Yields the account's indexed entries, newest first. Both ledger times are included."""
+        return Items(
+            self._read_pages(Entry, page_size, "accounts", account, "statement", since_ms=since_ms, until_ms=until_ms)
+        )
 
     def list_ticket_history(self, ticket: TicketId, *, page_size: int = 100) -> Items[Entry]:
         """Yields the ticket's indexed entries, newest first."""
@@ -250,11 +256,33 @@ class AsyncLedger(BaseLedger):
             self._read_pages(Entry, page_size, "events", event.issuer, event.number, "seats", ticket.seat, "history")
         )
 
+    async def get_past_balance(self, account: AccountId, time_ms: int) -> Amount:
+        """Returns the balance after the account's entries up to that ledger time."""
+        path = _build_path("accounts", account, "balance")
+        return int((await self._transport.get_json(path, self._timeout_s, {"time_ms": time_ms}))["balance"])
+
     async def get_end_cursor(self) -> str:
         """Returns the cursor from which `read_changes` yields only entries that are not indexed yet."""
         return str((await self._transport.get_json("/v1/index", self._timeout_s))["end_cursor"])
 
-    async def read_changes(self, cursor: str | None = None, *, limit: int = 1000, wait_ms: float = 0) -> ChangePage:
-        """Returns the entries after `cursor`, or from the start. If there are none, it waits up to `wait_ms`."""
-        query = {"cursor": cursor, "limit": limit, "wait_ms": math.ceil(wait_ms)}
+    async def read_changes(
+        self,
+        cursor: str | None = None,
+        *,
+        limit: int = 1000,
+        wait_ms: float = 0,
+        about: AccountId | EventId | None = None,
+    ) -> ChangePage:
+        """Returns the entries after `cursor`, or from the start. If there are none, it waits up to `wait_ms`.
+
+        `about` selects the entries of one account or event.
+        """
+        account, event_number = (about.issuer, about.number) if isinstance(about, EventId) else (about, None)
+        query = {
+            "cursor": cursor,
+            "limit": limit,
+            "wait_ms": math.ceil(wait_ms),
+            "account": account,
+            "event_number": event_number,
+        }
         return convert_json(ChangePage, await self._transport.get_json("/v1/changes", self._timeout_s, query))

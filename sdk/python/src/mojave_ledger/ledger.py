@@ -11,7 +11,7 @@ from ._submission import Submission, SubmitResult, WaitFor
 from .async_ledger import AsyncLedger, Items
 from .errors import LedgerError
 from .network import Network
-from .operations import AccountId, Digest, EventId, RequestId, TicketId
+from .operations import AccountId, Amount, Digest, EventId, RequestId, TicketId
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
@@ -137,14 +137,28 @@ class Ledger(BaseLedger):
     def list_holdings(self, event: EventId, *, page_size: int = 1000) -> Iterator[Holding]:
         return _iterate_items(self._get_client().list_holdings(event, page_size=page_size))
 
-    def list_statement(self, account: AccountId, *, page_size: int = 100) -> Iterator[Entry]:
-        return _iterate_items(self._get_client().list_statement(account, page_size=page_size))
+    def list_statement(
+        self, account: AccountId, *, page_size: int = 100, since_ms: int | None = None, until_ms: int | None = None
+    ) -> Iterator[Entry]:
+        return _iterate_items(
+            self._get_client().list_statement(account, page_size=page_size, since_ms=since_ms, until_ms=until_ms)
+        )
 
     def list_ticket_history(self, ticket: TicketId, *, page_size: int = 100) -> Iterator[Entry]:
         return _iterate_items(self._get_client().list_ticket_history(ticket, page_size=page_size))
 
+    def get_past_balance(self, account: AccountId, time_ms: int) -> Amount:
+        return run_coroutine(self._get_client().get_past_balance(account, time_ms))
+
     def get_end_cursor(self) -> str:
         return run_coroutine(self._get_client().get_end_cursor())
 
-    def read_changes(self, cursor: str | None = None, *, limit: int = 1000, wait_ms: float = 0) -> ChangePage:
-        return run_coroutine(self._get_client().read_changes(cursor, limit=limit, wait_ms=wait_ms))
+    def read_changes(
+        self,
+        cursor: str | None = None,
+        *,
+        limit: int = 1000,
+        wait_ms: float = 0,
+        about: AccountId | EventId | None = None,
+    ) -> ChangePage:
+        return run_coroutine(self._get_client().read_changes(cursor, limit=limit, wait_ms=wait_ms, about=about))

@@ -142,6 +142,13 @@ class Holding:
 
 
 @dataclass(frozen=True, slots=True)
+class SaleAmounts:
+    gross: Amount
+    fee: Amount
+    royalty: Amount
+
+
+@dataclass(frozen=True, slots=True)
 class Entry:
     """One hop of one request, on one account. docs/indexer.md describes the fields."""
 
@@ -160,6 +167,7 @@ class Entry:
     balance: Amount
     tickets: list[TicketId]
     price: Amount | None
+    sale: SaleAmounts | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,121 @@
+//! Statements by time, past balances, filtered feeds and the amounts of sales.
+
+use mojave_indexer::*;
+use mojave_types::Status::{Saved, Settled};
+use mojave_types::*;
+
+use crate::harness::*;
+
+const BLOCK_COUNT: u64 = 60;
+
+/// Block n has the time 10n. In two of three, account 1 goes from the balance 100 + n to 101 + n.
+fn index_credits() -> (Harness, Indexer) {
+    let harness = Harness::new(1);
+    for number in 1..=BLOCK_COUNT {
+        harness.ledger_time_ms.set(10 * number);
+        let mut entries: Vec<_> = (0..number % 7).map(|_| build_freeze(number)).collect();
+        let credit =
+            build_request(number, 1, Operation::CancelEvent { event_number: number as u32 % 2 }, Settled);
+        entries.extend((number % 3 > 0).then_some(Entry {
+            balance_change: 1,
+            balance: 101 + number,
+            ..credit
+        }));
+        harness.append_block(0, vec![], entries);
+    }
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[BLOCK_COUNT]);
+    (harness, indexer)
+}
+
+fn list_credit_times() -> impl DoubleEndedIterator<Item = u64> {
+    (1..=BLOCK_COUNT).filter(|number| number % 3 > 0).map(|number| 10 * number)
+}
+
+#[test]
+fn statement_and_balance_follow_any_time_range() {
+    let (harness, _indexer) = index_credits();
+    let (reader, account) = (harness.open_reader(), build_account(1));
+    for until_ms in (0..10 * BLOCK_COUNT + 20).step_by(5) {
+        let since_ms = until_ms.saturating_sub(70);
+        let range = TimeRange { since_ms: Some(since_ms), until_ms: Some(until_ms) };
+        let (mut times, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = reader.list_statement(account, range, cursor, 2).unwrap();
+            times.extend(page.entries.iter().map(|indexed| indexed.ledger_time_ms));
+            let Some(next_cursor) = page.next_cursor else { break };
+            cursor = Some(next_cursor);
+        }
+        let expected = list_credit_times().rev().filter(|time_ms| (since_ms..=until_ms).contains(time_ms));
+        assert_eq!(times, Vec::from_iter(expected));
+        let expected = list_credit_times()
+            .rfind(|time_ms| *time_ms <= until_ms)
+            .map_or(101, |time_ms| 101 + time_ms / 10);
+        assert_eq!(reader.find_balance(account, until_ms).unwrap(), Some(expected), "at {until_ms} ms");
+    }
+    assert_eq!(reader.find_balance(build_account(2), 100).unwrap(), None);
+}
+
+#[test]
+fn filtered_feed_has_each_entry_once_at_any_page_size() {
+    let (harness, _indexer) = index_credits();
+    let (reader, issuer) = (harness.open_reader(), build_account(1));
+    let filters = [(FeedFilter::Account(issuer), 10), (FeedFilter::Event(EventId { issuer, number: 0 }), 20)];
+    for ((filter, period_ms), limit) in
+        filters.into_iter().flat_map(|filter| [1, 2, 7, 1000].map(|limit| (filter, limit)))
+    {
+        let (mut times, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = reader.list_filtered_changes(filter, cursor, limit).unwrap();
+            assert!(page.entries.len() <= limit);
+            times.extend(page.entries.iter().map(|indexed| indexed.ledger_time_ms));
+            cursor = page.next_cursor;
+            if page.entries.is_empty() {
+                break;
+            }
+        }
+        assert_eq!(times, Vec::from_iter(list_credit_times().filter(|time_ms| time_ms % period_ms == 0)));
+        assert_eq!(cursor, Some(reader.get_status().unwrap().end_cursor));
+    }
+}
+
+#[test]
+fn sale_has_its_gross_fee_and_royalty_once_they_are_known() {
+    let mut harness = Harness::new(1);
+    let parameters = Parameters { fee_bps: 250, ..Parameters::default() };
+    harness.network = Network::new(Genesis { parameters, ..harness.network.genesis.clone() }).unwrap();
+    let event = EventId { issuer: build_account(9), number: 1 };
+    // The seller, its proceeds, and the receipts that are indexed: the change of 2,000 and the royalty.
+    let sales = [
+        (9, 9750, true, None, Some((250, 0))),
+        (9, 10_000, true, None, Some((0, 0))),
+        (9, 9750, false, None, None),
+        (1, 8750, true, None, Some((250, 1000))),
+        (1, 0, true, None, None),
+        (1, 0, true, Some(9900), Some((100, 9900))),
+    ];
+    let mut entries = Vec::new();
+    for (number, (seller, balance_change, is_delivered, royalty, _)) in (0..).zip(sales) {
+        let [purchase, ..] = build_failed_purchase(number, RejectCode::Expired);
+        let build_hop = |account, body, status| build_entry(number, account, Step::Receipt(body), status);
+        let order = build_hop(
+            seller,
+            ReceiptBody::Order { event, seats: SeatChoice::Any(1), payment: 12_000 },
+            Saved,
+        );
+        entries.extend([purchase, Entry { seats: vec![1], balance_change, ..order }]);
+        entries
+            .extend(is_delivered.then(|| {
+                build_hop(0, ReceiptBody::Delivery { event, seats: vec![], change: 2000 }, Settled)
+            }));
+        entries.extend(royalty.map(|amount| build_hop(9, ReceiptBody::Royalty { amount }, Saved)));
+    }
+    harness.append_block(0, vec![], entries);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let feed = harness.open_reader().list_changes(None, 100).unwrap().entries;
+    let amounts = feed.iter().filter(|indexed| !indexed.entry.seats.is_empty()).map(|indexed| indexed.sale);
+    let expected =
+        sales.map(|(.., parts)| parts.map(|(fee, royalty)| SaleAmounts { gross: 10_000, fee, royalty }));
+    assert_eq!(Vec::from_iter(amounts), expected);
+}
