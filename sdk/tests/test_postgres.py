@@ -100,4 +100,8 @@ def test_listings_are_cheapest_first_and_follow_a_resale(localnet: Localnet, pos
             ledger.submit(ledger.sign(signer, operation))
         wait_until(lambda: mojave.Holding(2, buyer.account, "held", 10, 88) in ledger.list_holdings(event, page_size=1))
         listings = list(ledger.list_listings(event, page_size=1))
+        [resale] = [entry for entry in ledger.list_statement(seller.account, until_ms=2**52) if entry.sale]
+        assert resale.sale and resale.sale.gross == 88
+        assert ledger.get_past_balance(seller.account, resale.ledger_time_ms - 1) == 960
+        assert ledger.read_changes(about=event).items[0].kind == "issue_tickets"
     assert listings == [mojave.Listing(seat, seller.account, 90 - seat) for seat in (3, 1, 0)]
