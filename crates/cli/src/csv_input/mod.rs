@@ -4,6 +4,7 @@
 #[cfg(any(test, feature = "fuzzing"))]
 #[allow(dead_code, reason = "`fuzz/` compiles this module")]
 pub mod fuzz_rows;
+mod outliers;
 mod quotes;
 mod structure;
 mod table;
@@ -84,7 +85,7 @@ fn parse_rows<T>(
     let table = Table::parse(&text, &names).with_context(describe_file)?;
     check_quotes(&table, columns, &table.header).with_context(|| describe_line(&table.header))?;
     let amount_index = table.indexes[columns.accounts.len()];
-    let check = StructureCheck::new(&table, amount_index, columns.format.decimals > 0, MAX_ROW_COUNT)
+    let check = StructureCheck::new(&table, amount_index, columns.format, MAX_ROW_COUNT)
         .with_context(describe_file)?;
     ensure!(check.record_count > 0, "{file_name} has no rows below its header");
 

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 
+use super::outliers::{ColumnProfile, Sample};
 use super::table::{Record, Table};
-use crate::amount_text::GROUP_SEPARATORS;
+use crate::amount_text::{AmountFormat, GROUP_SEPARATORS};
 
 /// A column with one of these words in its name is not expected to hold bare numbers.
 const TEXT_COLUMN_WORDS: [&str; 9] =
@@ -63,7 +64,7 @@ enum Split {
 pub struct StructureCheck<'a> {
     table: &'a Table<'a>,
     amount_index: usize,
-    has_decimals: bool,
+    format: AmountFormat,
     pub record_count: usize,
     /// Whether all records have the same number of cells.
     is_rectangular: bool,
@@ -73,6 +74,8 @@ pub struct StructureCheck<'a> {
     shapes: BTreeSet<(usize, NumberShape)>,
     /// The numbers of leading digits in the column after the amount.
     digit_counts: BTreeSet<usize>,
+    /// It is empty unless a record can be split.
+    profile: ColumnProfile,
 }
 
 impl<'a> StructureCheck<'a> {
@@ -80,19 +83,20 @@ impl<'a> StructureCheck<'a> {
     pub fn new(
         table: &'a Table<'a>,
         amount_index: usize,
-        has_decimals: bool,
+        format: AmountFormat,
         max_record_count: usize,
     ) -> Result<Self> {
         let (shapes, digit_counts, mut first_cell_count) = (BTreeSet::new(), BTreeSet::new(), None);
         let mut check = Self {
             table,
             amount_index,
-            has_decimals,
+            format,
             record_count: 0,
             is_rectangular: true,
             unsplit_count: 0,
             shapes,
             digit_counts,
+            profile: ColumnProfile::default(),
         };
         table.visit_records(|record| {
             check.record_count += 1;
@@ -107,7 +111,27 @@ impl<'a> StructureCheck<'a> {
             }
             Ok(())
         })?;
+        if check.unsplit_count < check.record_count {
+            table.visit_records(|record| {
+                check.profile.add_sample(&check.create_sample(record));
+                Ok(())
+            })?;
+        }
         Ok(check)
+    }
+
+    fn create_sample<'r>(&self, record: &'r Record) -> Sample<'r> {
+        let [amount, next, third] = [0, 1, 2].map(|offset| record.get_cell(self.amount_index + offset));
+        let reference = parse_number(next);
+        Sample {
+            line: record.line,
+            cell_count: record.count_cells(),
+            amount: self.format.parse(amount).ok(),
+            has_fraction: amount.contains('.'),
+            reference: reference.map(|(digits, _)| digits),
+            is_bare_reference: is_digits(next),
+            has_second_number: parse_number(third).is_some(),
+        }
     }
 
     fn add_unsplit_record(&mut self, record: &Record) {
@@ -138,19 +162,19 @@ impl<'a> StructureCheck<'a> {
         {
             return Some(Split::Likely { offset: 2, shape: third_shape });
         }
-        let is_fraction = self.has_decimals && is_whole && !shape.has_fraction;
+        let is_fraction = self.format.decimals > 0 && is_whole && !shape.has_fraction;
         (if group.len() == 3 { is_first_group } else { is_fraction }).then(|| {
             if shape == NumberShape::default() { Split::Possible } else { Split::Likely { offset: 1, shape } }
         })
     }
 
     /// Returns whether a short integer after the amount is unexpected in the column `column_name`.
-    fn is_integer_unexpected(&self, column_name: &str) -> bool {
+    fn is_integer_unexpected(&self, column_name: &str, sample: &Sample) -> bool {
         match (self.digit_counts.first(), self.digit_counts.len()) {
             _ if self.table.indexes.contains(&(self.amount_index + 1)) => false,
-            (None, _) => {
-                self.unsplit_count > 0 || TEXT_COLUMN_WORDS.iter().any(|word| column_name.contains(word))
-            }
+            (None, _) if TEXT_COLUMN_WORDS.iter().any(|word| column_name.contains(word)) => true,
+            _ if self.profile.is_in_sequence(sample) => false,
+            (None, _) => self.unsplit_count > 0,
             // At least half of the records have longer references, all of one length.
             (Some(4..), 1) => 2 * self.unsplit_count >= self.record_count,
             _ => false,
@@ -171,13 +195,14 @@ impl<'a> StructureCheck<'a> {
         );
         let Some(split) = split else { return Ok(()) };
         let column_name = self.table.header.get_cell(self.amount_index + 1).to_lowercase();
+        let sample = self.create_sample(record);
         let is_ambiguous = match split {
-            Split::Possible => self.is_integer_unexpected(&column_name),
+            Split::Possible => self.is_integer_unexpected(&column_name, &sample),
             Split::Likely { offset, shape } => !self.shapes.contains(&(offset, shape)),
-        };
+        } || self.profile.is_ambiguous(&sample);
         ensure!(
             !is_ambiguous && !column_name.is_empty(),
-            "{},{} may be one amount or two cells; put the amount in quotes",
+            "{},{} may be one amount or two cells; put the amount in quotes, or separate the columns with semicolons",
             record.get_cell(self.amount_index),
             record.get_cell(self.amount_index + 1)
         );

@@ -140,6 +140,68 @@ fn numbers_and_notes_after_the_amount_are_read() {
 }
 
 #[test]
+fn split_amount_is_refused_among_references_of_the_same_length() {
+    // Each is the rows below the header, with the split amount of `a` in line 3.
+    let cases = [
+        ("invoice", "b,7,101\na,2,500"),
+        ("invoice", "b,7,101\na,2,500\nc,8,102"),
+        ("invoice", "b,7,101\na,2,537\nc,8,103"),
+        ("invoice", "b,700,317\na,2,537\nc,950,842"),
+        ("invoice", "b,700,317\na,12,500\nc,950,842"),
+        ("invoice", "b,\"1,200.00\",317\na,2,537\nc,\"3,100.00\",842"),
+        ("invoice", "b,7.00,317\na,2,500\nc,8.50,842"),
+        ("invoice", "b,7.5,317\na,2,537\nc,8"),
+        ("invoice", "b,7.5,317\na,2,500\nc,8,\nd,9.5,842"),
+        ("invoice", "b,7.5,317\na,2,500\nc,8\nd,1,500\ne,3,500\nf,4,500"),
+        ("invoice", "b,7,317\na,2,037\nc,8,320"),
+        ("invoice", "b,7,101\na,2,500\nc,8,102\nd,1,500\ne,9,103\nf,3,200\ng,9,104"),
+        ("invoice", "b,700,1001\na,2,500\nc,950,87"),
+        ("invoice,note", "b,7,317,rent\na,2,500,318\nc,8,842,fee"),
+        ("week", "b,7.25,12\na,12,50\nc,8.75,14"),
+        ("fee", "b,700.00,1.50\na,2,500.00\nc,950.00,2.00"),
+    ];
+    for (columns, rows) in cases {
+        let text = format!("to,amount,{columns}\n{rows}");
+        let message = parse_payouts(text.as_bytes()).expect_err(&text).to_string();
+        assert!(message.contains("line 3") && message.contains("may be one amount"), "{text}: {message}");
+        assert!(!message.contains("line 2") && !message.contains("line 4"), "{text}: {message}");
+    }
+}
+
+#[test]
+fn generated_files_with_short_references_are_read_whole() {
+    let references: [fn(usize) -> usize; 4] =
+        [|index| 480 + index, |index| 2000 - index, |index| 100 * (1 + index % 3), |_| 410];
+    let mut rng = StdRng::seed_from_u64(1);
+    for (create_reference, row_count, max_amount) in references
+        .into_iter()
+        .flat_map(|create| [12, 100, 1900].map(|count| (create, count)))
+        .flat_map(|(create, count)| [9, 999, 50_000].map(|max| (create, count, max)))
+    {
+        let create_row = |index| {
+            let amount = (max_amount as f64).powf(rng.random()) as u64;
+            format!("a,{amount},{}\n", create_reference(index))
+        };
+        let text = format!("to,amount,invoice\n{}", (0..row_count).map(create_row).collect::<String>());
+        assert_eq!(parse_payouts(text.as_bytes()).expect(&text).len(), row_count);
+    }
+    let files = [
+        "a,100,101\nb,200,250\nc,300,999",
+        "a,100,100\nb,200,200",
+        "a,1200,317\nb,15,842\nc,950,129",
+        "a,1200,499\nb,2,500\nc,950,501",
+        "a,5,101\nb,6\nc,7,102",
+        "a,700,101\nb,\"2\",500\nc,950,102",
+    ];
+    for rows in files {
+        assert_eq!(
+            parse_payouts(format!("to,amount,invoice\n{rows}").as_bytes()).expect(rows).len(),
+            rows.lines().count()
+        );
+    }
+}
+
+#[test]
 fn input_past_a_limit_is_refused() {
     let filler = "x".repeat(table::MAX_RECORD_BYTES);
     assert!(parse_payouts(format!("to,amount,note\na,1,{}\nb,2", &filler[5..]).as_bytes()).is_ok());
@@ -149,7 +211,10 @@ fn input_past_a_limit_is_refused() {
     }
 
     let table = Table::parse("to,amount\na,1\nb,2\n\n", &["to", "amount"]).unwrap();
-    assert_eq!([1, 2].map(|limit| StructureCheck::new(&table, 1, false, limit).is_ok()), [false, true]);
+    assert_eq!(
+        [1, 2].map(|limit| StructureCheck::new(&table, 1, AmountFormat::exact(0), limit).is_ok()),
+        [false, true]
+    );
 
     let file = tempfile::NamedTempFile::new().unwrap();
     file.as_file().set_len(MAX_FILE_BYTES + 1).unwrap();

@@ -1,0 +1,30 @@
+# Amounts that a comma has split
+
+## Problem
+
+Under `to,amount,invoice`, the row `a,2,500` is valid CSV for 2 with invoice 500, and also what someone types for 2,500 without an invoice. It was refused only if the
+column held text, or longer numbers of one length. So it paid 2 among three-digit invoices, among invoices of mixed lengths, and before a column of fees
+(`a,2,500.00`). The rule on lengths also refused a valid file whose invoices ran from 480 past 1000.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse every row that could be split | It refuses `a,100,101`, and so most files with short references |
+| Refuse a reference far from the others | It refuses invoices 101, 250 and 999 |
+| A likelihood ratio from the other rows | On paper, a bad and a valid file of three rows got the same ratio, and no user could predict it |
+| **Refuse a row that no other supports, and that has one strong or two weak signs** | Chosen |
+
+Another row supports a reference if its own is within 2, or if four rows share it and no row is shorter. So sequences and cost centers pass, whatever their amounts.
+
+| Sign | Weight |
+|---|---|
+| Another row has fewer cells; the rows before and after have consecutive references | 2 each |
+| Another row has no reference; the reference is an outlier; it is round or padded, unlike most | 1 each |
+| The amount is about 16 times below the median; joined, it would be near the largest or below | 1 each |
+| All other amounts have a fraction; only this row has a number in the column after the reference | 1 each |
+
+## What cannot be decided
+
+A file of one row, a row whose reference continues a sequence, and a row with one weak sign are read as written. A valid `b,6,250` after `a,5,101` is refused,
+since nothing tells it from a split amount. The error names the line and both remedies.
