@@ -33,7 +33,29 @@ and execution made 19,568 reads of the store. On a real disk a recently flushed 
 
 A commit with fewer than 192 such reads makes them itself.
 
+## All other reads
+
+Queries, late watches, channel pulls, the range of a sealed record and fetches from the log also read on the protocol thread. Reads of the state go through the
+code that executes commits, and one read may depend on another.
+
+| Option | Verdict |
+|---|---|
+| A prefetch plan per kind of query | Not built: each new query needs one, and a forgotten row is read on the thread again |
+| Run the query in a job, on a copy of the unflushed rows in its range | Not built: a second implementation of every read at a height |
+| **Attempt the query on a store that records misses, read those in a job, and repeat** | Chosen. A new query needs nothing, and a cached one pays two uncontended locks. |
+
+A result stays valid until the evictable height changes, because every row written above that height is in memory and wins. A miss looks like an absent row,
+so the two places that cache an absence check for it. The execution tests suspend each read of their replica without caches across later commits, and compare the answers.
+
+Wrong guesses:
+
+- We first repeated the attempt as soon as its job ended, and charged the disk queue. Its cost is unknown beforehand, so 75 cheap reads could return at once, each for a
+  page of 1,000 unflushed accounts, and a status request of another client missed its 20 ms. Resumed queries now wait in the queue of queries again.
+- An attempt continued after a miss, to find further ones. A page of accounts then paid in full twice: 8 pages a second under a flood, where the test demands 100. It now stops.
+- The simulator first counted forbidden reads. Its disk now panics at the read, which names the code. That showed three more places, all in recovery.
+
+One fair queue now holds every read of the local disk. It replaced the pool for stored blocks, and the table of peers with a certificate job.
+
 ## Still on the protocol thread
 
-Reads of the store for client queries, late watches and channel pulls; reads of the log for fetches; and accounts and sealed
-ranges that execution misses in its caches.
+Rows that execution misses in its caches, and the own log during recovery.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mojave_crypto::coin::CoinSecret;
 use mojave_crypto::{Digest, SecretKey};
-use mojave_types::storage::LogPosition;
+use mojave_types::storage::{Job, LogPosition};
 use mojave_types::{Micros, Network, ProtocolVersion, Round, ValidatorId, ValidatorIndex, ValidatorSet};
 
 use crate::batch::Batch;
@@ -110,10 +110,20 @@ pub struct Commit {
     pub replay_from: LogPosition,
 }
 
-#[derive(Clone, Debug)]
 pub enum Output {
     /// Send `message` once the log is durable up to `after`. `to` never contains this validator.
     Send { to: ValidatorSet, message: Message, after: LogPosition },
+    /// Like `Send`, for a reply that a job must read from the log: `record_count` records of about `size_bytes` in all.
+    /// The job may be dropped.
+    SendFromLog {
+        to: ValidatorIndex,
+        read_message: Job<Option<Message>>,
+        after: LogPosition,
+        record_count: usize,
+        size_bytes: usize,
+    },
+    /// Run the job, and pass its result to `Consensus::handle_loaded_batch`. At most one is outstanding.
+    LoadBatch(Job<Option<Batch>>),
     /// A peer's batch arrived. It may never be committed.
     BatchReceived { author: ValidatorIndex, batch: Batch },
     /// f+1 peers have deleted log records that this validator needs. It repeats while that holds.

@@ -142,10 +142,11 @@ impl BatchIntake {
                 let weight =
                     queued.map(|(_, queued)| queued.weight).or_else(|| store.batches.get_weight(digest));
                 let Some(weight) = weight.filter(|weight| {
-                    is_certified
+                    let is_allowed = is_certified
                         || (is_paid || store.payload_budget.has_credit(id.author, *weight))
                             && store.payload_budget.is_within_capacity(vertex.admitted_weight + weight)
-                        || poll_exemption(id, &mut vertex.blocked_since, store, context)
+                        || poll_exemption(id, &mut vertex.blocked_since, store, context);
+                    is_allowed && (queued.is_some() || store.batches.poll_renewable(digest))
                 }) else {
                     is_incomplete = true;
                     return true;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use mojave_types::Round;
-use mojave_types::storage::{Log, LogPosition};
+use mojave_types::storage::{Log, LogPosition, allow_blocking_reads};
 
 use crate::record::{Decision, DecisionKind, Record};
 
@@ -23,7 +23,8 @@ struct Entry {
 
 impl Entry {
     fn read_decision(&self, log: &dyn Log) -> Decision {
-        match Record::read(log, self.record_position) {
+        // Only a validator that replays its log, or that is far behind, gets here.
+        match allow_blocking_reads(|| Record::read(log, self.record_position)) {
             Some(Record::Decision(decision)) => *decision,
             _ => unreachable!("the log retains the unconsumed decision at {:?}", self.record_position),
         }

@@ -1,13 +1,11 @@
 //! Which log records concern which round: for serving peers, reloading the DAG and releasing the log.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use mojave_types::storage::{Log, LogPosition};
+use mojave_types::storage::LogPosition;
 use mojave_types::{Round, ValidatorIndex};
 
 use crate::record::Record;
-use crate::vertex::Proposal;
 
 struct RoundRecords {
     /// The first record that the round needs, its batches included.
@@ -87,19 +85,14 @@ impl LogIndex {
             .collect()
     }
 
-    /// Reads the proposals of `round`, of one author or of all.
-    pub fn read_proposals(
+    /// Returns the positions of the proposals of `round`, of one author or of all.
+    pub fn list_proposals(
         &self,
         round: Round,
         author: Option<ValidatorIndex>,
-        log: &dyn Log,
-    ) -> Vec<Arc<Proposal>> {
+    ) -> impl Iterator<Item = LogPosition> {
         let pairs = self.rounds.get(&round).into_iter().flat_map(|records| &records.proposals);
-        let read_proposal = |pair: &(_, LogPosition)| match Record::read(log, pair.1)? {
-            Record::Proposal(proposal) | Record::OwnProposal(proposal) => Some(proposal),
-            _ => None,
-        };
-        pairs.filter(|pair| author.is_none_or(|author| author == pair.0)).filter_map(read_proposal).collect()
+        pairs.filter(move |pair| author.is_none_or(|author| author == pair.0)).map(|pair| pair.1)
     }
 
     pub fn set_floor(&mut self, floor: Round) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
-use mojave_types::storage::{Log, LogPosition};
+use mojave_types::storage::{Job, Log, LogPosition};
 use mojave_types::{Round, encode};
 
 use crate::batch::Batch;
@@ -77,7 +77,16 @@ pub(crate) fn append_batch(log: &mut dyn Log, batch: &Batch) -> LogPosition {
 }
 
 pub(crate) fn read_batch(log: &dyn Log, position: LogPosition, digest: Digest) -> Option<Batch> {
-    let mut bytes = log.read(position)?;
+    decode_batch(log.read(position)?, digest)
+}
+
+/// Like `read_batch`, but for another thread.
+pub(crate) fn prepare_batch_read(log: &dyn Log, position: LogPosition, digest: Digest) -> Job<Option<Batch>> {
+    let read_record = log.prepare_read(position);
+    Box::new(move || decode_batch(read_record()?, digest))
+}
+
+fn decode_batch(mut bytes: Vec<u8>, digest: Digest) -> Option<Batch> {
     let header = encode(&Record::Batch(digest));
     bytes.starts_with(&header).then(|| {
         bytes.drain(..header.len());

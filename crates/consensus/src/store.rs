@@ -113,6 +113,7 @@ impl Store {
                     return self.batches.insert_position(
                         digest,
                         position,
+                        bytes.len() - BATCH_HEADER_BYTES,
                         self.payload_budget.compute_weight(&bytes[BATCH_HEADER_BYTES..]),
                     );
                 }

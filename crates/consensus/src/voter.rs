@@ -36,7 +36,6 @@ pub(crate) struct TimeCheck<'a> {
     pub freshness: &'a Freshness,
     pub undecided_round: Round,
     pub source: &'a dyn PayloadSource,
-    pub log: &'a dyn Log,
 }
 
 impl TimeCheck<'_> {
@@ -47,9 +46,11 @@ impl TimeCheck<'_> {
             return false;
         }
         if round_time_ms >= candidate.required_time_ms {
-            let batches =
-                vertex.batches.iter().filter_map(|digest| store.batches.read_batch(digest, self.log));
-            let times = batches.flat_map(|batch| self.source.list_item_times(&batch));
+            if !vertex.batches.iter().all(|digest| store.batches.poll_cached(digest)) {
+                return true;
+            }
+            let batches = vertex.batches.iter().filter_map(|digest| store.batches.get_cached_batch(digest));
+            let times = batches.flat_map(|batch| self.source.list_item_times(batch));
             candidate.required_time_ms =
                 times.map(|time| self.requirements.compute_required_time_ms(time)).max().unwrap_or(0);
         }

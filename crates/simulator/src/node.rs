@@ -3,7 +3,7 @@
 use mojave_byzantine::{Adversary, Behavior, Coalition};
 use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryDisk, MemoryLog};
-use mojave_types::storage::{BlockArchive, Log, LogPosition};
+use mojave_types::storage::{BlockArchive, Log, LogPosition, forbid_blocking_reads};
 use mojave_types::{Height, Micros, ValidatorId, ValidatorStatus};
 use mojave_validator::{Config, Effect, JobQueue};
 use rand::RngExt;
@@ -212,7 +212,8 @@ impl Node {
             return Vec::new();
         }
         let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
-        let (mut effects, deadline) = process.run_turn(&mut self.usage, agenda.now, self.clock_offset);
+        let (mut effects, deadline) =
+            forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, self.clock_offset));
         let (node, incarnation) = (self.index, self.incarnation);
         if let Some(time) = deadline {
             self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);

@@ -95,7 +95,7 @@ impl AccountStore {
             return None;
         }
         let account = self.read_stored(buckets, bucket, id);
-        Some(self.cache.insert(bucket, id, account.as_ref()))
+        (!self.store.has_missed()).then(|| self.cache.insert(bucket, id, account.as_ref()))
     }
 
     fn read_stored(&self, buckets: &BucketTable, bucket: BucketId, id: AccountId) -> Option<Account> {
@@ -311,6 +311,9 @@ impl AccountStore {
         });
 
         scan_balances(&*self.store, partition, accounts.iter_mut());
+        if self.store.has_missed() {
+            return Vec::new();
+        }
         for (id, account) in &mut accounts {
             // A cached balance is newer than the stored one.
             if let Some(slot) = self.cache.find(bucket, *id) {

@@ -56,8 +56,12 @@ impl RowCache {
         if self.complete_partitions.contains(&key.get_partition()) || self.absent_rows.contains_key(&key) {
             return None;
         }
+        let value = store.get(key.as_bytes());
+        if value.is_none() && store.has_missed() {
+            return None;
+        }
         self.loaded_bytes += ROW_OVERHEAD_BYTES;
-        let Some(value) = store.get(key.as_bytes()) else {
+        let Some(value) = value else {
             self.absent_rows.insert(key, Height(0));
             return None;
         };

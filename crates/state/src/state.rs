@@ -1,6 +1,7 @@
 //! The stores of one shard, and the operations that span several of them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{BucketId, Height, MoveId};
@@ -8,6 +9,7 @@ use mojave_types::{BucketId, Height, MoveId};
 use crate::accounts::AccountStore;
 use crate::bucket::{BucketStatus, BucketSummary, BucketTable};
 use crate::config::CacheConfig;
+use crate::deferred_reads::{GatedStore, StoreReads};
 use crate::journal::Journal;
 use crate::keys::{ACCOUNT_TABLE, RECORD_TABLE, RowKey};
 use crate::planted_bugs::{self, PlantedBug};
@@ -18,7 +20,9 @@ use crate::seals::Seals;
 use crate::witnesses::Witnesses;
 
 pub struct State {
+    /// For jobs. The caches read through `gated_store`.
     pub store: SharedReader,
+    gated_store: Arc<GatedStore>,
     pub config: CacheConfig,
     pub buckets: BucketTable,
     pub journal: Journal,
@@ -44,17 +48,19 @@ impl State {
         seals: Seals,
         height: Height,
     ) -> Self {
+        let gated_store = Arc::new(GatedStore::new(store.clone()));
         let mut state = Self {
             journal: Journal::new(height),
-            accounts: AccountStore::new(store.clone(), config.account_bytes),
-            records: RecordStore::new(store.clone(), &buckets),
-            rows: RowStore::new(store.clone(), config.row_bytes),
+            accounts: AccountStore::new(gated_store.clone(), config.account_bytes),
+            records: RecordStore::new(gated_store.clone(), &buckets),
+            rows: RowStore::new(gated_store.clone(), config.row_bytes),
             seals,
             witnesses: Witnesses::default(),
             late_step_ms: None,
             evictable_height: height,
             flushed_heights: VecDeque::new(),
             store,
+            gated_store,
             config,
             buckets,
         };
@@ -101,6 +107,16 @@ impl State {
                 self.config.record_bytes,
             );
         }
+    }
+
+    /// Until [`Self::finish_attempt`], reads of the store are answered from `reads`, or else recorded as misses.
+    /// Nothing may be written in between.
+    pub fn start_attempt(&self, reads: StoreReads) {
+        self.gated_store.start_attempt(reads, self.evictable_height);
+    }
+
+    pub fn finish_attempt(&self) -> StoreReads {
+        self.gated_store.finish_attempt()
     }
 
     pub fn get_evictable_height(&self) -> Height {

@@ -27,6 +27,9 @@ pub const FILE_READ: Cost = 5000;
 pub const SCANNED_ENTRY: Cost = 5;
 /// Building and encoding a `ValidatorStatus` with a full latency histogram.
 pub const STATUS: Cost = 50_000;
+/// One byte of a reply to a client. It exceeds the CPU time, because replies share the link with consensus: half of the
+/// thread allows 83 MB/s, which leaves consensus its part of 100 MB/s.
+pub const REPLY_BYTE: Cost = 6;
 
 /// Returns the cost of copying `size_bytes`, and of hashing or encrypting them.
 pub fn estimate_bytes(size_bytes: usize) -> Cost {
@@ -43,8 +46,7 @@ pub fn estimate_message(message: &impl borsh::BorshSerialize) -> Cost {
     MESSAGE + estimate_bytes(borsh::object_length(message).unwrap_or(0))
 }
 
-/// Returns the charge for a reply to a client. It exceeds the CPU time, because replies share the link with consensus:
-/// half of the thread allows 83 MB/s, which leaves consensus its part of 100 MB/s.
+/// Returns the charge for a reply to a client.
 pub fn estimate_reply(reply: &impl borsh::BorshSerialize) -> Cost {
-    MESSAGE + 6 * estimate_bytes(borsh::object_length(reply).unwrap_or(0))
+    MESSAGE + REPLY_BYTE * estimate_bytes(borsh::object_length(reply).unwrap_or(0))
 }

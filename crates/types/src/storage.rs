@@ -2,6 +2,7 @@
 //!
 //! No method returns an I/O error: an implementation that fails to read, write or sync stops the process.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use crate::{BUCKET_COUNT, BucketId, Height, MoveId};
@@ -32,6 +33,8 @@ pub trait Log {
     fn get_durable_end(&self) -> LogPosition;
     /// Returns the record at `position`, durable or not, or `None` if it was deleted.
     fn read(&self, position: LogPosition) -> Option<Vec<u8>>;
+    /// Like [`Self::read`], but for another thread. It does not block.
+    fn prepare_read(&self, position: LogPosition) -> Job<Option<Vec<u8>>>;
     /// Visits every retained record in order.
     fn replay(&self, visit: &mut dyn FnMut(LogPosition, &[u8]));
     /// Allows the deletion of whole segments before `position`. It does not block.
@@ -167,6 +170,11 @@ pub trait StateReader: Send + Sync {
         self.scan(start, end, visit);
         true
     }
+
+    /// Returns whether a read has found nothing only because it was left to a job. No result may be cached then.
+    fn has_missed(&self) -> bool {
+        false
+    }
 }
 
 /// Reads a [`BlockArchive`] from any thread. Both methods may wait for the disk.
@@ -200,3 +208,33 @@ pub type Job<T> = Box<dyn FnOnce() -> T + Send>;
 
 /// A shared handle to flushed state.
 pub type SharedReader = Arc<dyn StateReader>;
+
+thread_local! {
+    static MAY_BLOCK: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Restores `MAY_BLOCK`, also after a panic.
+struct BlockingScope(bool);
+
+impl Drop for BlockingScope {
+    fn drop(&mut self) {
+        MAY_BLOCK.set(self.0);
+    }
+}
+
+/// Runs a turn of the protocol thread in a test. The disk in memory panics if `work` reads it.
+pub fn forbid_blocking_reads<T>(work: impl FnOnce() -> T) -> T {
+    let _scope = BlockingScope(MAY_BLOCK.replace(false));
+    work()
+}
+
+/// Marks work of the protocol thread that may read the disk: executing ordered commits, and recovering the own state.
+/// What a peer or a client asks for never may.
+pub fn allow_blocking_reads<T>(work: impl FnOnce() -> T) -> T {
+    let _scope = BlockingScope(MAY_BLOCK.replace(true));
+    work()
+}
+
+pub fn assert_blocking_reads_allowed() {
+    assert!(MAY_BLOCK.get(), "the protocol thread reads the disk outside allow_blocking_reads; use a job");
+}

@@ -127,11 +127,15 @@ impl Chain {
         self.blocks.find_next_deferred_height(height).filter(|_| self.archives_entries)
     }
 
-    /// Returns the oldest stored block that is not known to be archived.
-    pub fn find_unarchived_height(&self) -> Option<Height> {
-        self.blocks
-            .find_next_height(self.blocks.get_archived_height())
-            .filter(|height| *height <= self.get_height())
+    /// Returns the job that finds the oldest stored block that is not known to be archived.
+    pub fn prepare_unarchived_search(&self) -> impl FnOnce() -> Option<Height> + Send + use<> {
+        let (archived_height, last_height) = (self.blocks.get_archived_height(), self.get_height());
+        let (reader, deferred_height) =
+            (self.blocks.get_disk_reader(), self.blocks.find_next_deferred_height(archived_height));
+        move || {
+            let heights = reader.find_next_height(archived_height).into_iter().chain(deferred_height);
+            heights.min().filter(|height| *height <= last_height)
+        }
     }
 
     pub fn read_certificate(&self, height: Height) -> Option<Certificate> {

@@ -54,7 +54,7 @@ enum Outcome {
         stored_hash: Option<(Height, Digest)>,
         was_announced: bool,
     },
-    /// A first read has failed. This validator has only the certificates of the first `skipped_count` blocks.
+    /// A first read has failed. This validator has at most the certificates of the first `skipped_count` blocks.
     NotFound {
         skipped_count: u64,
     },
@@ -213,18 +213,20 @@ impl Confirmations {
         }
     }
 
-    fn start_first_read(&mut self, chain: &mut Chain, executor: &Executor, outbox: &mut Outbox) {
-        // A state sync leaves a gap.
-        let first_height = chain.find_unarchived_height();
-        self.set_archived_height(first_height.map_or(chain.get_height(), |height| height - 1), chain);
-        let Some(first_height) = first_height else { return };
+    fn start_first_read(&mut self, chain: &Chain, executor: &Executor, outbox: &mut Outbox) {
+        let (first_height, end_height) = (chain.blocks.get_archived_height() + 1, chain.get_height() + 1);
         self.announced.retain(|id| id.last_height >= first_height);
         let index = self.announced.iter().position(|id| id.first_height <= first_height);
         let announced = index.and_then(|index| self.announced.remove(index));
-        let stored_end = chain.find_next_deferred_block(first_height - 1).unwrap_or(chain.get_height() + 1);
+        let stored_end = chain.find_next_deferred_block(first_height - 1).unwrap_or(end_height);
         let stored = (chain.get_stored_blocks(), stored_end);
+        let find_stored_height = chain.prepare_unarchived_search();
         self.start_job(first_height, executor, outbox, move |reader| {
-            reader.read_first(first_height, announced, stored)
+            // A state sync leaves a gap.
+            match find_stored_height().unwrap_or(end_height) - first_height {
+                0 => reader.read_first(first_height, announced, stored),
+                skipped_count => Outcome::NotFound { skipped_count },
+            }
         });
     }
 

@@ -3,10 +3,9 @@
 use mojave_consensus::Batch;
 use mojave_execution::Prefetched;
 use mojave_types::storage::Job;
-use mojave_types::{Certificate, ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
+use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
 
-use crate::clients::StoredPage;
-use crate::cost::Cost;
+use crate::disk_reads::FinishedRead;
 use crate::message::PeerMessage;
 use crate::prepared_batch::PreparedBatch;
 use crate::submission::CheckedSubmissions;
@@ -18,7 +17,7 @@ pub enum JobQueue {
     Compute,
     Flush,
     Bulk,
-    /// Jobs that may wait long for object storage, and reads of old blocks. They run concurrently.
+    /// Jobs that may wait long for object storage, and reads of the disk for peers and clients. They run concurrently.
     Archive,
 }
 
@@ -71,14 +70,8 @@ pub(crate) enum JobResult {
     Sync(mojave_sync::Completion),
     Volume(mojave_volume::Completion),
     ReadBack(crate::confirmations::ReadBack),
-    /// The answer to a `PeerMessage::GetCertificate` from the disk.
-    StoredCertificate {
-        peer: ValidatorIndex,
-        certificate: Option<Box<Certificate>>,
-        read_cost: Cost,
-    },
-    /// The answer to a `ClientMessage::GetBlocks` from the disk.
-    StoredPage(StoredPage),
+    DiskReads(Vec<FinishedRead>),
+    LoadedBatch(Option<Batch>),
     ArchiveQuery {
         client: ClientId,
         reply: Option<Box<ServerMessage>>,

@@ -120,11 +120,11 @@ impl LocalBlocks {
     }
 
     /// Returns an encoded block, or only its certificate. It may wait for the disk.
-    pub fn read(&self, height: Height) -> Option<Vec<u8>> {
+    fn read(&self, height: Height) -> Option<Vec<u8>> {
         self.get_deferred(height).map(<[u8]>::to_vec).or_else(|| self.disk.read(height))
     }
 
-    pub fn find_next_height(&self, height: Height) -> Option<Height> {
+    fn find_next_height(&self, height: Height) -> Option<Height> {
         self.find_next_deferred_height(height).into_iter().chain(self.disk.find_next_height(height)).min()
     }
 

@@ -7,6 +7,7 @@ use mojave_types::{
 };
 
 use crate::config::Config;
+use crate::disk_reads::DiskReads;
 use crate::effect::{Completion, Effect, HaltCause, JobQueue, JobResult};
 use crate::message::PeerMessage;
 
@@ -14,6 +15,7 @@ pub(crate) struct Outbox {
     id: ValidatorId,
     /// The committee without this validator.
     pub peers: ValidatorSet,
+    pub disk_reads: DiskReads,
     effects: Vec<Effect>,
     held: Vec<(LogPosition, ValidatorSet, PeerMessage)>,
     /// The log position up to which a sync was requested.
@@ -31,6 +33,7 @@ impl Outbox {
         Self {
             id: config.id,
             peers,
+            disk_reads: DiskReads::new(),
             effects: Vec::new(),
             held: Vec::new(),
             sync_requested_end: LogPosition(0),

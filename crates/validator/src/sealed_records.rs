@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mojave_execution::{Executor, SealedLookup};
+use mojave_execution::{Executor, SealedLookup, StoreReads};
+use mojave_types::volume::RecordWitness;
 use mojave_types::{
     AccountId, Attestation, BucketId, ClientId, ClientMessage, FairClass, FairQueue, MAX_READ_WEIGHT, Micros,
     Query, Refusal, RequestKey, Round, ServerMessage,
@@ -13,6 +14,7 @@ use mojave_types::{
 use mojave_volume::{Output, VolumeService};
 
 use crate::chain::Chain;
+use crate::disk_reads::StateTask;
 use crate::effect::{JobQueue, JobResult};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
@@ -27,7 +29,7 @@ const MAX_QUEUED_BYTES: usize = 2 << 20;
 /// Per record, besides the encoding of its message.
 const QUEUED_RECORD_BYTES: usize = 256;
 
-type RecordId = (BucketId, RequestKey);
+pub(crate) type RecordId = (BucketId, RequestKey);
 
 /// A gateway has one connection for all its callers, so its reads must not delay its resends.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -155,7 +157,7 @@ impl SealedRecords {
     pub fn serve_queue(
         &mut self,
         active_round: Option<Round>,
-        executor: &Executor,
+        executor: &mut Executor,
         chain: &Chain,
         outbox: &mut Outbox,
         now: Micros,
@@ -163,12 +165,11 @@ impl SealedRecords {
         if active_round.is_none() || active_round != self.round_usage.0 {
             self.round_usage = (active_round, 0);
         }
-        let sealed = executor.borrow_sealed();
         while self.round_usage.1 < MAX_RECORDS_PER_ROUND
             && self.awaited.len() < MAX_AWAITED_RECORDS
             && let Some((class, message)) = self.queue.pop()
         {
-            let (client, number, mut missing_count) = (class.get_client(), self.next_number, 0);
+            let (client, number, sealed) = (class.get_client(), self.next_number, executor.borrow_sealed());
             self.next_number += 1;
             self.round_usage.1 += list_records(&message, &sealed).count().max(1);
             let target = find_outcome_target(&message);
@@ -176,25 +177,30 @@ impl SealedRecords {
                 outbox.reply(client, reply);
                 continue;
             }
-            for (bucket, key) in list_records(&message, &sealed) {
-                if sealed.lacks_witness(bucket, key)
-                    && let Some(range) = sealed.find_missing_range(bucket, key)
-                {
-                    self.volumes.look_up(bucket, key, range, now);
-                    missing_count += usize::from(self.awaited.insert(((bucket, key), number)));
-                }
-            }
-            if missing_count == 0 {
+            let records = list_records(&message, &sealed);
+            let missing: BTreeSet<_> =
+                records.filter(|(bucket, key)| sealed.lacks_witness(*bucket, *key)).collect();
+            if missing.is_empty() {
                 self.resumed.push((client, message));
-            } else {
-                self.deferred.insert(number, DeferredMessage { client, message, missing_count });
+                continue;
+            }
+            self.deferred.insert(number, DeferredMessage { client, message, missing_count: missing.len() });
+            self.awaited.extend(missing.iter().map(|record| (*record, number)));
+            for record in missing {
+                self.start_lookup(record, StoreReads::default(), executor, outbox, now);
             }
         }
         active_round.is_none() && !self.queue.is_empty() && self.awaited.len() < MAX_AWAITED_RECORDS
     }
 
     /// Carries out what the volume service asks for.
-    pub fn process_outputs(&mut self, executor: &mut Executor, mempool: &mut Mempool, outbox: &mut Outbox) {
+    pub fn process_outputs(
+        &mut self,
+        executor: &mut Executor,
+        mempool: &mut Mempool,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) {
         for output in self.volumes.take_outputs() {
             match output {
                 Output::Send { to, message } => outbox.send(to, PeerMessage::Volume(message)),
@@ -203,19 +209,51 @@ impl SealedRecords {
                 Output::Sealed { height, root } => {
                     mempool.protocol_queue.push_attestation(Attestation::Sealed { height, root })
                 }
-                Output::LookedUp { bucket, key, witness } => {
-                    match witness {
-                        Some(witness) => executor.insert_witness(witness),
-                        // The volume may have expired, while the ledger time of this shard stands still.
-                        None => mempool.protocol_queue.push_tick(),
-                    }
+                Output::LookedUp { witness: Some(witness), .. } => {
+                    self.insert_witness(Box::new(witness), StoreReads::default(), executor, outbox, now)
+                }
+                Output::LookedUp { bucket, key, witness: None } => {
+                    // The volume may have expired, while the ledger time of this shard stands still.
+                    mempool.protocol_queue.push_tick();
                     self.finish_lookup((bucket, key));
                 }
             }
         }
     }
 
-    fn finish_lookup(&mut self, record: RecordId) {
+    /// Finds the volume of `record`, and starts fetching its witness.
+    pub fn start_lookup(
+        &mut self,
+        record @ (bucket, key): RecordId,
+        mut reads: StoreReads,
+        executor: &mut Executor,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) {
+        match executor
+            .try_read(&mut reads, |executor| executor.borrow_sealed().find_missing_range(bucket, key))
+        {
+            Some(Some(range)) => self.volumes.look_up(bucket, key, range, now),
+            Some(None) => self.finish_lookup(record),
+            None => outbox.disk_reads.push_task(StateTask::FindRange(record), reads, now),
+        }
+    }
+
+    pub fn insert_witness(
+        &mut self,
+        witness: Box<RecordWitness>,
+        mut reads: StoreReads,
+        executor: &mut Executor,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) {
+        match executor.try_read(&mut reads, |executor| executor.insert_witness((*witness).clone())) {
+            Some(()) => self.finish_lookup((witness.bucket, witness.key)),
+            None => outbox.disk_reads.push_task(StateTask::VerifyWitness(witness), reads, now),
+        }
+    }
+
+    pub fn finish_lookup(&mut self, record: RecordId) {
         for (_, number) in self.awaited.extract_if((record, 0)..=(record, u64::MAX), |_| true) {
             let is_complete = |_: &u64, deferred: &mut DeferredMessage| {
                 deferred.missing_count -= 1;

@@ -110,10 +110,17 @@ impl Consensus {
             let progress = create_view(store, decider, claims, proposer).build_progress();
             self.server.poll_queue(ReplySource { store, log, progress }, context);
         }
+        context.outputs.extend(store.batches.start_load(log).map(Output::LoadBatch));
         // In an active committee, a decision shares the sync of the next vote or proposal.
         if !proposer.is_active() && log.get_durable_end() < decider.commits.get_record_end() {
             log.request_sync();
         }
+    }
+
+    /// Takes the result of an [`Output::LoadBatch`]. Call `poll` afterwards.
+    pub fn handle_loaded_batch(&mut self, batch: Option<Batch>, log: &mut dyn Log) {
+        self.store.batches.finish_load(batch, log);
+        self.context.request_poll();
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
@@ -308,7 +315,6 @@ impl Consensus {
             freshness: &self.proposer.freshness,
             undecided_round: self.decider.position().round,
             source,
-            log,
         };
         let Selection { nodes, outdated_round } = self.voter.select_candidates(
             &time_check,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::Digest;
-use mojave_types::storage::Log;
+use mojave_types::storage::{Log, allow_blocking_reads};
 use mojave_types::{Round, ValidatorIndex, ValidatorSet};
 
 use crate::api::PayloadSource;
@@ -90,7 +90,7 @@ impl Backlog {
         while batches.len() < MAX_STAGED_BATCHES
             && let Some((digest, is_unsent)) = self.requeued.pop_front()
         {
-            match store.batches.read_batch(&digest, log) {
+            match allow_blocking_reads(|| store.batches.read_batch(&digest, log)) {
                 Some(batch) => batches.push((batch, is_unsent)),
                 None => source.discard_batch(&digest),
             }

@@ -1,15 +1,18 @@
-//! Replies to the requests of peers, from memory or from the log, and what each costs in bytes.
+//! Replies to the requests of peers, from memory or by a job from the log, and what each costs in bytes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
+use mojave_types::storage::LogPosition;
 use mojave_types::{Round, ValidatorIndex};
 
 use super::{ReplySource, Request};
+use crate::api::Output;
 use crate::context::{Context, IMMEDIATELY};
 use crate::dag::{Entry, MAX_LOOKAHEAD_ROUNDS};
 use crate::message::{Evidence, MAX_PROPOSALS_PER_EVIDENCE, MAX_VOTES_PER_EVIDENCE, Message};
+use crate::record::Record;
 use crate::store::Store;
 use crate::vertex::VertexId;
 
@@ -37,6 +40,37 @@ fn add_certificate(evidence: &mut Evidence, entry: &Entry) {
             evidence.votes.push(ballot.clone());
         }
     }
+}
+
+/// Sends `evidence` after the proposals at `positions` have been read and put in front of its own.
+fn send_evidence(
+    peer: ValidatorIndex,
+    (positions, mut evidence): (Vec<LogPosition>, Evidence),
+    create_message: impl FnOnce(Evidence) -> Message + Send + 'static,
+    ReplySource { store, log, .. }: ReplySource,
+    context: &mut Context,
+) {
+    let (record_count, after) = (positions.len(), store.signed_end);
+    let reads: Vec<_> = positions.into_iter().map(|position| log.prepare_read(position)).collect();
+    let read_message = move || {
+        let proposals = reads.into_iter().filter_map(|read| match Record::decode(&read()?) {
+            Record::Proposal(proposal) | Record::OwnProposal(proposal) => Some(proposal),
+            _ => None,
+        });
+        evidence.proposals.splice(..0, proposals);
+        evidence.proposals.truncate(MAX_PROPOSALS_PER_EVIDENCE);
+        create_message(evidence)
+    };
+    if record_count == 0 {
+        return context.send_to(peer, read_message(), after);
+    }
+    context.outputs.push(Output::SendFromLog {
+        to: peer,
+        read_message: Box::new(|| Some(read_message())),
+        after,
+        record_count,
+        size_bytes: record_count * STATEMENT_COST_BYTES,
+    });
 }
 
 impl Replier {
@@ -75,25 +109,23 @@ impl Replier {
         source: ReplySource,
         context: &mut Context,
     ) -> usize {
-        let ReplySource { store, log, progress } = source;
-        let mut evidence = Evidence::default();
+        let ReplySource { store, progress, .. } = source;
+        let (mut positions, mut evidence) = (Vec::new(), Evidence::default());
         for &id in ids {
             match store.dag.get_entry(id) {
                 Some(entry) => {
                     evidence.proposals.extend(entry.node.iter().map(|node| node.proposal.clone()));
                     add_certificate(&mut evidence, entry);
                 }
-                None => {
-                    evidence.proposals.extend(store.log_index.read_proposals(id.round, Some(id.author), log))
-                }
+                None => positions.extend(store.log_index.list_proposals(id.round, Some(id.author))),
             }
         }
         if ids.iter().any(|id| id.round < store.log_index.oldest_round()) {
             context.send_progress(peer, progress);
         }
-        let statement_count = evidence.proposals.len() + evidence.votes.len();
-        if evidence != Evidence::default() {
-            context.send_to(peer, Message::Vertices(evidence), store.signed_end);
+        let statement_count = positions.len() + evidence.proposals.len() + evidence.votes.len();
+        if statement_count > 0 {
+            send_evidence(peer, (positions, evidence), Message::Vertices, source, context);
         }
         SMALL_REPLY_FACTOR * statement_count * STATEMENT_COST_BYTES
     }
@@ -106,17 +138,20 @@ impl Replier {
         source: ReplySource,
         context: &mut Context,
     ) -> usize {
-        let ReplySource { store: Store { dag, log_index, signed_end, .. }, log, progress } = source;
-        let mut evidence = Evidence::default();
+        let ReplySource { store: Store { dag, log_index, .. }, progress, .. } = source;
+        let (mut positions, mut evidence) = (Vec::new(), Evidence::default());
+        let served_round = self.served_rounds.entry(peer).or_default();
+        let mut charged_count = 0;
         let newest_round = dag.complete_round().max(dag.quorum_round()) + 1;
         let last_round = newest_round.min(first_round + MAX_LOOKAHEAD_ROUNDS - 1);
         let is_retained = first_round >= log_index.oldest_round();
         for round in first_round.iter_through(last_round).filter(|_| is_retained) {
-            if evidence.proposals.len() + 2 * context.size.0 > MAX_PROPOSALS_PER_EVIDENCE {
+            let previous_count = positions.len() + evidence.proposals.len();
+            if previous_count + 2 * context.size.0 > MAX_PROPOSALS_PER_EVIDENCE {
                 break;
             }
             if round < dag.floor() {
-                evidence.proposals.extend(log_index.read_proposals(round, None, log));
+                positions.extend(log_index.list_proposals(round, None));
             }
             for (_, entry) in dag.iter_entries(round) {
                 evidence.proposals.extend(entry.node.iter().map(|node| node.proposal.clone()));
@@ -124,15 +159,15 @@ impl Replier {
                     add_certificate(&mut evidence, entry);
                 }
             }
+            let added_count = positions.len() + evidence.proposals.len() - previous_count;
+            charged_count += added_count * if round <= *served_round { REPETITION_FACTOR } else { 1 };
+            if added_count > 0 {
+                *served_round = round.max(*served_round);
+            }
         }
-        evidence.proposals.truncate(MAX_PROPOSALS_PER_EVIDENCE);
-        let rounds = evidence.proposals.iter().map(|proposal| proposal.vertex.id.round);
-        let served_round = self.served_rounds.entry(peer).or_default();
-        let proposal_count: usize =
-            rounds.clone().map(|round| if round <= *served_round { REPETITION_FACTOR } else { 1 }).sum();
-        *served_round = rounds.fold(*served_round, Round::max);
-        let statement_count = proposal_count + evidence.votes.len();
-        context.send_to(peer, Message::Rounds { evidence, progress }, *signed_end);
+        let statement_count = charged_count + evidence.votes.len();
+        let create_message = move |evidence| Message::Rounds { evidence, progress };
+        send_evidence(peer, (positions, evidence), create_message, source, context);
         statement_count * STATEMENT_COST_BYTES
     }
 
@@ -143,10 +178,21 @@ impl Replier {
         ReplySource { store, log, .. }: ReplySource,
         context: &mut Context,
     ) -> usize {
-        let Some(batch) = store.batches.read_batch(digest, log) else { return 0 };
-        let factor = if store.batches.record_fetch(digest, peer) { REPETITION_FACTOR } else { 1 };
-        let cost_bytes = factor * batch.bytes().len();
-        context.send_to(peer, Message::FetchedBatch { batch, is_bulk }, IMMEDIATELY);
-        cost_bytes
+        let create_message = move |batch| Message::FetchedBatch { batch, is_bulk };
+        let size_bytes = if let Some(batch) = store.batches.get_cached_batch(digest) {
+            context.send_to(peer, create_message(batch.clone()), IMMEDIATELY);
+            batch.bytes().len()
+        } else {
+            let Some((size_bytes, read_batch)) = store.batches.prepare_read(digest, log) else { return 0 };
+            context.outputs.push(Output::SendFromLog {
+                to: peer,
+                read_message: Box::new(move || read_batch().map(create_message)),
+                after: IMMEDIATELY,
+                record_count: 1,
+                size_bytes,
+            });
+            size_bytes
+        };
+        size_bytes * if store.batches.record_fetch(digest, peer) { REPETITION_FACTOR } else { 1 }
     }
 }

@@ -282,6 +282,10 @@ impl Cluster {
         for output in process.consensus.take_outputs() {
             match output {
                 Output::Send { to, message, after } => process.held_sends.push((to, message, after)),
+                Output::SendFromLog { to, read_message, after, .. } => process
+                    .held_sends
+                    .extend(read_message().map(|message| ([to].into_iter().collect(), message, after))),
+                Output::LoadBatch(load) => process.consensus.handle_loaded_batch(load(), &mut process.log),
                 Output::SnapshotNeeded => self.sync_state(index, &mut process),
                 Output::BatchReceived { .. } => {}
             }

@@ -225,7 +225,9 @@ impl Channel {
         for segment in self.in_flight.range(start..end) {
             total_bytes += segment.size_bytes as usize;
             if run.segments.is_empty() || total_bytes <= max_bytes {
-                run.segments.push(read_segment(rows, state.peer, run.end_sequence()));
+                // A segment is absent only in an attempt that has missed it, whose result is discarded.
+                let segment = rows.get_uncached(RowKey::for_segment(state.peer, run.end_sequence()));
+                run.segments.push(segment.unwrap_or_default());
             } else {
                 run.later_digests.push(segment.digest);
             }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use mojave_state::StoreReads;
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
     AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolConfig,
@@ -174,6 +175,16 @@ impl Executor {
         }
         self.state.evict_loaded_rows();
         self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query)
+    }
+
+    /// Calls `read`, which may use the methods of this file, without waiting for the disk. Returns `None` if it has
+    /// needed a row that neither the caches nor `reads` have. Repeat it after a job has run `StoreReads::read_misses`.
+    #[inline]
+    pub fn try_read<T>(&mut self, reads: &mut StoreReads, read: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        self.state.start_attempt(std::mem::take(reads));
+        let result = read(self);
+        *reads = self.state.finish_attempt();
+        (!reads.has_misses()).then_some(result)
     }
 
     /// Returns the work of all calls of `read` since the previous call, in rows.

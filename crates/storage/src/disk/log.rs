@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use mojave_types::storage::{Log, LogPosition};
+use mojave_types::storage::{Job, Log, LogPosition};
 
 use super::directory::DirectoryLock;
 use super::error::{OrStop, Result};
@@ -58,6 +58,11 @@ impl Log for DiskLog {
 
     fn read(&self, position: LogPosition) -> Option<Vec<u8>> {
         self.records.locate(position.0)?.read(usize::MAX).or_stop()
+    }
+
+    fn prepare_read(&self, position: LogPosition) -> Job<Option<Vec<u8>>> {
+        let read = self.records.prepare_read(position.0);
+        Box::new(|| read().or_stop())
     }
 
     fn replay(&self, visit: &mut dyn FnMut(LogPosition, &[u8])) {

@@ -7,7 +7,7 @@ use mojave_types::Height;
 use mojave_types::storage::{BlockArchive, BlockReader};
 
 use super::Shared;
-use super::reads::read_record;
+use super::reads::{count_file_read, read_record};
 
 #[derive(Clone, Default)]
 pub(super) struct ArchiveState {
@@ -32,6 +32,8 @@ impl BlockReader for Shared<ArchiveState> {
     }
 
     fn find_next_height(&self, height: Height) -> Option<Height> {
+        // The disk scans a segment when it first needs its index.
+        count_file_read(0, 0);
         self.lock().blocks.range(height.checked_add(1)?..).next().map(|(height, _)| *height)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::storage::{Log, LogPosition};
+use mojave_types::storage::{Job, Log, LogPosition};
 
 use super::Shared;
 use super::reads::read_record;
@@ -73,6 +73,11 @@ impl Log for MemoryLog {
 
     fn read(&self, position: LogPosition) -> Option<Vec<u8>> {
         self.0.lock().records.get(&position.0).map(|record| read_record(record))
+    }
+
+    fn prepare_read(&self, position: LogPosition) -> Job<Option<Vec<u8>>> {
+        let log = Self(self.0.share());
+        Box::new(move || log.read(position))
     }
 
     fn replay(&self, visit: &mut dyn FnMut(LogPosition, &[u8])) {

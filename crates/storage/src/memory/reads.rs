@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::ops::Sub;
 
+use mojave_types::storage::assert_blocking_reads_allowed;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadCounts {
     /// System calls that read the log, the block archive or a volume.
@@ -38,6 +40,7 @@ impl Sub for ReadCounts {
 }
 
 pub(super) fn count_file_read(call_count: u64, size_bytes: usize) {
+    assert_blocking_reads_allowed();
     let mut counts = COUNTS.get();
     counts.file_call_count += call_count;
     counts.file_bytes += size_bytes as u64;
@@ -51,6 +54,7 @@ pub(super) fn read_record(payload: &[u8]) -> Vec<u8> {
 }
 
 pub(super) fn count_store_read(scanned_row_count: u64) {
+    assert_blocking_reads_allowed();
     let mut counts = COUNTS.get();
     counts.seek_count += 1;
     counts.scanned_row_count += scanned_row_count;

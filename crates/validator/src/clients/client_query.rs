@@ -1,5 +1,8 @@
 //! The work that a client can queue, and the classes that are charged for it.
 
+use std::ops::RangeInclusive;
+
+use mojave_execution::StoreReads;
 use mojave_types::{ClientId, FairClass, Height, Query, RequestKey, SignedPlan};
 
 use super::watches::Watch;
@@ -9,12 +12,13 @@ pub(super) const MAX_CLIENT_WEIGHT: usize = 1 << 15;
 pub(super) const MAX_WEIGHT: usize = 1 << 20;
 const MESSAGE_WEIGHT: usize = 16;
 const SCAN_WEIGHT: usize = 256;
+const ROW_BYTES_PER_WEIGHT: usize = 64;
 /// The quanta per turn of all clients together, which sets how often a backlog wakes the thread.
 const QUANTA_PER_TURN: u32 = 10;
 
 /// Credentials divide a resource, and the connections of each divide its share.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum ClientClass {
+pub(crate) enum ClientClass {
     All,
     Client(ClientId),
 }
@@ -32,15 +36,31 @@ impl FairClass for ClientClass {
     }
 }
 
-pub(super) enum ClientQuery {
+pub(crate) enum ClientQuery {
     Watch(RequestKey, Watch),
-    Read { id: u64, height: Height, queries: Vec<Query> },
-    ReadFrom { id: u64, height: Height, height_count: u32, queries: Vec<Query> },
-    Blocks { id: u64, height: Height },
-    Status { id: u64 },
+    Read {
+        id: u64,
+        height: Height,
+        queries: Vec<Query>,
+    },
+    ReadFrom {
+        id: u64,
+        height: Height,
+        height_count: u32,
+        queries: Vec<Query>,
+    },
+    Blocks {
+        id: u64,
+        height: Height,
+    },
+    Status {
+        id: u64,
+    },
     Backlog,
     Volumes,
     Plan(Box<SignedPlan>),
+    /// A watch or a read, with the rows that a job has read for it.
+    Resumed(Box<Self>, StoreReads),
 }
 
 /// Reads and block requests are numbered independently.
@@ -49,6 +69,12 @@ pub(super) enum QueryId {
     ReadFrom(u64),
     Read(u64),
     Blocks(Height, u64),
+}
+
+impl QueryId {
+    pub fn get_client_range(client: ClientId) -> RangeInclusive<(ClientId, Self)> {
+        (client, Self::ReadFrom(0))..=(client, Self::Blocks(Height(u64::MAX), u64::MAX))
+    }
 }
 
 impl ClientQuery {
@@ -61,18 +87,26 @@ impl ClientQuery {
                     queries.iter().map(|query| if query.get_weight() == 1 { 1 } else { SCAN_WEIGHT });
                 MESSAGE_WEIGHT + weights.sum::<usize>()
             }
+            Self::Resumed(query, reads) => query.get_weight() + reads.get_size_bytes() / ROW_BYTES_PER_WEIGHT,
             Self::Blocks { .. } => SCAN_WEIGHT,
             Self::Plan(plan) => MESSAGE_WEIGHT + borsh::object_length(plan).unwrap_or(0),
             Self::Status { .. } | Self::Backlog | Self::Volumes => MESSAGE_WEIGHT,
         }
     }
 
+    /// Returns the memory of its queries.
+    pub fn get_heap_bytes(&self) -> usize {
+        let (Self::Read { queries, .. } | Self::ReadFrom { queries, .. }) = self else { return 0 };
+        size_of_val(queries.as_slice())
+    }
+
     /// Returns its id and the height that must be certified before it is served, if there is one.
-    pub fn get_precondition(&self) -> Option<(QueryId, Height)> {
+    pub(super) fn get_precondition(&self) -> Option<(QueryId, Height)> {
         match *self {
             Self::Read { id, height, .. } => Some((QueryId::Read(id), height)),
             Self::ReadFrom { id, height, .. } => Some((QueryId::ReadFrom(id), height)),
             Self::Blocks { id, height } => Some((QueryId::Blocks(height, id), height)),
+            Self::Resumed(ref query, _) => query.get_precondition(),
             Self::Watch(..) | Self::Status { .. } | Self::Backlog | Self::Volumes | Self::Plan(_) => None,
         }
     }

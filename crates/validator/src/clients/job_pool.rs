@@ -35,15 +35,6 @@ impl<Q> JobPool<Q> {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
-    /// Returns whether no query waits and the rate has credit.
-    pub fn has_spare_credit(&mut self, now: Micros) -> bool {
-        self.waiting.can_run(&ClientClass::All, now)
-    }
-
     /// Returns the query whose job may start. [`Self::finish_job`] must follow.
     pub fn start_job(&mut self, outbox: &mut Outbox, now: Micros) -> Option<(ClientId, Q)> {
         if self.running_count == MAX_RUNNING {
@@ -63,7 +54,7 @@ impl<Q> JobPool<Q> {
         self.charge_bytes(client, size_bytes, now);
     }
 
-    pub fn charge_bytes(&mut self, client: ClientId, size_bytes: u64, now: Micros) {
+    fn charge_bytes(&mut self, client: ClientId, size_bytes: u64, now: Micros) {
         self.waiting.charge(&ClientClass::Client(client), size_bytes, now);
     }
 

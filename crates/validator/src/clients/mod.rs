@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_crypto::Signature;
-use mojave_execution::{ExecutedBlock, RefusedItem};
+use mojave_execution::{ExecutedBlock, RefusedItem, StoreReads};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
@@ -26,9 +26,9 @@ use mojave_types::{
 };
 use rand_chacha::ChaCha20Rng;
 
-pub(crate) use self::archive_queries::StoredPage;
-use self::archive_queries::{ArchiveQueries, DiskQuery};
-use self::client_query::ClientQuery;
+pub(crate) use self::archive_queries::ArchiveQuery;
+use self::archive_queries::{ArchiveQueries, read_pages};
+pub(crate) use self::client_query::{ClientClass, ClientQuery};
 pub(crate) use self::context::ClientContext;
 use self::queries::{collect_page, prove_status, read_answers};
 use self::query_queue::QueryQueue;
@@ -37,6 +37,7 @@ use self::watches::{Watch, Watches};
 use crate::chain::RecentBlock;
 use crate::config::Config;
 use crate::cost::{self, Cost};
+use crate::disk_reads::StateTask;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 
@@ -59,9 +60,28 @@ pub(crate) struct ClientService {
     config: Arc<Config>,
     rng: ChaCha20Rng,
     watches: Watches,
-    queries: QueryQueue,
+    pub queries: QueryQueue,
     pub archive_queries: ArchiveQueries,
+    status_requests: Vec<StatusRequest>,
     overloaded_refusal_count: u64,
+}
+
+/// Refuses a read or a watch that a queue has dropped. The client of any other query retries after a timeout.
+fn refuse_query(client: ClientId, query: ClientQuery, outbox: &mut Outbox) {
+    match query {
+        ClientQuery::Watch(key, watch) => {
+            outbox.refuse(client, key, watch.account, OverloadCause::ConnectionLimit.into())
+        }
+        ClientQuery::Read { id, .. } | ClientQuery::ReadFrom { id, .. } => {
+            outbox.reply(client, ServerMessage::ReadDropped { id })
+        }
+        ClientQuery::Resumed(query, _) => refuse_query(client, *query, outbox),
+        ClientQuery::Blocks { .. }
+        | ClientQuery::Status { .. }
+        | ClientQuery::Backlog
+        | ClientQuery::Volumes
+        | ClientQuery::Plan(_) => {}
+    }
 }
 
 impl ClientService {
@@ -73,6 +93,7 @@ impl ClientService {
             watches: Watches::default(),
             queries: QueryQueue::new(),
             archive_queries: ArchiveQueries::new(shard),
+            status_requests: Vec::new(),
             overloaded_refusal_count: 0,
         }
     }
@@ -129,7 +150,7 @@ impl ClientService {
                 }
             }
             ClientMessage::Archive(ArchiveRequest::GetPages { root, key }) => {
-                self.archive_queries.push(client, DiskQuery::Pages { root, key }, now)
+                read_pages(client, root, key, context)
             }
             // The shell passes those of archivers to `Validator::handle_announcement`.
             ClientMessage::Archive(ArchiveRequest::Announce(_)) => {}
@@ -160,32 +181,13 @@ impl ClientService {
             && [network.genesis.planner_key, network.genesis.operator_key].contains(&signed.public_key)
     }
 
-    /// Refuses the reads and watches that the queue has dropped. The client of any other query retries after a timeout.
-    fn refuse_dropped(&mut self, outbox: &mut Outbox) {
-        for (client, query) in self.queries.take_dropped() {
-            match query {
-                ClientQuery::Watch(key, watch) => {
-                    outbox.refuse(client, key, watch.account, OverloadCause::ConnectionLimit.into())
-                }
-                ClientQuery::Read { id, .. } | ClientQuery::ReadFrom { id, .. } => {
-                    outbox.reply(client, ServerMessage::ReadDropped { id })
-                }
-                ClientQuery::Blocks { .. }
-                | ClientQuery::Status { .. }
-                | ClientQuery::Backlog
-                | ClientQuery::Volumes
-                | ClientQuery::Plan(_) => {}
-            }
-        }
-    }
-
     /// Returns the proof that `watch` asks for if a recent block has it, and adds the search to `work`. Otherwise it
-    /// registers the watch, and orders a proof if the record exists already.
+    /// registers the watch, and orders a proof if the record exists already. It does nothing if `reads` gains a miss.
     fn start_watch(
         &mut self,
         key: RequestKey,
         watch: Watch,
-        work: &mut Cost,
+        (reads, work): (&mut StoreReads, &mut Cost),
         context: &mut ClientContext<'_>,
     ) -> Result<Option<ServerMessage>, Refusal> {
         if !context.can_read_state {
@@ -194,11 +196,13 @@ impl ClientService {
         if !self.watches.has_capacity(watch.client) {
             return Err(OverloadCause::ConnectionLimit.into());
         }
-        let record = match context.executor.get_record(key, watch.account) {
-            // The watch starts again when the bucket is activated.
-            Err(Refusal::Migrating { .. }) => None,
-            result => result?,
-        };
+        let record =
+            match context.executor.try_read(reads, |executor| executor.get_record(key, watch.account)) {
+                None => return Ok(None),
+                // The watch starts again when the bucket is activated.
+                Some(Err(Refusal::Migrating { .. })) => None,
+                Some(result) => result?,
+            };
         if let Some(record) = record.filter(|record| record.status.is_final() || !watch.awaits_final) {
             if let Some(block) = context.chain.get_recent(record.height) {
                 let (proof, search_cost) = prove_status(block, key, record.status);
@@ -275,87 +279,109 @@ impl ClientService {
     pub fn poll(&mut self, context: &mut ClientContext<'_>) -> Vec<StatusRequest> {
         self.watches.sweep(context.get_chain_time());
         self.admit_throttled_requests(context);
-        for (client, reply) in self.archive_queries.replies.drain(..) {
-            self.queries.charge(client, cost::estimate_reply(&reply), context.now);
-            context.outbox.reply(client, reply);
-        }
-        let mut status_requests = Vec::new();
         while let Some((client, query)) = self.queries.pop(context.now) {
-            let mut work = 0;
-            if let Some(reply) = self.serve_query(client, query, &mut work, &mut status_requests, context) {
-                work += cost::estimate_reply(&reply);
-                context.outbox.reply(client, reply);
-            }
-            work += cost::ROW * (1 + context.executor.take_read_row_count());
-            self.queries.charge(client, work, context.now);
+            self.serve_query(client, query, context);
         }
-        self.refuse_dropped(context.outbox);
+        for (client, query) in self.queries.take_dropped() {
+            refuse_query(client, query, context.outbox);
+        }
         context.outbox.schedule_poll(self.queries.get_turn_time());
-        status_requests
+        std::mem::take(&mut self.status_requests)
     }
 
-    /// Returns the reply to `query`, and adds to `work` whatever it took besides rows of the state.
-    fn serve_query(
+    /// Sends the reply to a query, and returns what `client` was charged for it.
+    pub fn send_reply(
         &mut self,
         client: ClientId,
-        query: ClientQuery,
-        work: &mut Cost,
-        status_requests: &mut Vec<StatusRequest>,
+        reply: ServerMessage,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) -> Cost {
+        let work = cost::estimate_reply(&reply);
+        self.queries.charge(client, work, now);
+        outbox.reply(client, reply);
+        work
+    }
+
+    /// Serves `query`, or leaves it to a job if it needs rows that are not in memory.
+    fn serve_query(&mut self, client: ClientId, query: ClientQuery, context: &mut ClientContext<'_>) {
+        let (mut query, mut reads) = match query {
+            ClientQuery::Resumed(query, reads) => (*query, reads),
+            query => (query, StoreReads::default()),
+        };
+        let mut work = 0;
+        if let Some(reply) = self.build_reply(client, &mut query, (&mut reads, &mut work), context) {
+            work += cost::estimate_reply(&reply);
+            context.outbox.reply(client, reply);
+        }
+        if reads.has_misses() {
+            self.queries.suspend_query(client, &query);
+            context.outbox.disk_reads.push_task(StateTask::Query(client, query), reads, context.now);
+        }
+        work += cost::ROW * (1 + context.executor.take_read_row_count());
+        self.queries.charge(client, work, context.now);
+    }
+
+    /// Returns the reply to `query`, and adds to `work` whatever it took besides rows of the state. `query` stays whole
+    /// if `reads` gains a miss.
+    fn build_reply(
+        &mut self,
+        client: ClientId,
+        query: &mut ClientQuery,
+        (reads, work): (&mut StoreReads, &mut Cost),
         context: &mut ClientContext<'_>,
     ) -> Option<ServerMessage> {
-        match query {
+        match *query {
             ClientQuery::Watch(key, watch) => {
-                self.start_watch(key, watch, work, context).unwrap_or_else(|refusal| {
+                self.start_watch(key, watch, (reads, work), context).unwrap_or_else(|refusal| {
                     Some(ServerMessage::Refused { key, account: watch.account, signature: None, refusal })
                 })
             }
-            ClientQuery::Read { id, height, queries } => {
-                Some(match read_answers(height, &queries, context) {
+            ClientQuery::Read { id, height, ref queries } => {
+                Some(match read_answers(height, queries, reads, context)? {
                     Some(answers) => ServerMessage::Answers { id, answers },
                     None => ServerMessage::ReadUnavailable { id },
                 })
             }
-            ClientQuery::ReadFrom { id, height, height_count, queries } => {
-                let answers = read_answers(height, &queries, context);
+            ClientQuery::ReadFrom { id, height, height_count, ref mut queries } => {
+                let answers = read_answers(height, queries, reads, context)?;
                 if height_count > 1 {
                     // If this height is no longer readable, the next few are not either.
                     let floor = if answers.is_some() { height } else { context.chain.get_height() };
                     let (height, height_count) = (floor.max(height + 1), height_count - 1);
-                    self.queries.push(
-                        client,
-                        ClientQuery::ReadFrom { id, height, height_count, queries },
-                        context.now,
-                    );
+                    let next =
+                        ClientQuery::ReadFrom { id, height, height_count, queries: std::mem::take(queries) };
+                    self.queries.push(client, next, context.now);
                 }
                 answers.map(|answers| ServerMessage::AnswersAt { id, height, answers })
             }
             ClientQuery::Blocks { id, height } => {
                 let mut blocks = collect_page(height, |height| context.chain.get_block(height));
                 if blocks.is_empty() {
-                    self.archive_queries.push(
-                        client,
-                        DiskQuery::Blocks { id, first_height: height },
-                        context.now,
-                    );
+                    self.archive_queries.read_blocks(client, id, height, context);
                     return None;
                 }
-                self.archive_queries.extend_page(client, &mut blocks, height, context.chain, context.now);
+                self.archive_queries.extend_page(client, &mut blocks, height, context);
                 Some(ServerMessage::Blocks { id, blocks })
             }
-            ClientQuery::Backlog => Some(self.archive_queries.build_backlog(context.chain, context.volumes)),
+            ClientQuery::Backlog => {
+                self.archive_queries.read_backlog(client, context);
+                None
+            }
             ClientQuery::Volumes => {
                 Some(ServerMessage::Archive(ArchiveReply::Volumes(context.volumes.list_roots())))
             }
-            ClientQuery::Plan(plan) => {
-                *work += cost::SINGLE_SIGNATURE + cost::estimate_message(&plan);
-                let results =
-                    self.config.get_item_verifier().verify_each(vec![Item::Plan(plan)], &mut self.rng);
+            ClientQuery::Plan(ref plan) => {
+                *work += cost::SINGLE_SIGNATURE + cost::estimate_message(plan);
+                let items = vec![Item::Plan(plan.clone())];
+                let results = self.config.get_item_verifier().verify_each(items, &mut self.rng);
                 results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
                 None
             }
+            ClientQuery::Resumed(ref mut query, _) => self.build_reply(client, query, (reads, work), context),
             ClientQuery::Status { id } => {
                 *work += cost::STATUS;
-                status_requests.push(StatusRequest { client, id });
+                self.status_requests.push(StatusRequest { client, id });
                 None
             }
         }

@@ -1,5 +1,6 @@
 //! The replies to queries.
 
+use mojave_execution::StoreReads;
 use mojave_types::{Answer, Height, Query, RequestKey, ServerMessage, Status};
 
 use super::context::ClientContext;
@@ -11,14 +12,19 @@ use crate::cost::{self, Cost};
 pub(super) const TARGET_BLOCKS_REPLY_BYTES: usize = 1 << 20;
 const MAX_BLOCKS_PER_REPLY: usize = 256;
 
-/// Returns `None` if the state at `height` cannot be read.
+/// Returns `Some(None)` if the state at `height` cannot be read, and `None` if a job must read rows first.
 pub(super) fn read_answers(
     height: Height,
     queries: &[Query],
+    reads: &mut StoreReads,
     context: &mut ClientContext<'_>,
-) -> Option<Vec<Answer>> {
-    let executor = context.can_read_state.then_some(&mut *context.executor)?;
-    queries.iter().map(|query| executor.read(height, query)).collect()
+) -> Option<Option<Vec<Answer>>> {
+    if !context.can_read_state {
+        return Some(None);
+    }
+    context
+        .executor
+        .try_read(reads, |executor| queries.iter().map(|query| executor.read(height, query)).collect())
 }
 
 /// Returns the consecutive blocks from `first_height` that `get_block` has and that fit in one reply.

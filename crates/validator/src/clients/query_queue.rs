@@ -17,9 +17,9 @@ const CAPACITY: Capacity =
     Capacity { cost_per_s: 500_000_000, burst_cost: 3_000_000, quantum: 50_000, max_bytes: MAX_WEIGHT / 2 };
 const SWEEP_INTERVAL: Micros = 1_000_000;
 
-pub(super) struct QueryQueue {
+pub(crate) struct QueryQueue {
     ready: PacedQueue<ClientClass, (ClientId, ClientQuery)>,
-    /// The ids in `ready`. A resend of one is ignored, so timeouts add no work to a backlog.
+    /// The ids in `ready`, and those that wait for the disk. A resend of one is ignored, so timeouts add no work to a backlog.
     ready_ids: BTreeSet<(ClientId, QueryId)>,
     waiting: WaitingQueries,
     swept_at: ChainTime,
@@ -61,16 +61,32 @@ impl QueryQueue {
         if query.get_precondition().is_some_and(|(id, _)| !self.ready_ids.insert((client, id))) {
             return true;
         }
-        let (class, weight) = (ClientClass::Client(client), query.get_weight());
-        let has_capacity = self.ready.get_class_bytes(&class) <= MAX_CLIENT_WEIGHT;
-        let job = (client, query);
-        for (_, job) in
-            if has_capacity { self.ready.push(class, job, weight, now) } else { vec![(class, job)] }
-        {
-            self.remove_id(&job);
-            self.dropped.push(job);
+        let has_capacity = self.ready.get_class_bytes(&ClientClass::Client(client)) <= MAX_CLIENT_WEIGHT;
+        if has_capacity {
+            self.push_admitted(client, query, now);
+        } else {
+            self.drop_query(client, query);
         }
         has_capacity
+    }
+
+    /// Notes that a popped query waits for the disk. [`Self::push_admitted`] or [`Self::drop_query`] must follow.
+    pub fn suspend_query(&mut self, client: ClientId, query: &ClientQuery) {
+        self.ready_ids.extend(query.get_precondition().map(|(id, _)| (client, id)));
+    }
+
+    pub fn push_admitted(&mut self, client: ClientId, query: ClientQuery, now: Micros) {
+        let weight = query.get_weight();
+        for (_, (client, query)) in self.ready.push(ClientClass::Client(client), (client, query), weight, now)
+        {
+            self.drop_query(client, query);
+        }
+    }
+
+    pub fn drop_query(&mut self, client: ClientId, query: ClientQuery) {
+        let job = (client, query);
+        self.remove_id(&job);
+        self.dropped.push(job);
     }
 
     fn remove_id(&mut self, (client, query): &(ClientId, ClientQuery)) {
@@ -80,7 +96,7 @@ impl QueryQueue {
     }
 
     /// Makes the queries up to the certified height ready, and drops those that have expired.
-    pub fn advance(&mut self, now: ChainTime) {
+    pub(super) fn advance(&mut self, now: ChainTime) {
         self.swept_at = now;
         for (client, query) in self.waiting.take_ready(now) {
             self.push_ready(client, query, now.time);
@@ -88,7 +104,8 @@ impl QueryQueue {
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
-        self.ready.remove_class(&ClientClass::Client(client)).iter().for_each(|(_, job)| self.remove_id(job));
+        self.ready.remove_class(&ClientClass::Client(client));
+        self.ready_ids.extract_if(QueryId::get_client_range(client), |_| true).for_each(drop);
         self.waiting.remove_client(client);
     }
 

@@ -7,7 +7,7 @@ use mojave_types::{Height, Micros, SUBSCRIPTION_LIFETIME_BLOCKS, SUBSCRIPTION_LI
 
 /// A time, and the height that was certified then.
 #[derive(Clone, Copy, Default)]
-pub(super) struct ChainTime {
+pub(crate) struct ChainTime {
     pub time: Micros,
     pub height: Height,
 }

@@ -70,8 +70,7 @@ impl WaitingQueries {
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
-        let ids = (client, QueryId::ReadFrom(0))..=(client, QueryId::Blocks(Height(u64::MAX), u64::MAX));
-        self.queries.extract_if(ids, |_, _| true).for_each(drop);
+        self.queries.extract_if(QueryId::get_client_range(client), |_, _| true).for_each(drop);
         self.occupancy.remove_weight(client, self.occupancy.get_weight(client));
     }
 }

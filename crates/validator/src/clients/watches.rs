@@ -24,7 +24,7 @@ const CROWDED_WEIGHT: usize = 32;
 const SWEEP_INTERVAL: Micros = 1_000_000;
 
 #[derive(Clone, Copy)]
-pub(super) struct Watch {
+pub(crate) struct Watch {
     pub client: ClientId,
     pub account: AccountId,
     /// Whether it outlasts entries that are not final.

@@ -9,14 +9,15 @@ use mojave_crypto::Digest;
 use mojave_execution::ExecutedBlock;
 use mojave_types::storage::{Log, LogPosition, StateChanges};
 use mojave_types::{
-    Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, ValidatorIndex, ValidatorSet, compute_backoff,
+    Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, ValidatorId, ValidatorIndex, ValidatorSet,
+    compute_backoff,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::block_signatures::BlockSignatures;
 use super::certificate_prefetcher::CertificatePrefetcher;
-use super::certificate_server::{CertificateServer, send_reply};
+use super::certificate_server::{send_certificate, send_reply};
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::cost::{self, Cost};
@@ -79,7 +80,6 @@ pub(crate) struct Certification {
     request_count: u32,
     certified: Vec<(Certificate, PendingBlock)>,
     pub prefetcher: CertificatePrefetcher,
-    pub server: CertificateServer,
     pub misbehaving: ValidatorSet,
 }
 
@@ -98,7 +98,6 @@ impl Certification {
             request_count: 0,
             certified: Vec::new(),
             prefetcher: CertificatePrefetcher::default(),
-            server: CertificateServer::default(),
             misbehaving: ValidatorSet::default(),
         }
     }
@@ -106,8 +105,7 @@ impl Certification {
     /// Drops all blocks and signatures, and continues from a snapshot at `certified_height`.
     pub fn restart(&mut self, certified_height: Height) {
         let (prefetcher, rng) = (std::mem::take(&mut self.prefetcher), ChaCha20Rng::from_rng(&mut self.rng));
-        let server = std::mem::take(&mut self.server);
-        *self = Self { prefetcher, server, ..Self::new(self.config.clone(), certified_height, rng) };
+        *self = Self { prefetcher, ..Self::new(self.config.clone(), certified_height, rng) };
     }
 
     pub fn count_pending(&self) -> usize {
@@ -156,14 +154,16 @@ impl Certification {
     /// Answers a `PeerMessage::GetCertificate`.
     pub fn handle_request(
         &mut self,
-        from: ValidatorIndex,
+        from: ValidatorId,
         (certified, executed): (Height, Height),
         chain: &Chain,
         outbox: &mut Outbox,
+        now: Micros,
     ) -> Cost {
         let signature =
             self.get_own_signature(executed.min(self.signed_height)).map(PeerMessage::BlockSignature);
-        send_reply(from, signature, outbox) + self.server.serve(from, (certified, executed), chain, outbox)
+        send_reply(from.index, signature, outbox)
+            + send_certificate(from, (certified, executed), chain, outbox, now)
     }
 
     pub fn handle_certificate(

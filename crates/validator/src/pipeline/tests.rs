@@ -11,7 +11,8 @@ use mojave_types::{
 
 use super::*;
 use crate::chain::{CertifiedTip, RecentBlock};
-use crate::effect::{Effect, JobResult};
+use crate::disk_reads::{FileResult, ReadResult};
+use crate::effect::Effect;
 use crate::message::{BlockSignature, PeerMessage};
 use crate::test_support::{START, create_config, create_rng, get_validator_id, take_peer_messages};
 
@@ -144,17 +145,16 @@ fn peer_with_the_longest_certificates_still_sends_an_acceptable_one() {
     for (certified, expected_count) in [(0, 20), (20, 44)] {
         test.outbox.take_effects();
         test.certification.handle_request(
-            ValidatorIndex(0),
+            get_validator_id(0, 0),
             (Height(certified), Height(64)),
             &chain,
             &mut test.outbox,
+            START,
         );
-        let Some(Effect::Run { job, .. }) = test.outbox.take_effects().pop() else {
-            panic!("the request above height {certified} started no job")
-        };
-        let JobResult::StoredCertificate { peer, certificate, .. } = job().0 else { unreachable!() };
-        test.certification.server.handle_job_result(peer, certificate, &mut test.outbox);
-        let Some(PeerMessage::Certificate(certificate)) = take_peer_messages(&mut test.outbox).pop() else {
+        let job = test.outbox.disk_reads.start_job(START).expect("the request needs the disk");
+        let ReadResult::File(FileResult::PeerReply(PeerMessage::Certificate(certificate), _), _) =
+            job().remove(0).result
+        else {
             panic!("the request above height {certified} got no certificate")
         };
         test.send_certificate(*certificate);

@@ -22,7 +22,7 @@ use rand_chacha::ChaCha20Rng;
 use self::assembly::Assembly;
 use self::inbound::InboundRelay;
 use self::outbound::OutboundRelay;
-use crate::chain::CertifiedTip;
+pub(crate) use self::outbound::build_pull_reply;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::cost::{self, Cost};
@@ -133,11 +133,11 @@ impl Relay {
         &mut self,
         from: ValidatorId,
         pull: ChannelPull,
-        tip: Option<&CertifiedTip>,
-        executor: &mut Executor,
+        bundle: Option<Box<Bundle>>,
+        executor: &Executor,
         outbox: &mut Outbox,
     ) -> Cost {
-        self.outbound.handle_pull(from, pull, tip, executor, outbox)
+        self.outbound.handle_pull(from, pull, bundle, executor, outbox)
     }
 
     /// Notes the bundles in an unverified batch of this committee.

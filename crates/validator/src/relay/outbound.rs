@@ -100,6 +100,16 @@ impl<'a> ChannelProof<'a> {
     }
 }
 
+/// Returns the segments that `pull` asks for. It reads the state.
+pub(crate) fn build_pull_reply(
+    from: ValidatorId,
+    pull: ChannelPull,
+    tip: Option<&CertifiedTip>,
+    executor: &mut Executor,
+) -> Option<Box<Bundle>> {
+    ChannelProof::for_tip(tip?).build_bundle(from.shard, pull.first_sequence, usize::MAX, executor)
+}
+
 impl OutboundRelay {
     pub fn new(config: Arc<Config>) -> Self {
         let size = config.network.committee_size;
@@ -186,19 +196,19 @@ impl OutboundRelay {
         }
     }
 
+    /// `bundle` is the result of [`build_pull_reply`].
     pub fn handle_pull(
         &mut self,
         from: ValidatorId,
         pull: ChannelPull,
-        tip: Option<&CertifiedTip>,
-        executor: &mut Executor,
+        bundle: Option<Box<Bundle>>,
+        executor: &Executor,
         outbox: &mut Outbox,
     ) -> Cost {
         let channel = &mut self.channels[from.shard.index()];
         let (mut work, mut is_repeated) = (cost::MESSAGE, true);
-        if let Some(bundle) = tip.and_then(|tip| {
-            ChannelProof::for_tip(tip).build_bundle(from.shard, pull.first_sequence, usize::MAX, executor)
-        }) && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
+        if let Some(bundle) = bundle
+            && (!bundle.run.segments.is_empty() || bundle.state.received_count > pull.acknowledged_count)
         {
             if !bundle.run.segments.is_empty() {
                 let served_end = &mut channel.served_ends[from.index.index()];

@@ -2,6 +2,7 @@
 
 use mojave_execution::ExecutedBlock;
 use mojave_sync::FlushRequest;
+use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{Certificate, Micros};
 
 use super::Validator;
@@ -179,8 +180,9 @@ impl Validator {
 
         if let Some(PendingSnapshot { changes, position, replay_from, pinned_heights }) = pending.snapshot {
             let retention_ms = self.config.tuning.archive_retention_ms;
-            let before_flush =
-                self.pipeline.chain.blocks.prepare_flush(certificate.header.ledger_time_ms, retention_ms);
+            let (blocks, time_ms) = (&mut self.pipeline.chain.blocks, certificate.header.ledger_time_ms);
+            // It reads at most one block per snapshot.
+            let before_flush = allow_blocking_reads(|| blocks.prepare_flush(time_ms, retention_ms));
             let request =
                 FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };
             self.sync.flush(request, now);

@@ -1,8 +1,10 @@
 //! Applies the pressure on the disk to requests, repairs and ledger time.
 
+use mojave_execution::StoreReads;
 use mojave_types::{ClientId, ClientMessage, Micros, OverloadCause};
 
 use super::Validator;
+use crate::disk_reads::StateTask;
 use crate::disk_space::{DiskPressure, DiskSpace};
 
 impl Validator {
@@ -20,22 +22,35 @@ impl Validator {
         self.disk.pressure
     }
 
-    /// Returns whether it has refused `message`. Until the validator pauses, a resend still gets its recorded outcome.
+    /// Returns false if it has refused `message`, or left it to a job. Until the validator pauses, a resend still gets its
+    /// recorded outcome.
     #[inline]
-    pub(super) fn refuse_if_disk_is_full(&mut self, client: ClientId, message: &ClientMessage) -> bool {
-        let ClientMessage::Submit(signed) = message else { return false };
+    pub(super) fn admit_to_disk(
+        &mut self,
+        client: ClientId,
+        message: &ClientMessage,
+        mut reads: StoreReads,
+        now: Micros,
+    ) -> bool {
+        let ClientMessage::Submit(signed) = message else { return true };
         let key = signed.request.key;
-        let is_refused = match self.disk.pressure {
-            DiskPressure::Normal | DiskPressure::Warning => false,
-            DiskPressure::Refusing => {
-                !self.can_read_state()
-                    || self.pipeline.state.executor.get_record(key, key.account) == Ok(None)
+        match self.disk.pressure {
+            DiskPressure::Normal | DiskPressure::Warning => return true,
+            DiskPressure::Refusing if self.can_read_state() => {
+                let executor = &mut self.pipeline.state.executor;
+                match executor.try_read(&mut reads, |executor| executor.get_record(key, key.account)) {
+                    Some(Ok(None)) => {}
+                    Some(_) => return true,
+                    None => {
+                        let task = StateTask::Resend(client, Box::new(signed.clone()));
+                        self.outbox.disk_reads.push_task(task, reads, now);
+                        return false;
+                    }
+                }
             }
-            DiskPressure::Paused => true,
-        };
-        if is_refused {
-            self.outbox.refuse(client, key, key.account, OverloadCause::NotReady.into());
+            DiskPressure::Refusing | DiskPressure::Paused => {}
         }
-        is_refused
+        self.outbox.refuse(client, key, key.account, OverloadCause::NotReady.into());
+        false
     }
 }

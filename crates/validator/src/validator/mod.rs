@@ -2,11 +2,13 @@
 
 mod commits;
 mod disk;
+mod reads;
 mod turn;
 
 use std::sync::Arc;
 
 use mojave_consensus::Consensus;
+use mojave_execution::StoreReads;
 use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
 use mojave_types::storage::Log;
@@ -27,7 +29,7 @@ use crate::effect::{Completion, Effect, JobResult};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
-use crate::peer_queue::{MessageKind, PeerClass, PeerQueue};
+use crate::peer_queue::{PeerClass, PeerQueue};
 use crate::pipeline::Pipeline;
 use crate::prepared_batch::compute_batch_weight;
 use crate::readiness::{Readiness, StallTimer};
@@ -163,7 +165,6 @@ impl Validator {
 
     /// Returns the work to charge to `from`.
     fn dispatch_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) -> Cost {
-        let can_read_state = self.can_read_state();
         let Self { pipeline: Pipeline { verification, state, certification, chain, .. }, outbox, .. } = self;
         match message {
             PeerMessage::Sync(message) => {
@@ -194,7 +195,7 @@ impl Validator {
                 cost::TABLE_ENTRY
             }
             PeerMessage::GetCertificate { certified, executed } => {
-                certification.handle_request(from.index, (certified, executed), chain, outbox)
+                certification.handle_request(from, (certified, executed), chain, outbox, now)
             }
             PeerMessage::Certificate(certificate) => {
                 certification.handle_certificate(from.index, *certificate, outbox, now)
@@ -203,10 +204,8 @@ impl Validator {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 self.relay.handle_bundle(from, bundle, purpose, &state.executor, outbox, now)
             }
-            PeerMessage::ChannelPull(pull) if can_read_state => {
-                self.relay.handle_pull(from, pull, chain.tip.as_ref(), &mut state.executor, outbox)
-            }
-            PeerMessage::Bundle { .. } | PeerMessage::ChannelPull(_) => 0,
+            PeerMessage::Bundle { .. } => 0,
+            PeerMessage::ChannelPull(pull) => self.serve_pull(from, pull, StoreReads::default(), now),
         }
     }
 
@@ -222,12 +221,18 @@ impl Validator {
         }
         let executor = self.pipeline.executor();
         if let Some(message) = self.sealed.defer_if_sealed(client, message, executor, &mut self.outbox) {
-            self.dispatch_client_message(client, message, now);
+            self.dispatch_client_message(client, message, StoreReads::default(), now);
         }
     }
 
-    fn dispatch_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
-        if !self.refuse_if_disk_is_full(client, &message) {
+    fn dispatch_client_message(
+        &mut self,
+        client: ClientId,
+        message: ClientMessage,
+        reads: StoreReads,
+        now: Micros,
+    ) {
+        if self.admit_to_disk(client, &message, reads, now) {
             let (clients, mut context) = self.borrow_clients(now);
             clients.handle_message(client, message, &mut context);
         }
@@ -245,6 +250,7 @@ impl Validator {
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.clients.remove_client(client);
         self.sealed.remove_client(client);
+        self.outbox.disk_reads.remove_client(client);
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
@@ -264,19 +270,13 @@ impl Validator {
                     confirmations.handle_job_result(result, &mut self.pipeline.chain, now);
                 }
             }
-            JobResult::StoredCertificate { peer, certificate, read_cost } => {
-                let server = &mut self.pipeline.certification.server;
-                let work = read_cost + server.handle_job_result(peer, certificate, &mut self.outbox);
-                let peer = ValidatorId { index: peer, ..self.config.id };
-                self.peer_queue.charge_message(
-                    PeerClass { peer, kind: MessageKind::GetCertificate },
-                    work,
-                    now,
-                );
-            }
-            JobResult::StoredPage(page) => self.clients.archive_queries.handle_stored_page(page, now),
+            JobResult::DiskReads(results) => self.finish_disk_reads(results, now),
+            JobResult::LoadedBatch(batch) => self.consensus.handle_loaded_batch(batch, &mut *self.log),
             JobResult::ArchiveQuery { client, reply } => {
-                self.clients.archive_queries.handle_job_result(client, reply, now)
+                self.clients.archive_queries.finish_job(client, reply.as_deref(), now);
+                if let Some(reply) = reply {
+                    self.clients.send_reply(client, *reply, &mut self.outbox, now);
+                }
             }
             JobResult::Sync(completion) => {
                 self.sync.handle_completion(completion, now);

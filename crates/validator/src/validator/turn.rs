@@ -1,12 +1,16 @@
 //! The order of work in one turn of the event loop.
 
-use mojave_execution::ExecutionError;
-use mojave_types::Micros;
+use mojave_execution::{ExecutionError, StoreReads};
+use mojave_types::storage::allow_blocking_reads;
+use mojave_types::{Micros, ValidatorId};
 
 use super::Validator;
+use crate::cost::{self, Cost};
+use crate::disk_reads::{FileResult, Reader};
 use crate::effect::{HaltCause, JobQueue, JobResult};
 use crate::message::PeerMessage;
 use crate::payload::Payload;
+use crate::peer_queue::MessageKind;
 use crate::pipeline::Pipeline;
 
 impl Validator {
@@ -32,7 +36,7 @@ impl Validator {
         let is_postponed = self.pipeline.postpone(status.pending_commit_count, &self.outbox, now);
         if !is_postponed {
             self.pipeline.verification.prepare_received(status.eligible, &mut self.outbox, now);
-            self.execute_commits(now);
+            allow_blocking_reads(|| self.execute_commits(now));
         }
         let was_execution_paused = self.pipeline.certification.is_full();
         let has_certified = !is_postponed && self.certify_blocks(now);
@@ -50,6 +54,7 @@ impl Validator {
         let has_resumed_clients = self.poll_volumes(now);
         self.serve_clients(now);
         self.poll_archive(now);
+        self.start_disk_reads(now);
         self.pipeline.state.start_preloads(&self.sync, &mut self.outbox);
         self.outbox.release_durable(&mut *self.log);
         self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
@@ -122,21 +127,27 @@ impl Validator {
         let status = self.consensus.get_status();
         let active_round = status.is_active.then_some(status.round);
         let has_queued = can_read_state
-            && self.sealed.serve_queue(active_round, &state.executor, chain, &mut self.outbox, now);
+            && self.sealed.serve_queue(active_round, &mut state.executor, chain, &mut self.outbox, now);
         let flushed_height = self.sync.get_certificate().map(|certificate| certificate.header.height);
         self.sealed.volumes.poll(flushed_height.unwrap_or_default(), self.readiness.is_ready, now);
-        self.sealed.process_outputs(&mut state.executor, &mut self.mempool, &mut self.outbox);
+        self.sealed.process_outputs(&mut state.executor, &mut self.mempool, &mut self.outbox, now);
         let messages = self.sealed.take_resumed();
         let has_messages = !messages.is_empty();
-        messages.into_iter().for_each(|(client, message)| self.dispatch_client_message(client, message, now));
+        for (client, message) in messages {
+            self.dispatch_client_message(client, message, StoreReads::default(), now);
+        }
         has_messages || has_queued
     }
 
     fn poll_archive(&mut self, now: Micros) {
-        let (chain, volumes) = (&mut self.pipeline.chain, &self.sealed.volumes);
-        self.clients.archive_queries.poll(chain, volumes, &mut self.outbox, now);
+        self.clients.archive_queries.poll(&mut self.outbox, now);
         if let Some(confirmations) = &mut self.confirmations {
-            confirmations.poll(chain, &self.pipeline.state.executor, &mut self.outbox, now);
+            confirmations.poll(
+                &mut self.pipeline.chain,
+                &self.pipeline.state.executor,
+                &mut self.outbox,
+                now,
+            );
         }
     }
 
@@ -174,6 +185,26 @@ impl Validator {
             match output {
                 mojave_consensus::Output::Send { to, message, after } => {
                     self.outbox.send_when_durable(to, PeerMessage::Consensus(message), after);
+                }
+                mojave_consensus::Output::SendFromLog {
+                    to,
+                    read_message,
+                    after,
+                    record_count,
+                    size_bytes,
+                } => {
+                    let peer = ValidatorId { index: to, ..self.config.id };
+                    let create_reply =
+                        move |message| FileResult::PeerReply(PeerMessage::Consensus(message), after);
+                    self.outbox.disk_reads.push_file_read(
+                        Reader::for_peer(peer, MessageKind::ConsensusRequest),
+                        record_count as Cost * cost::FILE_READ + cost::estimate_bytes(size_bytes),
+                        move || (read_message().map_or(FileResult::NotFound, create_reply), 0),
+                        now,
+                    );
+                }
+                mojave_consensus::Output::LoadBatch(job) => {
+                    self.outbox.run(JobQueue::Archive, || JobResult::LoadedBatch(job()))
                 }
                 mojave_consensus::Output::BatchReceived { author, batch } => {
                     self.pipeline.verification.push_received(author, batch, now)
@@ -213,10 +244,10 @@ impl Validator {
             }
             mojave_sync::Output::SnapshotChosen { position, height } => {
                 self.pipeline.certification.prefetcher.start(height, now);
-                self.consensus.install_position(&position, &mut *self.log, now)
+                allow_blocking_reads(|| self.consensus.install_position(&position, &mut *self.log, now))
             }
             mojave_sync::Output::SnapshotStalled => self.resume_from_log(now),
-            mojave_sync::Output::StateReplaced => self.handle_state_replaced(now),
+            mojave_sync::Output::StateReplaced => allow_blocking_reads(|| self.handle_state_replaced(now)),
         }
     }
 }

@@ -116,7 +116,8 @@ fn resends_and_answered_series_do_not_fill_the_queue_of_an_idle_shard() {
         let message =
             ClientMessage::ReadFrom { id, min_height: Height(0), height_count: 2, queries: queries.clone() };
         (0..50).for_each(|_| committee.send_message(1, message.clone()));
-        committee.run_for_ms(1);
+        // One step per job, for the accounts and for their balances, and one for the reply.
+        committee.run_for_ms(3);
         let replies = std::mem::take(&mut committee.replies);
         assert!(matches!(replies[..], [(_, ServerMessage::AnswersAt { .. })]), "read {id} got {replies:?}");
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use mojave_checker::{BlockLog, CheckOptions, History, check_history};
 use mojave_crypto::hash_bulk;
-use mojave_execution::{CacheConfig, ExecutedBlock, Executor};
+use mojave_execution::{CacheConfig, ExecutedBlock, Executor, StoreReads};
 use mojave_types::testing::{assume_verified, build_genesis, certify_header};
 use mojave_types::*;
 
@@ -29,6 +29,8 @@ pub struct TestShard {
     pub secondary: Replica,
     pub blocks: Vec<ExecutedBlock>,
     commits: Vec<Commit>,
+    /// The previous read of the secondary, with its expected answer, after one attempt and the job that followed.
+    suspended_read: Option<(Height, Query, Answer, StoreReads)>,
 }
 
 pub struct TestNetwork {
@@ -53,6 +55,22 @@ pub fn build_test_genesis(shard_count: u16, wallet_count: u32) -> Genesis {
         promoter_accounts: vec![promoter],
     };
     Genesis { created_at_ms: START_TIME_MS, population: Some(population), ..build_genesis(shard_count, 4) }
+}
+
+/// Reads as a validator does, with a job between attempts.
+fn finish_read(
+    executor: &mut Executor,
+    height: Height,
+    query: &Query,
+    mut reads: StoreReads,
+) -> Option<Answer> {
+    loop {
+        let read = |executor: &mut Executor| executor.read(height, query);
+        match storage::forbid_blocking_reads(|| executor.try_read(&mut reads, read)) {
+            Some(answer) => return answer,
+            None => reads.read_misses(),
+        }
+    }
 }
 
 impl TestNetwork {
@@ -83,6 +101,7 @@ impl TestNetwork {
             secondary: Replica::new(&network, shard, no_cache.clone()),
             blocks: Vec::new(),
             commits: Vec::new(),
+            suspended_read: None,
         };
         Self {
             shards: network.shards().map(build_shard).collect(),
@@ -257,8 +276,17 @@ impl TestNetwork {
     pub fn read_at(&mut self, shard: u16, height: Height, query: Query) -> Option<Answer> {
         let state = &mut self.shards[usize::from(shard)];
         let answer = state.primary.executor.read(height, &query)?;
-        if let Some(secondary_answer) = state.secondary.executor.read(height, &query) {
-            assert_eq!(secondary_answer, answer, "{query:?} at height {height}");
+        let secondary = &mut state.secondary.executor;
+        let mut reads = StoreReads::default();
+        secondary.try_read(&mut reads, |executor| executor.read(height, &query));
+        reads.read_misses();
+        // Commits, flushes and restarts happen while a read is suspended.
+        let previous = state.suspended_read.replace((height, query.clone(), answer.clone(), reads));
+        let current = (height, query.clone(), answer.clone(), StoreReads::default());
+        for (height, query, expected, reads) in previous.into_iter().chain([current]) {
+            if let Some(secondary_answer) = finish_read(secondary, height, &query, reads) {
+                assert_eq!(secondary_answer, expected, "{query:?} at height {height}");
+            }
         }
         if !matches!(answer, Answer::Refused(_)) {
             self.history.record_state(ShardId(shard), height, query, answer.clone());

@@ -55,6 +55,8 @@ impl TestNetwork {
         for (shard, state) in self.network.shards().zip(&mut self.shards) {
             state.blocks.truncate(replay.get_header(shard).height.0 as usize);
             state.commits.clear();
+            // A restore replaces every process, and may lose the block that was read.
+            state.suspended_read = None;
             let no_cache =
                 CacheConfig { account_bytes: 0, record_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
             for (replica, config) in

@@ -43,6 +43,15 @@ impl RecordSequence {
         };
         Some(RecordLocation { salt: self.salt, position, source })
     }
+
+    /// Returns a blocking function that reads the payload at `position`, unless that is released before it ends.
+    pub fn prepare_read(&self, position: u64) -> impl FnOnce() -> Result<Option<Vec<u8>>> + Send + use<> {
+        let (location, shared) = (self.locate(position), self.shared.clone());
+        move || match location.map_or(Ok(None), |location| location.read(usize::MAX)) {
+            Err(_) if position < shared.lock().segment_starts[0] => Ok(None),
+            result => result,
+        }
+    }
 }
 
 impl RecordLocation {
