@@ -22,6 +22,7 @@ mod small_code;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod urgent_frames;
 
 #[cfg(any(test, feature = "fuzzing"))]
 pub use self::fuzz_packets::DATAGRAMS;

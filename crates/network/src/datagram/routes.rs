@@ -13,9 +13,9 @@ use super::cipher::{Cipher, PathId, SECRET_BYTES, read_path_id};
 use super::format::{MIN_PACKET_BYTES, Offer};
 use super::path::{Path, Workspace};
 use super::route::Route;
+use super::urgent_frames::UrgentFrames;
 use crate::error::ConnectionError;
 use crate::event::{Event, Handler, Peer};
-use crate::framing::decode_frames;
 use crate::resolver::Resolver;
 use crate::sessions::{ReadQueue, Session, Sessions};
 use crate::sockets::{DatagramInfo, PacketQueue, Sockets, Waker};
@@ -40,8 +40,7 @@ pub(crate) struct Routes {
     dirty_tokens: Vec<Token>,
     timers: BTreeSet<(Instant, Token)>,
     workspace: Workspace,
-    /// Those that the caller has yet to see.
-    pub urgent_frames: Vec<(Peer, Vec<u8>)>,
+    pub urgent_frames: UrgentFrames,
     /// The validators whose path has opened since the caller took them.
     pub reached_validators: Vec<ValidatorId>,
     pub lost_packet_count: u64,
@@ -74,7 +73,7 @@ impl Routes {
             dirty_tokens: Vec::new(),
             timers: BTreeSet::new(),
             workspace: Workspace::default(),
-            urgent_frames: Vec::new(),
+            urgent_frames: UrgentFrames::default(),
             reached_validators: Vec::new(),
             lost_packet_count: 0,
             sent_packet_count: 0,
@@ -286,9 +285,7 @@ impl Routes {
             self.lost_packet_count = self.lost_packet_count.saturating_add(reception.lost_packet_count);
             let frames =
                 route.path.receiver.get_urgent_frames(reception.completed_block?, &mut self.workspace.coder);
-            // The rest of a malformed block is dropped.
-            let mut collect_frame = |frame: &[u8]| self.urgent_frames.push((route.peer, frame.to_vec()));
-            decode_frames(frames.unwrap_or_default(), u16::MAX.into(), &mut collect_frame).ok();
+            self.urgent_frames.push_frames(validator, frames.unwrap_or_default());
         }
         reception.completed_block.map(|_| token)
     }

@@ -46,7 +46,8 @@ impl Endpoint {
     /// Returns whether a waker was called.
     fn wait_for_work(&mut self, caller_deadline: Option<Instant>, is_immediate: bool) -> io::Result<bool> {
         let has_backlog =
-            !(self.read_queue.is_empty() && self.links.events.is_empty() && self.closed_clients.is_empty());
+            !(self.read_queue.is_empty() && self.links.events.is_empty() && self.closed_clients.is_empty())
+                || self.routes.as_ref().is_some_and(|routes| !routes.urgent_frames.is_empty());
         if is_immediate || has_backlog {
             return self.sockets.wait_for_readiness(
                 self.turn_start,
@@ -88,10 +89,7 @@ impl Endpoint {
             self.read_queue.finish_read(self.sessions.get_mut(token), byte_count);
         }
         if let Some(routes) = &mut self.routes {
-            routes
-                .urgent_frames
-                .drain(..)
-                .for_each(|(from, frame)| handle(Event::Frame { from, bytes: &frame }));
+            routes.urgent_frames.deliver_frames(self.sessions.get_limits().max_validator_read_bytes, handle);
         }
         self.replace_stalled_connections();
         self.sessions.expire_handshakes(now);

@@ -47,6 +47,33 @@ fn control_and_data_frames_take_udp_also_after_a_restart() {
 }
 
 #[test]
+fn control_frames_over_udp_are_within_the_read_limit_of_a_turn() {
+    let limits = Limits { max_validator_read_bytes: 1000, ..Limits::default() };
+    let fixture = Fixture { limits, ..Fixture::new() };
+    let (mut sender, mut receiver) = (fixture.start_validator(0), fixture.start_validator(1));
+    open_path(&mut sender, &mut receiver);
+    let previous_count = sender.endpoint.get_statistics().datagram_frame_count;
+    for number in 0..20 {
+        sender.endpoint.send(make_peer(1), Lane::Control, &[number; 1000]);
+        sender.endpoint.flush();
+    }
+    assert_eq!(sender.endpoint.get_statistics().datagram_frame_count, previous_count + 20);
+    let start = Instant::now();
+    while receiver.frames.len() < 20 {
+        assert!(start.elapsed() < TEST_TIMEOUT, "only {} frames have arrived", receiver.frames.len());
+        let previous_count = receiver.frames.len();
+        receiver.poll_once();
+        // A turn finishes the block that reaches the limit, which has up to 4 KiB of such frames.
+        assert!(
+            receiver.frames.len() - previous_count <= 4,
+            "a turn has read {} frames",
+            receiver.frames.len()
+        );
+        sender.poll_once();
+    }
+}
+
+#[test]
 fn all_frames_take_tcp_if_the_udp_port_does_not_answer() {
     let fixture = create_fixture();
     let _occupant = UdpSocket::bind(fixture.listeners[1].local_addr().unwrap()).unwrap();
