@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mojave_types::volume::{ProvenPages, RecordWitness, SealedRange, VolumeKey};
-use mojave_types::{BucketId, CommitteeSize, Micros, RequestKey, ValidatorId, ValidatorSet};
+use mojave_types::{BucketId, CommitteeSize, Micros, RequestKey, ShardId, ValidatorId, ValidatorSet};
 
 use crate::file::Extent;
 use crate::message::{Message, PageRequest};
@@ -14,6 +14,8 @@ use crate::output::{Outbox, Output};
 const SOURCE_TIMEOUT: Micros = 400_000;
 /// This many look-ups that have failed still accept a reply, so they succeed under any delay.
 const MAX_FAILED_LOOKUPS: usize = 4096;
+/// Further look-ups on an unreachable shard fail at once, which leaves the caller's other slots to other shards.
+const MAX_LOOKUPS_IF_UNREACHABLE: usize = 64;
 
 struct Lookup {
     bucket: BucketId,
@@ -35,12 +37,14 @@ pub(crate) struct Lookups {
     failed_keys: VecDeque<VolumeKey>,
     /// Per peer, its requests without a valid reply. The lowest is asked next, which avoids slow and faulty ones.
     unanswered_counts: BTreeMap<ValidatorId, u64>,
+    /// The shards of which f+1 members were silent in one look-up, and none has answered since.
+    unreachable_shards: BTreeSet<ShardId>,
 }
 
 impl Lookups {
     pub fn new(id: ValidatorId, committee_size: CommitteeSize) -> Self {
-        let (lookups, deadlines, failed_keys, unanswered_counts) = Default::default();
-        Self { id, committee_size, lookups, deadlines, failed_keys, unanswered_counts }
+        let (lookups, deadlines, failed_keys, unanswered_counts, unreachable_shards) = Default::default();
+        Self { id, committee_size, lookups, deadlines, failed_keys, unanswered_counts, unreachable_shards }
     }
 
     /// Returns the request for the own disk, unless the record is being looked up already. The caller must pass its
@@ -81,6 +85,9 @@ impl Lookups {
             if let Some((_, deadline)) = awaited {
                 self.deadlines.remove(&(deadline, volume_key));
             }
+            if from != self.id {
+                self.unreachable_shards.remove(&from.shard);
+            }
             self.unanswered_counts.entry(from).and_modify(|count| *count = count.saturating_sub(1));
             let witness = Some(RecordWitness { bucket, key, end_ms: range.end_ms, proof });
             outbox.outputs.push(Output::LookedUp { bucket, key, witness });
@@ -89,7 +96,19 @@ impl Lookups {
         }
     }
 
+    /// Returns whether the look-up of `volume_key` has asked a peer already, or may ask its first.
+    fn may_ask_peers(&self, volume_key: VolumeKey) -> bool {
+        let Lookup { range, asked_peers, .. } = &self.lookups[&volume_key];
+        let open_lookups = self.deadlines.iter().map(|(_, key)| &self.lookups[key]);
+        let waiting =
+            open_lookups.filter(|other| other.range.shard == range.shard && !other.asked_peers.is_empty());
+        !asked_peers.is_empty()
+            || !self.unreachable_shards.contains(&range.shard)
+            || waiting.count() < MAX_LOOKUPS_IF_UNREACHABLE
+    }
+
     fn ask_next_source(&mut self, volume_key: VolumeKey, outbox: &mut Outbox, now: Micros) {
+        let may_ask = self.may_ask_peers(volume_key);
         let lookup = self.lookups.get_mut(&volume_key).expect("a look-up with a deadline is not removed");
         if let Some((_, deadline)) = lookup.awaited.take() {
             self.deadlines.remove(&(deadline, volume_key));
@@ -106,7 +125,9 @@ impl Lookups {
             .map(|index| ValidatorId { shard: lookup.range.shard, index })
             .filter(|peer| *peer != self.id && !lookup.asked_peers.contains(peer.index))
             .min_by_key(get_rank);
-        if let Some(peer) = next_peer.filter(|_| lookup.timeout_count <= self.committee_size.max_faulty()) {
+        if lookup.timeout_count > self.committee_size.max_faulty() {
+            self.unreachable_shards.insert(lookup.range.shard);
+        } else if let Some(peer) = next_peer.filter(|_| may_ask) {
             let deadline = now.saturating_add(SOURCE_TIMEOUT);
             lookup.asked_peers.insert(peer.index);
             lookup.awaited = Some((peer, deadline));
@@ -116,6 +137,10 @@ impl Lookups {
             return outbox.send(peer, Message::GetPages(request));
         }
         outbox.outputs.push(Output::LookedUp { bucket: lookup.bucket, key: lookup.key, witness: None });
+        if !may_ask {
+            self.lookups.remove(&volume_key);
+            return;
+        }
         self.failed_keys.push_back(volume_key);
         if self.failed_keys.len() > MAX_FAILED_LOOKUPS
             && let Some(oldest) = self.failed_keys.pop_front()

@@ -8,12 +8,12 @@ use mojave_types::volume::{RecordWitness, SealSource, SealTask, SealedRange, Vol
 use mojave_types::*;
 use mojave_volume::{Message, Output, VolumeService};
 
-const BUCKETS: [BucketId; 2] = [BucketId(2), BucketId(4)];
+pub const BUCKETS: [BucketId; 2] = [BucketId(2), BucketId(4)];
 /// Each bucket has one record per millisecond up to 40,000, and these are sealed.
 const SEALED_TIMES_MS: std::ops::Range<u64> = 1000..31_000;
 pub const SECOND: Micros = 1_000_000;
 
-fn create_key(time_ms: u64) -> RequestKey {
+pub fn create_key(time_ms: u64) -> RequestKey {
     RequestKey { account: AccountId([9; 16]), id: RequestId::new(time_ms, 0) }
 }
 
@@ -40,7 +40,7 @@ pub struct Cluster {
     pub services: Vec<VolumeService>,
     pub flushed_height: Height,
     pub now: Micros,
-    delay: Micros,
+    pub delay: Micros,
     /// This validator alters every page that it sends.
     liar_index: Option<usize>,
     /// This validator sends nothing.
@@ -48,7 +48,7 @@ pub struct Cluster {
     pub message_count: usize,
     messages: BTreeMap<Micros, Vec<(usize, usize, Message)>>,
     pub sealed_roots: Vec<Digest>,
-    lookup_results: Vec<Option<RecordWitness>>,
+    pub lookup_results: Vec<Option<RecordWitness>>,
 }
 
 pub fn get_id(index: usize) -> ValidatorId {

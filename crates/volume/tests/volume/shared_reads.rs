@@ -1,6 +1,7 @@
 //! The reads that one peer can cause, and what they leave for this validator's own look-ups and for other peers.
 
-use mojave_types::volume::VolumeKey;
+use mojave_types::ShardId;
+use mojave_types::volume::{SealedRange, VolumeKey};
 use mojave_volume::{Extent, Message, PageRequest};
 
 use crate::committee::*;
@@ -29,4 +30,28 @@ fn lookup_takes_one_request_and_avoids_a_silent_peer() {
         assert_eq!(cluster.look_up(4, time_ms, 60_000), [Some(true)]);
     }
     assert_eq!(cluster.message_count, 2 * 20);
+}
+
+#[test]
+fn unreachable_shard_holds_few_lookups_and_serves_all_once_it_answers() {
+    let mut cluster = Cluster::start();
+    let delay = std::mem::replace(&mut cluster.delay, 3_600_000_000);
+    assert_eq!(cluster.look_up(4, 2000, 2_000_000), [None]);
+    let range = SealedRange { start_ms: 0, end_ms: 31_000, shard: ShardId(0), root: cluster.sealed_roots[0] };
+    let start_lookups = |cluster: &mut Cluster, times_ms: std::ops::Range<u64>| {
+        for time_ms in times_ms {
+            cluster.services[4].look_up(BUCKETS[1], create_key(time_ms), range, cluster.now);
+        }
+    };
+    start_lookups(&mut cluster, 3000..3256);
+    cluster.run_for(100_000);
+    let open_count = 256 - cluster.lookup_results.len();
+    assert!((1..=64).contains(&open_count), "{open_count} look-ups wait for a shard that does not answer");
+
+    cluster.delay = delay;
+    cluster.run_for(2_000_000);
+    cluster.lookup_results.clear();
+    start_lookups(&mut cluster, 4000..4256);
+    cluster.run_for(2_000_000);
+    assert_eq!(cluster.lookup_results.iter().flatten().count(), 256);
 }
