@@ -31,7 +31,7 @@ and execution made 19,568 reads of the store. On a real disk a recently flushed 
 | Also make the commit wait for that job | Built. Still 103 ms: the ids were frozen, and the reads were those of their absent late records. |
 | Read both kinds of rows for one commit, and drop them after it | Chosen: the seed passes. Nothing needs invalidation, because no uncached row changes while execution waits. |
 
-A commit with fewer than 192 such reads makes them itself.
+A commit with fewer than 192 such reads makes them itself. The job also reads the sealed ranges that witnesses name: 3,000 invented ones took a turn of 15 ms.
 
 ## All other reads
 

@@ -96,10 +96,13 @@ impl PrefetchPlan {
             let (account, key) = match item {
                 Item::Request(signed) => (signed.request.key.account, signed.request.key),
                 Item::Prove { key, account } => (*account, *key),
+                Item::Witness(witness) => {
+                    plan.record_keys.extend(state.find_witness_read(witness));
+                    continue;
+                }
                 Item::Bundle(_)
                 | Item::Plan(_)
                 | Item::Attestation(_)
-                | Item::Witness(_)
                 | Item::Tick
                 | Item::SupportedVersion(_) => continue,
             };

@@ -114,11 +114,13 @@ impl FrozenRecord {
         range.filter(|range: &SealedRange| range.start_ms <= self.key.id.timestamp_ms())
     }
 
+    pub(crate) fn get_range_key(&self, witness: &RecordWitness) -> Option<RowKey> {
+        Some(RowKey::for_sealed_range(self.late_key.get_partition(), witness.end_ms.checked_sub(1)?))
+    }
+
     /// Returns the sealed record, or its absence, that `witness` proves. Returns `None` if it proves neither.
     pub fn verify_witness(&self, state: &State, witness: &RecordWitness) -> Option<Option<Record>> {
-        let range_key =
-            RowKey::for_sealed_range(self.late_key.get_partition(), witness.end_ms.checked_sub(1)?);
-        let range: SealedRange = decode_row(&state.rows.get_uncached(range_key)?);
+        let range: SealedRange = decode_row(&state.rows.get_uncached(self.get_range_key(witness)?)?);
         let key = VolumeKey::new(self.bucket, self.key);
         if !(range.start_ms..range.end_ms).contains(&self.key.id.timestamp_ms())
             || !witness.proof.verify(&range.root, key)

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use mojave_types::storage::StateReader;
+use mojave_types::volume::RecordWitness;
 use mojave_types::{BucketId, RequestKey};
 
 use crate::frozen_records::FrozenRecord;
@@ -48,6 +49,13 @@ impl State {
         if frozen.is_none_or(|frozen| !frozen.is_sealed) {
             keys.extend(self.records.find_needed_read(&self.buckets, bucket, key));
         }
+    }
+
+    /// Returns the row that verifying `witness` would read from the store, if any.
+    pub fn find_witness_read(&self, witness: &RecordWitness) -> Option<RowKey> {
+        let RecordWitness { bucket, key, .. } = *witness;
+        let frozen = self.buckets.is_active(bucket).then(|| FrozenRecord::find(self, bucket, key))??;
+        frozen.get_range_key(witness).filter(|key| frozen.is_sealed && !self.rows.is_cached(key))
     }
 
     /// No row may have been written since `records` were listed. Replace them with none after the next commit.

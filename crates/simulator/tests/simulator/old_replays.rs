@@ -1,7 +1,8 @@
 //! A faulty author orders old requests again, whose records are only on disk.
 
 use mojave_consensus::{Batch, Message};
-use mojave_types::{Item, Round, ShardId, encode};
+use mojave_types::volume::{ProvenPages, RecordWitness};
+use mojave_types::{Item, RequestId, RequestKey, Round, ShardId, SignedRequest, encode};
 
 use crate::faulty_author::FaultyAuthor;
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, create_forgetful_scenario};
@@ -12,10 +13,44 @@ const REPLAY_COUNT: usize = 3000;
 #[test]
 fn records_of_replayed_requests_are_not_read_on_the_protocol_thread() -> TestResult {
     // With frequent snapshots the id is frozen, so that its late record is looked up too.
-    [3_600_000, 700].into_iter().try_for_each(assert_replays_take_no_long_turn)
+    for interval_ms in [3_600_000, 700] {
+        assert_items_take_no_long_turn(interval_ms, |request, _| Item::Request(request.clone()))?;
+    }
+    Ok(())
 }
 
-fn assert_replays_take_no_long_turn(snapshot_interval_ms: u64) -> TestResult {
+/// Returns an unused key with the time of `request`.
+fn create_old_key(request: &SignedRequest, number: usize) -> RequestKey {
+    let key = request.request.key;
+    RequestKey { id: RequestId::new(key.id.timestamp_ms(), (number as u128 + 1) << 32), ..key }
+}
+
+#[test]
+fn records_of_ordered_proofs_are_not_read_on_the_protocol_thread() -> TestResult {
+    for interval_ms in [3_600_000, 700, 100] {
+        assert_items_take_no_long_turn(interval_ms, |request, number| {
+            let key = create_old_key(request, number);
+            Item::Prove { key, account: key.account }
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn ranges_of_invented_witnesses_are_not_read_on_the_protocol_thread() -> TestResult {
+    assert_items_take_no_long_turn(100, |request, number| {
+        let (key, proof) =
+            (request.request.key, ProvenPages { pages: vec![Vec::new()], path: Default::default() });
+        let end_ms = key.id.timestamp_ms() + 1 + number as u64;
+        Item::Witness(Box::new(RecordWitness { bucket: key.account.bucket(), key, end_ms, proof }))
+    })
+}
+
+/// `create_item` gets a request that has settled long ago, and the index of the item.
+fn assert_items_take_no_long_turn(
+    snapshot_interval_ms: u64,
+    create_item: impl Fn(&SignedRequest, usize) -> Item,
+) -> TestResult {
     let mut scenario = create_forgetful_scenario(1);
     scenario.parameters.snapshot_interval_ms = snapshot_interval_ms;
     let mut script = Script::start(scenario)?;
@@ -26,8 +61,8 @@ fn assert_replays_take_no_long_turn(snapshot_interval_ms: u64) -> TestResult {
 
     let (marker, height) = (script.sign_transfer(0, 5, 1), script.get_height(ShardId(0)));
     let key = marker.request.key;
-    let requests = std::iter::repeat_n(request, REPLAY_COUNT).chain([marker]);
-    let batch = Batch::new(encode(&requests.map(Item::Request).collect::<Vec<_>>()));
+    let items = (0..REPLAY_COUNT).map(|number| create_item(&request, number)).chain([Item::Request(marker)]);
+    let batch = Batch::new(encode(&items.collect::<Vec<_>>()));
     author.broadcast(&mut script, Message::Batch(batch.clone()));
     let round = author.get_newest_round() + 1;
     author.propose(&mut script, round, vec![batch.digest()]);
