@@ -27,6 +27,8 @@ of the vertex, so that a batch that was sent late escaped it.
 
 Id times get the stall duration as their margin, not the 450 ms of expiries: every vertex has new ids, so under load a round of 450 ms would
 postpone all votes of the next. The price is that a faulty author can give a purchase a block time up to 3 s before its id.
+That cannot open a sale early, and expiries have their own margin. But we had forgotten bundles: after a rolling restart of an idle seller's shard, a faulty author ordered a
+purchase from another shard at the held time, and it was rejected as `sale_not_open` an hour after the opening. A bundle now needs the time of its block, as a request needs its id's.
 
 An honest vertex that is postponed may meet abstentions, and its repetition has newer items, which could be postponed again for good if every
 round were slower than the margins. So an author stops adding batches after eight abandoned vertices.

@@ -66,6 +66,8 @@ pub(crate) fn list_item_times(batch: &Batch) -> Vec<ItemTime> {
                 times.push(ItemTime::Creation(signed.request.key.id.timestamp_ms()));
                 times.extend(signed.request.expires_at_ms.map(ItemTime::Expiry));
             }
+            // An order that it carries must not find a sale closed that had opened before the order was sent.
+            Item::Bundle(bundle) => times.push(ItemTime::Creation(bundle.certificate.header.ledger_time_ms)),
             Item::Plan(signed) => times.push(ItemTime::Expiry(signed.plan.expires_at_ms)),
             _ => {}
         }

@@ -18,7 +18,7 @@ fn sign_expiring_transfer(script: &Script, lifetime_ms: u64) -> SignedRequest {
 }
 
 /// Restarts the validators one at a time, as a rolling upgrade does.
-fn restart_each_validator(script: &mut Script) -> TestResult {
+pub fn restart_each_validator(script: &mut Script) -> TestResult {
     for node in 0..4 {
         script.restart([node])?;
         script.run_for(10 * SECOND)?;

@@ -7,9 +7,11 @@ use mojave_types::{
     ClientMessage, EventId, Item, Operation, ReceiptBody, RejectCode, Request, SeatChoice, SeatRange,
     ServerMessage, ShardId, Status, Step, TicketTerms, encode,
 };
+use mojave_validator::PeerMessage;
 
+use crate::clock_hold::restart_each_validator;
 use crate::faulty_author::FaultyAuthor;
-use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id};
+use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id, share};
 
 #[test]
 fn request_is_rejected_an_hour_after_its_expiry_on_an_idle_shard() -> TestResult {
@@ -36,6 +38,53 @@ fn request_is_rejected_an_hour_after_its_expiry_on_an_idle_shard() -> TestResult
         Status::Rejected(RejectCode::Expired),
         "ledger time is {age_ms} ms behind every clock"
     );
+    Ok(())
+}
+
+/// Has a faulty author of the seller's idle shard order a purchase from another shard, `delay_s` after the sale has
+/// opened, in a vertex whose timestamp is off by `offset_s`. Returns the outcome.
+fn order_purchase_with_false_time(delay_s: i64, offset_s: i64) -> Result<Status, String> {
+    let mut script = Script::start_quiet(2)?;
+    let mut author = FaultyAuthor::observe(&mut script);
+    let (seller, opens_at_ms) = (get_account_id(0), script.get_time() / 1000 + 60_000);
+    let terms = TicketTerms { face_price: 1, royalty_bps: 0, resale_cap: 1 };
+    let range = SeatRange { first_seat: 0, seat_count: 1, terms, opens_at_ms };
+    script.settle(&script.sign(0, Operation::IssueTickets { event_number: 0, range }))?;
+    let duration = opens_at_ms.saturating_add_signed(1000 * delay_s) * 1000 - script.get_time();
+    script.run_for(duration)?;
+    if delay_s > 0 {
+        restart_each_validator(&mut script)?;
+    }
+    script.inject_fault(Fault::SetStopped(0, true))?;
+
+    // The faulty author is the first to get the order.
+    let (observed, bundles) = share(Vec::new());
+    script.set_filter(move |from, to, message| {
+        if let PeerMessage::Bundle { bundle, .. } = message
+            && !bundle.certificate.signatures.is_empty()
+        {
+            observed.borrow_mut().push(Item::Bundle(bundle.clone()));
+        }
+        from.shard == to.shard
+    });
+    let event = EventId { issuer: seller, number: 0 };
+    let purchase =
+        script.sign(1, Operation::Purchase { seller, event, seats: SeatChoice::Any(1), max_total: 1 });
+    script.submit(purchase.clone());
+    script.run_until("the order", |_| !bundles.borrow().is_empty())?;
+    let batch = Batch::new(encode(&bundles.take()));
+    author.broadcast(&mut script, Message::Batch(batch.clone()));
+    let timestamp_ms = (script.get_time() / 1000).saturating_add_signed(1000 * offset_s);
+    author.propose_at(&mut script, author.get_newest_round() + 1, vec![batch.digest()], timestamp_ms);
+    script.run_for(SECOND)?;
+    script.set_filter(|_, _, _| true);
+    Ok(script.wait_for_outcome(purchase.request.key)?.status())
+}
+
+#[test]
+fn faulty_author_neither_opens_a_sale_early_nor_closes_one_for_another_shard() -> TestResult {
+    assert_eq!(order_purchase_with_false_time(-20, 3600)?, Status::Rejected(RejectCode::SaleNotOpen));
+    assert_eq!(order_purchase_with_false_time(3600, -3700)?, Status::Settled);
     Ok(())
 }
 
