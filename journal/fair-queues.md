@@ -82,4 +82,4 @@ They cover `src/` of the crates `consensus`, `validator`, `sync` and `volume`, w
 The four that remain are the payload budget, and the limits on bad signatures, invalid bundles and wasted verification, which an honest sender does not reach. The per-peer rate of
 snapshot reads only delays, and is left as it is. The other estimators are the lateness of authors, the commit time, the queueing delay of bulk transfers, and the reply times of sources.
 
-Components now ask their outbox for a poll, in place of a deadline function that a central list had to call. The number of timers is the same. The pipeline and the relay still have such functions.
+Components now ask their outbox for a poll, in place of a deadline function that a central list had to call. That left the number of [timers](timers.md) the same. The pipeline and the relay still have such functions.

@@ -2,7 +2,7 @@
 
 use mojave_crypto::hash_parts;
 use mojave_types::storage::LogPosition;
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, RetryTimer, TimerTable, ValidatorIndex, ValidatorSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -24,8 +24,7 @@ pub(crate) struct Context {
     pub reputation: Reputation,
     pub rng: ChaCha20Rng,
     pub outputs: Vec<Output>,
-    /// When `poll` next has work. Zero after an input that needs it.
-    pub deadline: Option<Micros>,
+    pub timers: TimerTable,
 }
 
 impl Context {
@@ -33,6 +32,8 @@ impl Context {
         let size = config.network.committee_size;
         let mut peers = size.members();
         peers.remove(config.id.index);
+        let mut timers = TimerTable::default();
+        timers.schedule_poll(Some(0));
         Self {
             size,
             own_index: config.id.index,
@@ -44,23 +45,26 @@ impl Context {
                 hash_parts(&[b"mojave/consensus", &config.seed, &now.to_le_bytes()]).0,
             ),
             outputs: Vec::new(),
-            deadline: Some(0),
+            timers,
         }
     }
 
     pub fn request_poll(&mut self) {
-        self.deadline = Some(0);
+        self.schedule_poll(Some(0));
     }
 
     pub fn schedule_poll(&mut self, deadline: Option<Micros>) {
-        self.deadline = self.deadline.into_iter().chain(deadline).min();
+        self.timers.schedule_poll(deadline);
     }
 
     /// Returns whether `duration` has passed since `start`, and otherwise schedules a poll for then.
     pub fn poll_elapsed(&mut self, start: Micros, duration: Micros) -> bool {
-        let deadline = start.saturating_add(duration);
-        self.schedule_poll(Some(deadline).filter(|deadline| *deadline > self.now));
-        deadline <= self.now
+        self.timers.poll_deadline(start.saturating_add(duration), self.now)
+    }
+
+    /// Returns whether a small message is due for its repetition.
+    pub fn poll_retry(&mut self, timer: &mut RetryTimer) -> bool {
+        self.timers.poll_retry(timer, self.timeouts.get_backoff(false), self.now)
     }
 
     pub fn send_to_all(&mut self, to: ValidatorSet, message: Message, after: LogPosition) {

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, RetryTimer, Round, ValidatorIndex, ValidatorSet};
 
 use crate::context::{Context, IMMEDIATELY};
 use crate::message::Message;
-use crate::retry::Backoff;
 use crate::verifier::Verifier;
 use crate::vertex::Votes;
 
@@ -30,7 +29,7 @@ pub(crate) struct SigningState {
 
 struct Query {
     nonce: [u8; 16],
-    timer: Backoff,
+    timer: RetryTimer,
     repliers: ValidatorSet,
     /// Peers whose own query has arrived since this one started.
     queriers: ValidatorSet,
@@ -103,7 +102,7 @@ impl Fence {
     pub fn start_query(&mut self, nonce: [u8; 16]) {
         self.query = Some(Query {
             nonce,
-            timer: Backoff::fire_at(0),
+            timer: RetryTimer::fire_at(0),
             repliers: ValidatorSet::default(),
             queriers: ValidatorSet::default(),
             signed_rounds: vec![Round(0); self.size.0],
@@ -117,14 +116,13 @@ impl Fence {
     /// Repeats the open query to the peers that have not replied.
     pub fn poll_query(&mut self, context: &mut Context) {
         let Some(Query { nonce, timer, repliers, .. }) = &mut self.query else { return };
-        if timer.poll_expiry(&context.timeouts, context.now) {
+        if context.poll_retry(timer) {
             context.send_to_all(
                 ValidatorSet(!repliers.0),
                 Message::FenceQuery { nonce: *nonce },
                 IMMEDIATELY,
             );
         }
-        context.schedule_poll(timer.deadline);
     }
 
     /// Repeats the open query once to `querier`, which has just started and so has probably missed it.

@@ -1,7 +1,9 @@
 //! Timeouts with exponential backoff, and the delay estimates from which they follow.
 
+use std::time::Duration;
+
 use mojave_types::{
-    CommitteeSize, DelayEstimator, Micros, ValidatorIndex, ValidatorSet, compute_backoff,
+    Backoff, CommitteeSize, DelayEstimator, Micros, ValidatorIndex, ValidatorSet, compute_backoff,
     select_common_delay, select_quorum_delay,
 };
 
@@ -145,46 +147,28 @@ impl Timeouts {
     }
 
     pub fn get_retry_timeout(&self, attempt_count: u32) -> Micros {
-        let first = self
-            .timing
-            .retry_timeout
-            .max(self.lossless_round_trip.max(self.long_round_trip).saturating_mul(3));
-        compute_backoff(first, attempt_count, self.get_retry_limit())
+        compute_backoff(self.get_first_timeout(), attempt_count, self.get_retry_limit())
+    }
+
+    fn get_first_timeout(&self) -> Micros {
+        self.timing.retry_timeout.max(self.lossless_round_trip.max(self.long_round_trip).saturating_mul(3))
+    }
+
+    /// With `is_bulk`, the reply is large and may be queued on a full link, so the timeout doubles at each expiry after
+    /// the second.
+    pub fn get_backoff(&self, is_bulk: bool) -> Backoff {
+        let [initial, limit] = [self.get_first_timeout(), self.get_retry_limit()].map(Duration::from_micros);
+        let backoff = Backoff::new(initial, limit);
+        if is_bulk {
+            backoff.with_extra_attempts(1)
+        } else {
+            backoff.with_attempts_per_doubling(ATTEMPTS_PER_DOUBLING)
+        }
     }
 
     /// Returns the duration above which a round has stalled.
     pub fn get_stall_duration(&self) -> Micros {
         self.get_retry_limit().saturating_mul(3)
-    }
-}
-
-/// A timer whose timeout doubles after every `ATTEMPTS_PER_DOUBLING` expiries.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Backoff {
-    pub deadline: Option<Micros>,
-    pub attempt_count: u32,
-    /// The reply is large and may be queued on a full link, so the timeout doubles at each expiry after the second.
-    pub is_bulk: bool,
-}
-
-impl Backoff {
-    pub fn fire_at(deadline: Micros) -> Self {
-        Self { deadline: Some(deadline), ..Self::default() }
-    }
-
-    /// Returns whether the timer has fired, and then restarts it. Starts a stopped timer.
-    pub fn poll_expiry(&mut self, timeouts: &Timeouts, now: Micros) -> bool {
-        let has_fired = self.deadline.is_some_and(|deadline| deadline <= now);
-        if has_fired || self.deadline.is_none() {
-            let doubling_count = if self.is_bulk {
-                self.attempt_count.saturating_sub(1)
-            } else {
-                self.attempt_count / ATTEMPTS_PER_DOUBLING
-            };
-            self.deadline = Some(now.saturating_add(timeouts.get_retry_timeout(doubling_count)));
-            self.attempt_count = self.attempt_count.saturating_add(1);
-        }
-        has_fired
     }
 }
 

@@ -1,8 +1,9 @@
 //! The identity and the tuning of a sync service.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use mojave_types::{Micros, Network, ShardId, ValidatorId, compute_backoff};
+use mojave_types::{Backoff, Micros, Network, ShardId, ValidatorId};
 
 pub struct Config {
     pub network: Arc<Network>,
@@ -73,10 +74,13 @@ impl Default for Tuning {
     }
 }
 
-/// A small request is repeated after at most two to this power request timeouts. Its reply counts however late it is.
-pub const MAX_REPEAT_DOUBLING_COUNT: u32 = 3;
+/// Returns the timeouts of a small request. Its reply counts however late it is.
+pub fn create_request_backoff(timeout: Micros) -> Backoff {
+    const MAX_DOUBLING_COUNT: u32 = 3;
+    Backoff::with_max_doublings(Duration::from_micros(timeout), MAX_DOUBLING_COUNT)
+}
 
 /// Returns the time `timer` times two to the power of `doubling_count` after `now`.
 pub fn compute_deadline(now: Micros, timer: Micros, doubling_count: u32) -> Micros {
-    now.saturating_add(compute_backoff(timer, doubling_count, Micros::MAX))
+    Backoff::new(Duration::from_micros(timer), Duration::MAX).compute_expiry(doubling_count, now)
 }

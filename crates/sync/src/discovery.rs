@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Height, Micros, Network, ValidatorId};
+use mojave_types::{Height, Micros, Network, RetryTimer, ValidatorId};
 use rand::CryptoRng;
 
-use crate::config::{Config, MAX_REPEAT_DOUBLING_COUNT, compute_deadline};
+use crate::config::{Config, compute_deadline, create_request_backoff};
 use crate::message::{Message, Offer};
 use crate::output::Outbox;
 use crate::sections::SectionSet;
@@ -22,8 +22,7 @@ pub struct Discovery {
     attempt_count: u32,
     /// When the attempt fails. It is set once f+1 peers have reached `min_height`.
     attempt_deadline: Option<Micros>,
-    request_count: u32,
-    next_request_at: Micros,
+    request_timer: RetryTimer,
     /// The highest height that f+1 peers had offered at the last request. It never falls, and only honest peers can
     /// raise it. If it stays equal, the shard may never reach `min_height`.
     observed_height: Height,
@@ -53,8 +52,7 @@ impl Discovery {
             min_height: above + 1,
             attempt_count: repeated_stall_count,
             attempt_deadline: None,
-            request_count: 0,
-            next_request_at: started_at,
+            request_timer: RetryTimer::fire_at(started_at),
             observed_height: above,
             advanced_at: started_at,
             is_shard_idle: false,
@@ -80,15 +78,13 @@ impl Discovery {
             let margin = (1 << self.attempt_count.min(32)) - 1;
             self.min_height = reached_height.saturating_add(margin).max(self.min_height.saturating_add(1));
             self.attempt_count += 1;
-            (self.request_count, self.next_request_at, self.advanced_at) = (0, now, now);
+            (self.request_timer, self.advanced_at) = (RetryTimer::fire_at(now), now);
         }
-        if self.next_request_at <= now {
+        if outbox.timers.poll_retry(&mut self.request_timer, create_request_backoff(timeout), now) {
             let Self { search_id, base, above, min_height, .. } = *self;
             for peer in config.list_peers(config.id.shard) {
                 outbox.send(peer, Message::GetOffer { search_id, base, above, min_height });
             }
-            self.next_request_at = compute_deadline(now, timeout, self.request_count);
-            self.request_count = (self.request_count + 1).min(MAX_REPEAT_DOUBLING_COUNT);
             let has_advanced = std::mem::replace(&mut self.observed_height, reached_height) < reached_height;
             if has_advanced {
                 self.advanced_at = now;
@@ -99,7 +95,6 @@ impl Discovery {
             };
             self.is_shard_idle = !has_advanced && idle_at <= now;
         }
-        outbox.schedule_poll(self.next_request_at);
     }
 
     /// `from` must be in this validator's committee.

@@ -1,7 +1,7 @@
 //! What the service asks of its validator, and the results of its jobs.
 
 use mojave_types::storage::{Job, LogPosition, Partition};
-use mojave_types::{Attestation, Height, Micros, ValidatorId};
+use mojave_types::{Attestation, Height, Micros, TimerTable, ValidatorId};
 
 use crate::checkpoint::Snapshot;
 use crate::ingestion::IngestionResult;
@@ -69,8 +69,7 @@ pub(crate) struct ScanStep {
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub outputs: Vec<Output>,
-    /// When the service next has work.
-    pub deadline: Option<Micros>,
+    pub timers: TimerTable,
 }
 
 impl Outbox {
@@ -87,16 +86,11 @@ impl Outbox {
     }
 
     pub fn schedule_poll(&mut self, time: Micros) {
-        if time < self.deadline.unwrap_or(Micros::MAX) {
-            self.deadline = Some(time);
-        }
+        self.timers.schedule_poll(Some(time).filter(|time| *time < Micros::MAX));
     }
 
     /// Returns whether `time` has come, and otherwise schedules a poll for then.
     pub fn poll_timer(&mut self, time: Micros, now: Micros) -> bool {
-        if time > now {
-            self.schedule_poll(time);
-        }
-        time <= now
+        time < Micros::MAX && self.timers.poll_deadline(time, now)
     }
 }

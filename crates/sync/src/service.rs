@@ -188,9 +188,10 @@ impl SyncService {
     /// Starts whatever the inputs or the time have made possible. It is cheap when there is nothing to do.
     pub fn poll(&mut self, now: Micros) {
         let Self { outbox, catalog, downloader, pacer, .. } = self;
-        if outbox.deadline.take_if(|deadline| *deadline <= now).is_none() {
+        if !outbox.timers.is_due(now) {
             return;
         }
+        outbox.timers.clear();
         self.flusher.poll(now, outbox);
         self.state_sync.poll(catalog, downloader, now, outbox);
         self.stager.attest_stages(outbox);
@@ -205,7 +206,7 @@ impl SyncService {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.outbox.deadline
+        self.outbox.timers.get_earliest()
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

@@ -7,12 +7,15 @@
 //! Jobs do all reading and hashing, one at a time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
 use mojave_types::archive::{ArchiveError, ArchiveReader, SegmentId, SharedArchive};
-use mojave_types::{AuthenticatedClient, BlockHeader, Height, Micros, ShardId};
+use mojave_types::{
+    AuthenticatedClient, Backoff, BlockHeader, Height, Micros, RetryTimer, ShardId, add_duration,
+};
 
 use crate::chain::Chain;
 use crate::effect::{JobQueue, JobResult};
@@ -20,8 +23,8 @@ use crate::outbox::Outbox;
 use crate::stored_blocks::StoredBlocks;
 
 /// Without an announcement it lists after this time, which doubles with each miss. A listing is the costliest request.
-const MIN_LISTING_DELAY: Micros = 10_000_000;
-const MAX_LISTING_DELAY: Micros = 80_000_000;
+const LISTING_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), MAX_LISTING_DELAY);
+const MAX_LISTING_DELAY: Duration = Duration::from_secs(80);
 /// It limits a backlog of reads to 40 MB/s, since a validator's link also carries consensus.
 const READ_BYTES_PER_US: u64 = 40;
 const MAX_ANNOUNCEMENTS: usize = 64;
@@ -136,10 +139,8 @@ pub(crate) struct Confirmations {
     /// The earliest start of the next job, or `None` while one runs.
     ready_at: Option<Micros>,
     announced: VecDeque<SegmentId>,
-    /// It is `None` until a block waits for its announcement.
-    listing_at: Option<Micros>,
-    /// The first reads that have failed in a row.
-    miss_count: u32,
+    /// It is stopped until a block waits for its announcement, and counts the first reads that have failed in a row.
+    listing_timer: RetryTimer,
     /// In ascending order. It is as long as the deletion delay, plus an outage of the store.
     confirmed: VecDeque<ConfirmedRange>,
     /// Whether the archive has to be read from the oldest block again.
@@ -154,8 +155,7 @@ impl Confirmations {
             deletion_delay,
             ready_at: Some(0),
             announced: VecDeque::new(),
-            listing_at: Some(0),
-            miss_count: 0,
+            listing_timer: RetryTimer::fire_at(0),
             confirmed: VecDeque::new(),
             needs_restart: false,
         }
@@ -179,9 +179,9 @@ impl Confirmations {
         // A later segment shows that an announcement was missed, unless a read has just failed.
         let is_announced = self.announced.iter().any(|id| {
             (archived_height + 1..=height).contains(&id.last_height)
-                && (id.first_height <= archived_height + 1 || self.miss_count == 0)
+                && (id.first_height <= archived_height + 1 || self.listing_timer.attempt_count == 0)
         });
-        (archived_height < height).then(|| self.listing_at.filter(|_| !is_announced).unwrap_or(0))
+        (archived_height < height).then(|| self.listing_timer.deadline.filter(|_| !is_announced).unwrap_or(0))
     }
 
     /// Returns when the next job is due, unless one is running.
@@ -203,7 +203,7 @@ impl Confirmations {
             self.fall_back(Height(0), chain, now);
         }
         if chain.blocks.get_archived_height() < chain.get_height() {
-            self.listing_at.get_or_insert(now.saturating_add(MIN_LISTING_DELAY));
+            self.listing_timer.deadline.get_or_insert(LISTING_BACKOFF.compute_expiry(0, now));
         }
         // A first read spares disk writes, so it has priority.
         if self.get_first_read_time(chain).is_some_and(|time| time <= now) {
@@ -262,7 +262,7 @@ impl Confirmations {
                 let Some((last_height, last_hash)) =
                     compare_chains(first_height, &hashes, stored_hash, chain)
                 else {
-                    return self.record_miss(now);
+                    return self.listing_timer.start_attempt(LISTING_BACKOFF, now);
                 };
                 if self.deletion_delay > 0 {
                     let due_at = now.saturating_add(self.deletion_delay);
@@ -276,12 +276,12 @@ impl Confirmations {
                 }
                 self.set_archived_height(last_height, chain);
                 let has_backlog = !was_announced && last_height < chain.get_height();
-                (self.miss_count, self.listing_at) = (0, has_backlog.then_some(now));
+                self.listing_timer = RetryTimer { deadline: has_backlog.then_some(now), attempt_count: 0 };
             }
-            Outcome::NotFound { skipped_count: 0 } => self.record_miss(now),
+            Outcome::NotFound { skipped_count: 0 } => self.listing_timer.start_attempt(LISTING_BACKOFF, now),
             Outcome::NotFound { skipped_count } => {
                 self.set_archived_height(first_height + (skipped_count - 1), chain);
-                self.listing_at = Some(now);
+                self.listing_timer.deadline = Some(now);
             }
             Outcome::Retained => {
                 self.confirmed.pop_front();
@@ -295,21 +295,14 @@ impl Confirmations {
                 self.confirmed
                     .iter_mut()
                     .take(1)
-                    .for_each(|range| range.due_at = now.saturating_add(MAX_LISTING_DELAY));
+                    .for_each(|range| range.due_at = add_duration(now, MAX_LISTING_DELAY));
             }
         }
     }
 
-    fn record_miss(&mut self, now: Micros) {
-        let delay =
-            MIN_LISTING_DELAY.saturating_mul(2u64.saturating_pow(self.miss_count)).min(MAX_LISTING_DELAY);
-        (self.miss_count, self.listing_at) =
-            (self.miss_count.saturating_add(1), Some(now.saturating_add(delay)));
-    }
-
     fn fall_back(&mut self, archived_height: Height, chain: &mut Chain, now: Micros) {
         self.confirmed.clear();
-        self.listing_at = Some(now);
+        self.listing_timer.deadline = Some(now);
         self.set_archived_height(archived_height, chain);
     }
 

@@ -1,7 +1,5 @@
 //! What a validator stops doing as its disk fills, so that no write fails.
 
-use mojave_types::Micros;
-
 use crate::message::PeerMessage;
 
 /// The reserve for the log, a flush and a volume, besides twice the state for compaction and state sync.
@@ -29,7 +27,6 @@ pub enum DiskPressure {
 #[derive(Default)]
 pub(crate) struct DiskGuard {
     pub pressure: DiskPressure,
-    next_tick_at: Micros,
 }
 
 impl DiskGuard {
@@ -75,14 +72,5 @@ impl DiskGuard {
     /// A paused validator still serves its volumes, which may be the last copies.
     pub fn accepts_message(&self, message: &PeerMessage) -> bool {
         self.pressure < DiskPressure::Paused || matches!(message, PeerMessage::Volume(_))
-    }
-
-    /// Returns true once per `interval` while requests are refused. History only expires as ledger time advances.
-    pub fn poll_tick(&mut self, interval: Micros, now: Micros) -> bool {
-        let is_due = self.pressure == DiskPressure::Refusing && self.next_tick_at <= now;
-        if is_due {
-            self.next_tick_at = now.saturating_add(interval);
-        }
-        is_due
     }
 }

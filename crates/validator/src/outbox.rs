@@ -2,8 +2,8 @@
 
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{
-    AccountId, ClientId, Lane, Micros, Refusal, RequestKey, ServerMessage, ValidatorId, ValidatorIndex,
-    ValidatorSet,
+    AccountId, ClientId, Lane, Micros, Refusal, RequestKey, ServerMessage, TimerTable, ValidatorId,
+    ValidatorIndex, ValidatorSet,
 };
 
 use crate::config::Config;
@@ -22,8 +22,7 @@ pub(crate) struct Outbox {
     sync_requested_end: LogPosition,
     /// After a halt: how many of `effects` were added up to it.
     valid_effect_count: Option<usize>,
-    /// The earliest time that a component has asked to be polled at. Each turn clears it, and they ask again.
-    pub deadline: Option<Micros>,
+    pub timers: TimerTable,
 }
 
 impl Outbox {
@@ -38,18 +37,17 @@ impl Outbox {
             held: Vec::new(),
             sync_requested_end: LogPosition(0),
             valid_effect_count: None,
-            deadline: None,
+            timers: TimerTable::default(),
         }
     }
 
     pub fn schedule_poll(&mut self, deadline: Option<Micros>) {
-        self.deadline = self.deadline.into_iter().chain(deadline).min();
+        self.timers.schedule_poll(deadline);
     }
 
     /// Returns whether `deadline` has passed, and otherwise schedules a poll for then.
     pub fn poll_timer(&mut self, deadline: Micros, now: Micros) -> bool {
-        self.schedule_poll(Some(deadline).filter(|deadline| *deadline > now));
-        deadline <= now
+        self.timers.poll_deadline(deadline, now)
     }
 
     pub fn send(&mut self, to: ValidatorId, message: PeerMessage) {

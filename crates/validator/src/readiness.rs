@@ -1,8 +1,10 @@
 //! How far a validator is from its committee, and what it may therefore do.
 
+use std::time::Duration;
+
 use mojave_consensus::Status;
 use mojave_sync::SyncService;
-use mojave_types::{Height, Micros, compute_backoff};
+use mojave_types::{Backoff, Height, Micros};
 
 use crate::outbox::Outbox;
 use crate::pipeline::Pipeline;
@@ -63,7 +65,7 @@ impl StallTimer {
         &mut self,
         status: &Status,
         pipeline: &Pipeline,
-        timeout: Micros,
+        timeout: Duration,
         outbox: &mut Outbox,
         now: Micros,
     ) -> bool {
@@ -80,7 +82,7 @@ impl StallTimer {
         if has_work {
             self.stall.get_or_insert((
                 height,
-                now.saturating_add(compute_backoff(timeout, expiry_count, Micros::MAX)),
+                Backoff::new(timeout, Duration::MAX).compute_expiry(expiry_count, now),
             ));
         } else {
             self.expiries = None;

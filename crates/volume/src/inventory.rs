@@ -4,21 +4,22 @@
 //! read fails. A slow scrub repeats the comparison, since a disk can alter a file without changing its version.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mojave_crypto::Digest;
-use mojave_types::Micros;
 use mojave_types::volume::{FileVersion, SharedVolumeStore};
+use mojave_types::{Micros, add_duration};
 
 use crate::check::{CheckResult, FileCheck};
 use crate::output::{JobResult, Outbox};
 
 /// A shell must poll this often, so that an idle validator notices damage too. Each inspection compares the versions of
 /// all files, and scrubs one index node: 47 GB per day.
-pub const INSPECTION_INTERVAL: Micros = 1_000_000;
+pub const INSPECTION_INTERVAL: Duration = Duration::from_secs(1);
 /// Between the index nodes of an unchecked file. That is at most 54 MB/s.
-const CHECK_INTERVAL: Micros = 10_000;
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// An intact file is scrubbed at most this often.
-const MIN_SCRUB_INTERVAL: Micros = 600_000_000;
+const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Condition {
@@ -119,7 +120,7 @@ impl Inventory {
         if self.is_busy || self.files.is_empty() {
             self.check_due_at.take_if(|_| self.files.is_empty());
         } else if self.inspection_due_at <= now {
-            (self.inspection_due_at, self.is_busy) = (now.saturating_add(INSPECTION_INTERVAL), true);
+            (self.inspection_due_at, self.is_busy) = (add_duration(now, INSPECTION_INTERVAL), true);
             let files: Vec<_> =
                 self.files.iter().map(|(&root, &(version, _))| StoredFile { root, version }).collect();
             let store = self.store.clone();
@@ -142,7 +143,7 @@ impl Inventory {
         };
         let is_due = match condition {
             Condition::Unchecked => true,
-            Condition::Intact { checked_at } => checked_at.saturating_add(MIN_SCRUB_INTERVAL) <= now,
+            Condition::Intact { checked_at } => add_duration(checked_at, MIN_SCRUB_INTERVAL) <= now,
             Condition::Damaged => false,
         };
         let file = StoredFile { root, version };
@@ -176,6 +177,6 @@ impl Inventory {
             }
         }
         let has_unchecked = self.files.values().any(|(_, condition)| *condition == Condition::Unchecked);
-        self.check_due_at = has_unchecked.then_some(now.saturating_add(CHECK_INTERVAL));
+        self.check_due_at = has_unchecked.then_some(add_duration(now, CHECK_INTERVAL));
     }
 }

@@ -2,16 +2,19 @@
 //! sealing shard.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use mojave_types::volume::{ProvenPages, RecordWitness, SealedRange, VolumeKey};
-use mojave_types::{BucketId, CommitteeSize, Micros, RequestKey, ShardId, ValidatorId, ValidatorSet};
+use mojave_types::{
+    BucketId, CommitteeSize, Micros, RequestKey, ShardId, ValidatorId, ValidatorSet, add_duration,
+};
 
 use crate::file::Extent;
 use crate::message::{Message, PageRequest};
 use crate::output::{Outbox, Output};
 
 /// The next source is asked after this time. A look-up fails when f+1 were silent, or all have been asked.
-const SOURCE_TIMEOUT: Micros = 400_000;
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// This many look-ups that have failed still accept a reply, so they succeed under any delay.
 const MAX_FAILED_LOOKUPS: usize = 4096;
 /// Further look-ups on an unreachable shard fail at once, which leaves the caller's other slots to other shards.
@@ -60,7 +63,7 @@ impl Lookups {
         if self.lookups.get(&volume_key).is_some_and(|lookup| lookup.awaited.is_some()) {
             return None;
         }
-        let deadline = now.saturating_add(SOURCE_TIMEOUT);
+        let deadline = add_duration(now, SOURCE_TIMEOUT);
         self.deadlines.insert((deadline, volume_key));
         let (asked_peers, awaited) = (ValidatorSet::default(), Some((self.id, deadline)));
         self.lookups
@@ -128,7 +131,7 @@ impl Lookups {
         if lookup.timeout_count > self.committee_size.max_faulty() {
             self.unreachable_shards.insert(lookup.range.shard);
         } else if let Some(peer) = next_peer.filter(|_| may_ask) {
-            let deadline = now.saturating_add(SOURCE_TIMEOUT);
+            let deadline = add_duration(now, SOURCE_TIMEOUT);
             lookup.asked_peers.insert(peer.index);
             lookup.awaited = Some((peer, deadline));
             self.deadlines.insert((deadline, volume_key));

@@ -3,7 +3,7 @@
 use mojave_crypto::Digest;
 use mojave_types::storage::Job;
 use mojave_types::volume::{FileVersion, ProvenPages, RecordWitness};
-use mojave_types::{BucketId, Height, Micros, RequestKey, ValidatorId};
+use mojave_types::{BucketId, Height, Micros, RequestKey, TimerTable, ValidatorId};
 
 use crate::check::CheckResult;
 use crate::file::VolumeWriter;
@@ -63,13 +63,12 @@ pub(crate) enum JobResult {
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub outputs: Vec<Output>,
-    /// The earliest time that a component has asked to be polled at. Each poll clears it, and they ask again.
-    pub deadline: Option<Micros>,
+    pub timers: TimerTable,
 }
 
 impl Outbox {
     pub fn schedule_poll(&mut self, deadline: Option<Micros>) {
-        self.deadline = self.deadline.into_iter().chain(deadline).min();
+        self.timers.schedule_poll(deadline);
     }
 
     pub fn send(&mut self, to: ValidatorId, message: Message) {

@@ -1,10 +1,12 @@
 //! Downloads the volumes of its shard that a validator lacks, one at a time and in key order. The sources take turns.
 //! The validator's own index stands for what is left of its own copy, and for the archive.
 
+use std::time::Duration;
+
 use mojave_crypto::Digest;
 use mojave_types::archive::SharedArchive;
 use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
-use mojave_types::{CommitteeSize, Micros, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff};
+use mojave_types::{Backoff, CommitteeSize, Micros, ValidatorId, ValidatorIndex, ValidatorSet, add_duration};
 
 use crate::file::{Extent, FANOUT, VolumeWriter, read_pages};
 use crate::inventory::StoredFile;
@@ -12,10 +14,9 @@ use crate::message::{Message, PageRequest};
 use crate::output::{Completion, JobResult, Outbox, Output, Progress};
 
 /// With nodes of 540 kB, a repair takes at most 18 MB/s.
-const NODE_INTERVAL: Micros = 30_000;
+const NODE_INTERVAL: Duration = Duration::from_millis(30);
 /// The next source is asked after this time, which doubles once all were. A reply counts however late it is.
-const MIN_TIMEOUT: Micros = 500_000;
-const MAX_TIMEOUT: Micros = 16_000_000;
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(16));
 
 struct Download {
     root: Digest,
@@ -89,8 +90,7 @@ impl Repair {
         let pass_count =
             (download.request_count / source_count).max(self.failure_count / self.missing_roots.len());
         download.request_count += 1;
-        download.next_request_at =
-            Some(now.saturating_add(compute_backoff(MIN_TIMEOUT, pass_count as u32, MAX_TIMEOUT)));
+        download.next_request_at = Some(BACKOFF.compute_expiry(pass_count as u32, now));
         outbox.schedule_poll(download.next_request_at);
         let request = PageRequest { root, key: download.cursor, extent: Extent::Node };
         if index != self.id.index {
@@ -166,7 +166,7 @@ impl Repair {
             Progress::Partial(writer, node_count) => {
                 let download = self.download.as_mut()?;
                 download.writer = Some(writer);
-                download.next_request_at = Some(now.saturating_add(NODE_INTERVAL * node_count as u64));
+                download.next_request_at = Some(add_duration(now, NODE_INTERVAL * node_count as u32));
                 None
             }
         }

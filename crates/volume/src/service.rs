@@ -248,7 +248,7 @@ impl VolumeService {
         {
             self.outbox.outputs.push(Output::Sealed { height, root });
         }
-        self.outbox.deadline = None;
+        self.outbox.timers.clear();
         self.lookups.poll(&mut self.outbox, now);
         self.server.poll(&mut self.outbox);
         self.sealer.poll(flushed_height, self.is_seal_urgent, &mut self.outbox, now);
@@ -276,7 +276,7 @@ impl VolumeService {
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.outbox.deadline
+        self.outbox.timers.get_earliest()
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

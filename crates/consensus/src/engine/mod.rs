@@ -76,11 +76,10 @@ impl Consensus {
     /// Verifies, votes, decides, proposes and runs the timers. It is cheap when there is nothing to do.
     pub fn poll(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log, now: Micros) {
         self.context.now = now;
-        let is_due = self.context.deadline.is_some_and(|deadline| deadline <= now);
-        if !is_due && (self.proposer.is_active() || !source.has_payload()) {
+        if !self.context.timers.is_due(now) && (self.proposer.is_active() || !source.has_payload()) {
             return;
         }
-        self.context.deadline = None;
+        self.context.timers.clear();
         if self.unsupported_version.is_some() {
             return;
         }
@@ -129,7 +128,7 @@ impl Consensus {
 
     /// Returns when `poll` must be called even if no message arrives. An idle committee has no deadline.
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.context.deadline.map(|deadline| deadline.max(self.context.now))
+        self.context.timers.get_earliest().map(|deadline| deadline.max(self.context.now))
     }
 
     pub fn can_stream_batch(&self) -> bool {

@@ -179,7 +179,7 @@ impl BatchFetcher {
                 let is_bulk = !is_recent(need.vertex.round, claims);
                 // A request that only grew old has met loss or silent peers, which a steeper backoff would prolong.
                 if request.timer.attempt_count == 0 {
-                    request.timer.is_bulk = is_bulk;
+                    request.is_bulk = is_bulk;
                 }
                 let holders = list_holders(need.vertex, &store.dag, claims);
                 let sources = if is_proven {

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use mojave_crypto::Digest;
-use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{Micros, RetryTimer, ValidatorIndex, ValidatorSet};
 use rand::RngExt;
 
 use crate::context::Context;
-use crate::retry::Backoff;
 
 /// Per peer. Evidence that was not requested is dropped without verification.
 const MAX_EXPECTED_REPLIES: u8 = 16;
@@ -24,7 +23,9 @@ pub(crate) enum Subject {
 /// An item that is requested from one peer after another.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Request {
-    pub timer: Backoff,
+    pub timer: RetryTimer,
+    /// See `Timeouts::get_backoff`.
+    pub is_bulk: bool,
     asked: ValidatorSet,
     last_asked: Option<ValidatorIndex>,
     last_asked_at: Micros,
@@ -36,7 +37,7 @@ pub(super) struct Request {
 
 impl Request {
     pub fn start_at(deadline: Micros) -> Self {
-        Self { timer: Backoff::fire_at(deadline), ..Self::default() }
+        Self { timer: RetryTimer::fire_at(deadline), ..Self::default() }
     }
 
     /// Returns a request for an item that may still be in transit.
@@ -47,7 +48,7 @@ impl Request {
     }
 
     pub fn is_due(&self, now: Micros) -> bool {
-        self.timer.deadline.is_some_and(|deadline| deadline <= now)
+        self.timer.is_due(now)
     }
 
     /// Returns whether it has had as many attempts as one rotation takes.
@@ -134,7 +135,7 @@ impl Requester {
         allowed: ValidatorSet,
         context: &mut Context,
     ) -> Option<ValidatorIndex> {
-        if !request.timer.poll_expiry(&context.timeouts, context.now) {
+        if !request.timer.poll_expiry(context.timeouts.get_backoff(request.is_bulk), context.now) {
             return None;
         }
         if let Some(previous) = request.last_asked {

@@ -1,6 +1,6 @@
 //! Noticing that this validator or a peer is stalled or behind, and catching up by whole rounds.
 
-use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{RetryTimer, Round, ValidatorIndex, ValidatorSet};
 
 use super::requester::{Request, Requester, Subject};
 use crate::api::Output;
@@ -8,7 +8,6 @@ use crate::claims::Claims;
 use crate::context::{Context, IMMEDIATELY};
 use crate::decider::Decider;
 use crate::message::{Message, Progress};
-use crate::retry::Backoff;
 use crate::store::Store;
 
 /// A stalled validator fetches at most this many rounds again.
@@ -47,10 +46,9 @@ pub(crate) struct RoundFetcher {
     peers_ahead: ValidatorSet,
     request: Request,
     /// Runs while the newest quorum, stored with it, does not change.
-    stall_timer: (Round, Backoff),
-    snapshot_timer: Backoff,
-    /// When all peers were last asked what they retain.
-    probe_time: Micros,
+    stall_timer: (Round, RetryTimer),
+    /// Runs while a peer has deleted what this validator needs. It is stored with whether f+1 have.
+    retention_timer: (bool, RetryTimer),
 }
 
 impl RoundFetcher {
@@ -59,8 +57,7 @@ impl RoundFetcher {
             peers_ahead: ValidatorSet::default(),
             request: Request::start_at(0),
             stall_timer: Default::default(),
-            snapshot_timer: Backoff::fire_at(0),
-            probe_time: 0,
+            retention_timer: (false, RetryTimer::fire_at(0)),
         }
     }
 
@@ -94,13 +91,12 @@ impl RoundFetcher {
         let lagging = view.claims.filter_peers(|claim| claim.commit_round.max(Round(1)) < commit_round);
         let targets = if view.is_active { context.peers } else { ValidatorSet(lagging.0 & context.peers.0) };
         if targets.is_empty() || self.stall_timer.0 != quorum_round {
-            self.stall_timer = (quorum_round, Backoff::default());
+            self.stall_timer = (quorum_round, RetryTimer::default());
         }
         if targets.is_empty() {
             return false;
         }
-        let has_fired = self.stall_timer.1.poll_expiry(&context.timeouts, context.now);
-        context.schedule_poll(self.stall_timer.1.deadline);
+        let has_fired = context.poll_retry(&mut self.stall_timer.1);
         if has_fired {
             context.exchange_progress(targets, view.build_progress());
         }
@@ -121,7 +117,7 @@ impl RoundFetcher {
         } else {
             self.peers_ahead
         };
-        self.request.timer.is_bulk = view.is_catching_up();
+        self.request.is_bulk = view.is_catching_up();
         self.request.extend_timeout(context.timeouts.compute_fetch_timeout(context.now));
         if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context.peers, context) {
             self.peers_ahead = ValidatorSet::default();
@@ -139,24 +135,21 @@ impl RoundFetcher {
         let needed_round = missing_batches.map(|(id, _)| id.round).chain(missing_round).min();
         let deleters =
             view.claims.filter_peers(|claim| needed_round.is_some_and(|round| round < claim.oldest_round));
-        if deleters.len() < context.size.weak_quorum() {
-            self.snapshot_timer = Backoff::fire_at(0);
-            if !deleters.is_empty() {
-                self.probe_retention(view, context);
+        let needs_snapshot = deleters.len() >= context.size.weak_quorum();
+        let (previous_need, timer) = &mut self.retention_timer;
+        if std::mem::replace(previous_need, needs_snapshot) != needs_snapshot {
+            *timer = RetryTimer::fire_at(0);
+        }
+        if deleters.is_empty() {
+            // The deadline stays, so a faulty peer gains no probes by changing its claim.
+            timer.attempt_count = 0;
+        } else if context.poll_retry(timer) {
+            if needs_snapshot {
+                context.outputs.push(Output::SnapshotNeeded);
+            } else {
+                // It asks all peers what they retain, instead of one per timeout.
+                context.exchange_progress(context.peers, view.build_progress());
             }
-            return;
-        }
-        if self.snapshot_timer.poll_expiry(&context.timeouts, context.now) {
-            context.outputs.push(Output::SnapshotNeeded);
-        }
-        context.schedule_poll(self.snapshot_timer.deadline);
-    }
-
-    /// One peer has deleted what this validator needs, so it asks all of them instead of one per timeout.
-    fn probe_retention(&mut self, view: LocalView, context: &mut Context) {
-        if self.probe_time.saturating_add(context.timeouts.get_retry_timeout(2)) <= context.now {
-            self.probe_time = context.now;
-            context.exchange_progress(context.peers, view.build_progress());
         }
     }
 }

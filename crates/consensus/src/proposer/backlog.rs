@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::Digest;
 use mojave_types::storage::{Log, allow_blocking_reads};
-use mojave_types::{Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{RetryTimer, Round, ValidatorIndex, ValidatorSet};
 
 use crate::api::PayloadSource;
 use crate::batch::{Batch, MAX_BATCH_BYTES};
@@ -14,7 +14,6 @@ use crate::dag::Dag;
 use crate::message::Message;
 use crate::payload_budget::PayloadBudget;
 use crate::position::Position;
-use crate::retry::Backoff;
 use crate::store::Store;
 use crate::vertex::{MAX_BATCHES_PER_VERTEX, Vertex, VertexId};
 
@@ -38,7 +37,7 @@ pub(crate) struct Backlog {
     /// The batches of the vertices that are outside a closed block.
     uncommitted: BTreeMap<Round, Vec<Digest>>,
     /// The retransmission timers of uncertified vertices.
-    uncertified: BTreeMap<Round, Backoff>,
+    uncertified: BTreeMap<Round, RetryTimer>,
     /// The abandoned vertices with payload since the last one that was committed.
     abandoned_count: usize,
 }
@@ -124,7 +123,7 @@ impl Backlog {
     pub fn track_vertex(&mut self, vertex: &Vertex) {
         // An empty vertex matters only while it is the newest.
         self.uncertified.retain(|round, _| self.uncommitted.contains_key(round));
-        self.uncertified.insert(vertex.id.round, Backoff::default());
+        self.uncertified.insert(vertex.id.round, RetryTimer::default());
         if !vertex.batches.is_empty() {
             self.uncommitted.insert(vertex.id.round, vertex.batches.clone());
         }
@@ -189,11 +188,10 @@ impl Backlog {
             else {
                 return false;
             };
-            if timer.poll_expiry(&context.timeouts, context.now) {
+            if context.poll_retry(timer) {
                 let missing = ValidatorSet(!entry.get_voters(node.reference.digest).0);
                 context.send_to_all(missing, Message::Proposal(node.proposal.clone()), store.signed_end);
             }
-            context.schedule_poll(timer.deadline);
             true
         });
     }

@@ -73,7 +73,7 @@ impl EventLoop {
             let now = self.clock.now();
             self.follow_wall_clock(now);
             if let Some(space) = self.disk_watch.poll_space(now) {
-                self.protocol.get_validator().set_disk_space(space, now);
+                self.protocol.get_validator().set_disk_space(space);
             }
             for input in inputs.try_iter() {
                 match input {
@@ -119,7 +119,7 @@ impl EventLoop {
         let Self { endpoint, protocol, clock, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
-        let timeout = Some(Duration::from_micros(delay.min(MAX_POLL_INTERVAL)));
+        let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
         let mut arrival_time = None;
         let mut malformed_clients = Vec::<ClientId>::new();
         let mut announcements = Vec::new();

@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use mojave_types::{Micros, ValidatorId};
+use mojave_types::{Micros, RetryTimer, ValidatorId};
 
 use crate::chunk::is_manifest_complete;
-use crate::config::{MAX_REPEAT_DOUBLING_COUNT, compute_deadline};
+use crate::config::create_request_backoff;
 use crate::message::{ChunkInfo, MAX_PAGE_CHUNK_COUNT, Message, Subject};
 use crate::output::Outbox;
 use crate::sections::SectionSet;
@@ -17,8 +17,7 @@ struct Listing {
     /// Its entries after the confirmed ones. There are fewer than two pages.
     unconfirmed: VecDeque<ChunkInfo>,
     requested_index: usize,
-    next_request_at: Micros,
-    miss_count: u32,
+    request_timer: RetryTimer,
     /// Whether it knows the sections of the subject.
     has_scan: bool,
 }
@@ -53,26 +52,26 @@ impl ManifestAssembler {
         now: Micros,
         outbox: &mut Outbox,
     ) {
-        let listing = self.listings.entry(source).or_default();
+        let listing = self
+            .listings
+            .entry(source)
+            .or_insert_with(|| Listing { request_timer: RetryTimer::fire_at(0), ..Listing::default() });
         if listing.unconfirmed.len() >= MAX_PAGE_CHUNK_COUNT
             || listing.unconfirmed.back().is_some_and(|chunk| chunk.end_key.is_none())
         {
             return;
         }
-        if listing.next_request_at <= now {
+        if outbox.timers.poll_retry(&mut listing.request_timer, create_request_backoff(timeout), now) {
             listing.requested_index = self.chunks.len() + listing.unconfirmed.len();
-            listing.next_request_at = compute_deadline(now, timeout, listing.miss_count);
-            listing.miss_count = (listing.miss_count + 1).min(MAX_REPEAT_DOUBLING_COUNT);
             let sections = (!listing.has_scan && subject.get_move_id().is_none()).then(|| sections.clone());
             let first_index = listing.requested_index as u32;
             outbox.send(source, Message::GetManifest { subject, first_index, sections });
         }
-        outbox.schedule_poll(listing.next_request_at);
     }
 
     pub fn handle_unavailable(&mut self, from: ValidatorId, retry_at: Micros) {
         if let Some(listing) = self.listings.get_mut(&from) {
-            (listing.has_scan, listing.next_request_at) = (false, retry_at);
+            (listing.has_scan, listing.request_timer.deadline) = (false, Some(retry_at));
         }
     }
 
@@ -90,7 +89,7 @@ impl ManifestAssembler {
             return;
         };
         if first_index + page.len() > listing.requested_index {
-            (listing.has_scan, listing.next_request_at, listing.miss_count) = (true, 0, 0);
+            (listing.has_scan, listing.request_timer) = (true, RetryTimer::fire_at(0));
         }
         if listing.unconfirmed.len() < MAX_PAGE_CHUNK_COUNT {
             listing.unconfirmed.extend(page.into_iter().skip(known_count));

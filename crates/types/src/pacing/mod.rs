@@ -1,10 +1,12 @@
-//! Rate limits, exponential backoff and delay estimates. They receive the time as an argument.
+//! Rate limits, timers, exponential backoff and delay estimates. They receive the time as an argument.
 
 mod delay;
+mod timers;
 
 use std::collections::BTreeMap;
 
 pub use self::delay::*;
+pub use self::timers::*;
 use crate::Micros;
 
 /// Keeps a timeout of zero from repeating without any time passing.

@@ -16,13 +16,14 @@ mod watches;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mojave_crypto::Signature;
 use mojave_execution::{ExecutedBlock, RefusedItem, StoreReads};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
-    Query, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus,
+    Query, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus, add_duration,
 };
 use rand_chacha::ChaCha20Rng;
 
@@ -43,6 +44,8 @@ use crate::outbox::Outbox;
 
 /// Every validator of the shard executes an ordered proof.
 const PROOF_COST: Cost = 50_000;
+/// How often expired watches and queries are dropped.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A `ClientMessage::GetStatus` whose turn has come.
 pub(crate) struct StatusRequest {
@@ -63,6 +66,7 @@ pub(crate) struct ClientService {
     pub queries: QueryQueue,
     pub archive_queries: ArchiveQueries,
     status_requests: Vec<StatusRequest>,
+    next_sweep_at: Micros,
     overloaded_refusal_count: u64,
 }
 
@@ -94,6 +98,7 @@ impl ClientService {
             queries: QueryQueue::new(),
             archive_queries: ArchiveQueries::new(shard),
             status_requests: Vec::new(),
+            next_sweep_at: 0,
             overloaded_refusal_count: 0,
         }
     }
@@ -277,7 +282,13 @@ impl ClientService {
     /// Serves the queries whose turn has come. It returns the status requests among them, which need the whole
     /// validator.
     pub fn poll(&mut self, context: &mut ClientContext<'_>) -> Vec<StatusRequest> {
-        self.watches.sweep(context.get_chain_time());
+        // It schedules no poll, so an idle validator stays quiet.
+        if self.next_sweep_at <= context.now {
+            self.next_sweep_at = add_duration(context.now, SWEEP_INTERVAL);
+            self.watches.sweep(context.get_chain_time());
+            // An idle shard certifies no block, so nothing else would drop its expired queries.
+            self.queries.advance(context.get_chain_time());
+        }
         self.admit_throttled_requests(context);
         while let Some((client, query)) = self.queries.pop(context.now) {
             self.serve_query(client, query, context);

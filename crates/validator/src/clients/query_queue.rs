@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use mojave_types::{Capacity, ClientId, Micros, PacedQueue};
+use mojave_types::{Capacity, ClientId, Height, Micros, PacedQueue};
 
 use super::client_query::{ClientClass, ClientQuery, MAX_CLIENT_WEIGHT, MAX_WEIGHT, QueryId};
 use super::subscription::ChainTime;
@@ -15,14 +15,13 @@ use crate::cost::Cost;
 /// Queries take at most half of the protocol thread, and 3 ms of it at a time. Sizes are weights.
 const CAPACITY: Capacity =
     Capacity { cost_per_s: 500_000_000, burst_cost: 3_000_000, quantum: 50_000, max_bytes: MAX_WEIGHT / 2 };
-const SWEEP_INTERVAL: Micros = 1_000_000;
 
 pub(crate) struct QueryQueue {
     ready: PacedQueue<ClientClass, (ClientId, ClientQuery)>,
     /// The ids in `ready`, and those that wait for the disk. A resend of one is ignored, so timeouts add no work to a backlog.
     ready_ids: BTreeSet<(ClientId, QueryId)>,
     waiting: WaitingQueries,
-    swept_at: ChainTime,
+    certified_height: Height,
     /// The queries that found no room, or lost theirs to a client with fewer.
     dropped: Vec<(ClientId, ClientQuery)>,
 }
@@ -33,14 +32,14 @@ impl QueryQueue {
             ready: PacedQueue::new(CAPACITY),
             ready_ids: BTreeSet::new(),
             waiting: WaitingQueries::new(),
-            swept_at: ChainTime::default(),
+            certified_height: Height(0),
             dropped: Vec::new(),
         }
     }
 
     /// Returns false if the client's queue is full. The query is then among the dropped ones.
     pub fn push(&mut self, client: ClientId, query: ClientQuery, now: Micros) -> bool {
-        let now = ChainTime { time: now, ..self.swept_at };
+        let now = ChainTime { time: now, height: self.certified_height };
         let Some(precondition) = query.get_precondition().filter(|(_, height)| *height > now.height) else {
             return self.push_ready(client, query, now.time);
         };
@@ -49,10 +48,6 @@ impl QueryQueue {
             self.waiting.insert_query(client, precondition, query, now);
         } else {
             self.dropped.push((client, query));
-            // An idle shard certifies no block, so nothing else would drop its expired queries.
-            if now.time >= self.swept_at.time.saturating_add(SWEEP_INTERVAL) {
-                self.advance(now);
-            }
         }
         has_capacity
     }
@@ -97,7 +92,7 @@ impl QueryQueue {
 
     /// Makes the queries up to the certified height ready, and drops those that have expired.
     pub(super) fn advance(&mut self, now: ChainTime) {
-        self.swept_at = now;
+        self.certified_height = now.height;
         for (client, query) in self.waiting.take_ready(now) {
             self.push_ready(client, query, now.time);
         }

@@ -6,8 +6,7 @@ use hashbrown::HashMap;
 use mojave_crypto::Signature;
 use mojave_execution::{ExecutedBlock, RefusedItem};
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, Refusal, RequestKey, ServerMessage, Step,
-    TentativeEntries,
+    AccountId, BucketId, ClientId, Entry, Height, Refusal, RequestKey, ServerMessage, Step, TentativeEntries,
 };
 
 use super::occupancy::Occupancy;
@@ -21,7 +20,6 @@ const MAX_WATCHES_PER_CLIENT: usize = 1 << 17;
 const MAX_WATCHES: usize = 1 << 19;
 const MAX_UNCROWDED_WATCHES: usize = 4;
 const CROWDED_WEIGHT: usize = 32;
-const SWEEP_INTERVAL: Micros = 1_000_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Watch {
@@ -58,7 +56,6 @@ pub(super) struct Watches {
     occupancy: Occupancy,
     /// The clients that have asked for tentative entries.
     pub tentative_clients: BTreeSet<ClientId>,
-    next_sweep_at: Micros,
 }
 
 fn create_occupancy() -> Occupancy {
@@ -67,12 +64,7 @@ fn create_occupancy() -> Occupancy {
 
 impl Default for Watches {
     fn default() -> Self {
-        Self {
-            by_key: HashMap::new(),
-            occupancy: create_occupancy(),
-            tentative_clients: BTreeSet::new(),
-            next_sweep_at: 0,
-        }
+        Self { by_key: HashMap::new(), occupancy: create_occupancy(), tentative_clients: BTreeSet::new() }
     }
 }
 
@@ -110,12 +102,8 @@ impl Watches {
         self.tentative_clients.remove(&client);
     }
 
-    /// Drops the watches that have expired or lost their client, and recounts the others, once per `SWEEP_INTERVAL`.
+    /// Drops the watches that have expired or lost their client, and recounts the others.
     pub fn sweep(&mut self, now: ChainTime) {
-        if now.time < self.next_sweep_at {
-            return;
-        }
-        self.next_sweep_at = now.time.saturating_add(SWEEP_INTERVAL);
         let previous = std::mem::replace(&mut self.occupancy, create_occupancy());
         self.by_key.retain(|_, watches| {
             watches.retain(|RegisteredWatch { watch, .. }| {

@@ -25,6 +25,9 @@ pub(crate) struct Mempool {
     pub protocol_queue: ProtocolQueue,
     /// The ledger time at which the executed state needs another block.
     tick_deadline_ms: Option<u64>,
+    /// Whether every snapshot interval needs a block. History only expires as ledger time advances.
+    pub needs_periodic_blocks: bool,
+    ledger_time_ms: u64,
     /// The supported version of this validator, while the executed state has recorded another.
     unreported_version: Option<ProtocolVersion>,
     /// The earliest time for another tick or report.
@@ -39,12 +42,15 @@ impl Mempool {
             unreported_version: None,
             protocol_queue: ProtocolQueue::default(),
             tick_deadline_ms: None,
+            needs_periodic_blocks: false,
+            ledger_time_ms: 0,
             next_tick_at: 0,
         }
     }
 
     pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
         self.admission.throttle.follow_execution(executor, now);
+        self.ledger_time_ms = executor.get_header().ledger_time_ms;
         let reported = executor.get_reported_version(self.config.id.index);
         self.unreported_version =
             Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);
@@ -53,7 +59,16 @@ impl Mempool {
     }
 
     fn get_tick_time(&self) -> Option<Micros> {
-        Some(self.tick_deadline_ms?.saturating_mul(1000).max(self.next_tick_at))
+        let interval_ms = self.config.network.genesis.parameters.snapshot_interval_ms;
+        let periodic_ms = self.needs_periodic_blocks.then(|| self.ledger_time_ms.saturating_add(interval_ms));
+        Some(
+            self.tick_deadline_ms
+                .into_iter()
+                .chain(periodic_ms)
+                .min()?
+                .saturating_mul(1000)
+                .max(self.next_tick_at),
+        )
     }
 
     /// Queues a tick or a version report if the executed state needs a block. Only a validator that is ready calls it.

@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use mojave_crypto::Digest;
 use mojave_execution::ExecutedBlock;
 use mojave_types::storage::{Log, LogPosition, StateChanges};
 use mojave_types::{
-    Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, ValidatorId, ValidatorIndex, ValidatorSet,
-    compute_backoff,
+    Backoff, Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, RetryTimer, ValidatorId,
+    ValidatorIndex, ValidatorSet,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -30,9 +31,9 @@ const MAX_UNCERTIFIED_BLOCKS: usize = 64;
 /// Signatures further above the certified height are dropped.
 const MAX_SIGNATURE_LEAD: u64 = 512;
 
-/// The timeout doubles after this many requests, up to `MAX_TIMEOUT_FACTOR` times the first.
+/// The timeout doubles after this many requests, at most `MAX_DOUBLING_COUNT` times.
 const REQUESTS_PER_DOUBLING: u32 = 4;
-const MAX_TIMEOUT_FACTOR: u64 = 8;
+const MAX_DOUBLING_COUNT: u32 = 3;
 
 /// Returns the highest block whose signatures may certify the one after `certified_height`. Since every validator
 /// obeys it, a peer's certificate of that next block is always acceptable.
@@ -74,10 +75,8 @@ pub(crate) struct Certification {
     signatures: BTreeMap<Height, BlockSignatures>,
     /// Whether a signature or block was added since the last search for a quorum.
     has_changed: bool,
-    /// Since when a block has been pending without a new certificate.
-    waiting_since: Option<Micros>,
-    last_request_at: Micros,
-    request_count: u32,
+    /// Runs while a pending block or the prefetcher waits, from the last new certificate on.
+    request_timer: RetryTimer,
     certified: Vec<(Certificate, PendingBlock)>,
     pub prefetcher: CertificatePrefetcher,
     pub misbehaving: ValidatorSet,
@@ -93,9 +92,7 @@ impl Certification {
             signed_height: certified_height,
             signatures: BTreeMap::new(),
             has_changed: false,
-            waiting_since: None,
-            last_request_at: 0,
-            request_count: 0,
+            request_timer: RetryTimer::default(),
             certified: Vec::new(),
             prefetcher: CertificatePrefetcher::default(),
             misbehaving: ValidatorSet::default(),
@@ -128,7 +125,9 @@ impl Certification {
 
     pub fn push_block(&mut self, block: PendingBlock, now: Micros) {
         self.pending.push_back((block.block.header.compute_hash(), block));
-        self.waiting_since.get_or_insert(now);
+        if self.pending.len() == 1 {
+            self.restart_timer(now);
+        }
         self.has_changed = true;
     }
 
@@ -188,7 +187,8 @@ impl Certification {
             return verification_cost;
         }
         if !is_pending {
-            self.prefetcher.push_certificate(certificate, now);
+            self.prefetcher.push_certificate(certificate);
+            self.restart_timer(now);
             return verification_cost;
         }
         // It also certifies the descendants that are executed.
@@ -225,8 +225,7 @@ impl Certification {
         self.certified_height = height;
         self.signed_height = self.signed_height.max(height);
         self.signatures = self.signatures.split_off(&(height + 1));
-        self.waiting_since = (!self.pending.is_empty()).then_some(now);
-        self.request_count = 0;
+        self.restart_timer(now);
     }
 
     /// Signs the next block if its decision is durable, and sends the signature to the committee.
@@ -268,22 +267,20 @@ impl Certification {
     }
 
     /// Asks two peers in turn, since any of them may be silent, and repeats the newest own signature.
-    fn request_certificate(&mut self, outbox: &mut Outbox, now: Micros) {
+    fn request_certificate(&self, outbox: &mut Outbox) {
         let request = PeerMessage::GetCertificate {
             certified: self.certified_height,
             executed: self.get_certifiable_height(),
         };
         let first = self.config.id.index.index()
             + self.certified_height.0 as usize % 64
-            + 2 * self.request_count as usize;
+            + 2 * self.request_timer.attempt_count.saturating_sub(2) as usize;
         for peer in outbox.peers.iter().cycle().skip(first % outbox.peers.len()).take(2) {
             outbox.send_to_member(peer, request.clone());
         }
         if let Some(signature) = self.get_own_signature(self.signed_height) {
             outbox.broadcast(PeerMessage::BlockSignature(signature));
         }
-        self.last_request_at = now;
-        self.request_count += 1;
     }
 
     /// Signs, collects and requests, and returns the blocks that were certified since the last call.
@@ -302,12 +299,6 @@ impl Certification {
         while let Some(certificate) = self.prefetcher.pop_certificate(self.get_certifiable_height()) {
             self.apply_certificate(certificate, outbox, now);
         }
-        self.prefetcher.poll(
-            self.get_certifiable_height(),
-            self.config.tuning.certificate_timeout,
-            outbox,
-            now,
-        );
         while self.sign_next_block(log.get_durable_end(), outbox).is_some() {}
         if std::mem::take(&mut self.has_changed) {
             for height in (self.certified_height + 1).iter_through(self.get_certifiable_height()) {
@@ -316,27 +307,37 @@ impl Certification {
                 }
             }
         }
-        if self.get_request_time().is_some_and(|deadline| deadline <= now) {
-            self.request_certificate(outbox, now);
+        // A validator that catches up has missed its peers' signatures, and execution is waiting.
+        if self.is_full() && self.request_timer.attempt_count == 1 {
+            self.request_timer.deadline = Some(now);
         }
+        let has_timed_out = self.is_waiting() && self.request_timer.poll_expiry(self.get_backoff(), now);
+        if has_timed_out && !self.pending.is_empty() {
+            self.request_certificate(outbox);
+        }
+        self.prefetcher.poll(self.get_certifiable_height(), has_timed_out, outbox);
         std::mem::take(&mut self.certified)
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.get_request_time().into_iter().chain(self.prefetcher.next_deadline()).min()
+        if self.prefetcher.needs_first_request() {
+            return Some(0);
+        }
+        self.is_waiting().then(|| self.request_timer.deadline.unwrap_or(0))
     }
 
-    fn get_request_time(&self) -> Option<Micros> {
-        let since = self.waiting_since?;
-        // A validator that catches up has missed its peers' signatures, and execution is waiting.
-        let is_urgent = self.is_full() && self.request_count == 0;
-        let first = self.config.tuning.certificate_timeout.max(1);
-        let backoff = compute_backoff(
-            first,
-            self.request_count / REQUESTS_PER_DOUBLING,
-            first.saturating_mul(MAX_TIMEOUT_FACTOR),
-        );
-        let timeout = if is_urgent { 0 } else { backoff };
-        Some(since.max(self.last_request_at).saturating_add(timeout))
+    fn is_waiting(&self) -> bool {
+        !self.pending.is_empty() || self.prefetcher.is_running()
+    }
+
+    fn get_backoff(&self) -> Backoff {
+        let initial = Duration::from_micros(self.config.tuning.certificate_timeout);
+        Backoff::with_max_doublings(initial, MAX_DOUBLING_COUNT)
+            .with_attempts_per_doubling(REQUESTS_PER_DOUBLING)
+    }
+
+    fn restart_timer(&mut self, now: Micros) {
+        self.request_timer = RetryTimer::default();
+        self.request_timer.start_attempt(self.get_backoff(), now);
     }
 }

@@ -174,7 +174,7 @@ fn certificate_of_another_header_halts_the_validator() {
 #[test]
 fn certificates_that_were_fetched_during_a_download_certify_the_replay() {
     let mut test = Test::new(0);
-    test.certification.prefetcher.start(Height(100), START);
+    test.certification.prefetcher.start(Height(100));
     for expected_height in [132, 164, 196] {
         test.take_certificates();
         let requests = take_peer_messages(&mut test.outbox);
@@ -188,5 +188,5 @@ fn certificates_that_were_fetched_during_a_download_certify_the_replay() {
         test.execute_blocks(heights);
         assert_eq!(test.take_certificates().len(), expected_count);
     }
-    assert_eq!(test.certification.prefetcher.next_deadline(), None);
+    assert!(!test.certification.prefetcher.is_running());
 }

@@ -9,13 +9,10 @@ use crate::disk_space::{DiskPressure, DiskSpace};
 
 impl Validator {
     /// A shell calls it several times per second under load, and otherwise before each poll.
-    pub fn set_disk_space(&mut self, space: DiskSpace, now: Micros) {
+    pub fn set_disk_space(&mut self, space: DiskSpace) {
         self.disk.update(space, self.pipeline.executor().estimate_state_bytes());
         self.sealed.volumes.may_repair = self.disk.pressure < DiskPressure::Refusing;
-        let interval = self.config.network.genesis.parameters.snapshot_interval_ms.saturating_mul(1000);
-        if self.disk.poll_tick(interval, now) {
-            self.mempool.protocol_queue.push_tick();
-        }
+        self.mempool.needs_periodic_blocks = self.disk.pressure == DiskPressure::Refusing;
     }
 
     pub fn get_disk_pressure(&self) -> DiskPressure {

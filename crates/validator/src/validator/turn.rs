@@ -1,5 +1,7 @@
 //! The order of work in one turn of the event loop.
 
+use std::time::Duration;
+
 use mojave_execution::{ExecutionError, StoreReads};
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{Micros, ValidatorId};
@@ -22,7 +24,7 @@ impl Validator {
             self.has_more_work = true;
             return;
         }
-        self.outbox.deadline = None;
+        self.outbox.timers.clear();
         while let Some((class, message)) = self.peer_queue.pop_message(now) {
             self.serve_peer_message(class, message, now);
         }
@@ -82,7 +84,7 @@ impl Validator {
             self.sealed.volumes.next_deadline(),
             self.pipeline.next_deadline(),
             self.relay.next_deadline(self.readiness.is_ready, now),
-            self.outbox.deadline.map(|deadline| deadline.max(now)),
+            self.outbox.timers.get_earliest().map(|deadline| deadline.max(now)),
         ]
         .into_iter()
         .flatten()
@@ -111,7 +113,7 @@ impl Validator {
         if self.stall_timer.poll(
             &status,
             &self.pipeline,
-            self.config.tuning.stall_timeout,
+            Duration::from_micros(self.config.tuning.stall_timeout),
             &mut self.outbox,
             now,
         ) || self.pipeline.executor().is_before_restore()
@@ -243,7 +245,7 @@ impl Validator {
                 self.mempool.protocol_queue.push_attestation(attestation)
             }
             mojave_sync::Output::SnapshotChosen { position, height } => {
-                self.pipeline.certification.prefetcher.start(height, now);
+                self.pipeline.certification.prefetcher.start(height);
                 allow_blocking_reads(|| self.consensus.install_position(&position, &mut *self.log, now))
             }
             mojave_sync::Output::SnapshotStalled => self.resume_from_log(now),

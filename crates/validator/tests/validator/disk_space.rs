@@ -9,7 +9,7 @@ use crate::committee::{ACCOUNT, Committee};
 fn set_available_mib(committee: &mut Committee, index: usize, available_mib: u64) -> DiskPressure {
     let validator = committee.members[index].validator.as_mut().unwrap();
     let space = DiskSpace { available_bytes: available_mib << 20, capacity_bytes: 100 << 30 };
-    validator.set_disk_space(space, committee.now);
+    validator.set_disk_space(space);
     validator.get_disk_pressure()
 }
 
