@@ -8,6 +8,7 @@ use mojave_types::{
 };
 
 use crate::managed_sale::ManagedSale;
+use crate::quotas::DAY_MS;
 use crate::rows::{CancellationQuota, EventRow, get_end_seat, get_seat_numbers};
 use crate::seat_search::invalidate_bounds;
 use crate::state::{EventReader, LedgerState};
@@ -15,7 +16,6 @@ use crate::step::{AddressedReceipt, Environment, require};
 
 /// A page with at least this many ranges may have a successor. Without `has_paged_events`, page 0 grows beyond it.
 const RANGES_PER_PAGE: usize = 16;
-const DAY_MS: u64 = 24 * 3_600_000;
 
 /// Returns the whole event, and the index of its first page that is not full.
 fn load_pages(state: &mut impl EventReader, event: EventId) -> Option<(EventRow, u8)> {

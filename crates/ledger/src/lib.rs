@@ -10,6 +10,7 @@ mod managed_sale;
 mod operations;
 mod orders;
 mod payouts;
+mod quotas;
 mod receipts;
 mod refunds;
 mod requests;

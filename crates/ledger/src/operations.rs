@@ -9,6 +9,7 @@ use mojave_types::{
 use crate::events::{cancel_event, issue_tickets};
 use crate::managed_sale::ManagedSale;
 use crate::payouts::claim_slot;
+use crate::quotas::apply_within_quota;
 use crate::refunds::{release_escrow, start_recall};
 use crate::requests::Sender;
 use crate::reserves::hold_funds;
@@ -36,14 +37,18 @@ pub fn apply_request<S: LedgerState>(
     signed: &SignedRequest,
     sender: &Sender<S::AccountHandle>,
 ) -> RequestEffects {
-    let permission = sender.check_permission(signed);
-    let (status, receipt) =
-        match permission.and_then(|()| apply_operation(state, environment, sender, &signed.request)) {
-            Ok(Some(receipt)) if receipt.body.is_outside_route() => (Status::Settled, Some(receipt)),
-            Ok(Some(receipt)) => (Status::Saved, Some(receipt)),
-            Ok(None) => (Status::Settled, None),
-            Err(code) => (Status::Rejected(code), None),
-        };
+    let (request, account) = (&signed.request, (sender.id, sender.account.balance));
+    let result = sender.check_permission(signed).and_then(|()| {
+        apply_within_quota(state, environment, account, &request.operation, |state| {
+            apply_operation(state, environment, sender, request)
+        })
+    });
+    let (status, receipt) = match result {
+        Ok(Some(receipt)) if receipt.body.is_outside_route() => (Status::Settled, Some(receipt)),
+        Ok(Some(receipt)) => (Status::Saved, Some(receipt)),
+        Ok(None) => (Status::Settled, None),
+        Err(code) => (Status::Rejected(code), None),
+    };
     let balance_change = receipt.as_ref().map_or(0, |receipt| -to_change(receipt.body.get_amount()));
     RequestEffects { status, balance_change, receipt }
 }

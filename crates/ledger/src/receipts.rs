@@ -4,6 +4,7 @@ use mojave_types::{Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode
 
 use crate::managed_sale::{ManagedSale, list_numbers};
 use crate::orders::{Order, Sale, check_seller, fill_order};
+use crate::quotas::charge_received_ticket;
 use crate::refunds::{accept_refund_claim, finish_recall, restore_escrow, take_recalled_ticket};
 use crate::reserves::capture_funds;
 use crate::rows::TicketRow;
@@ -71,11 +72,14 @@ pub fn apply_receipt<S: LedgerState>(
             state.create_account(account, &Account::new(0, key, recovery_key));
             ReceiptEffects::new(Status::Settled, 0)
         }
-        ReceiptBody::Ticket { event, seat } if handle.is_none() => ReceiptEffects::reply(
-            sender,
-            ReceiptBody::ReturnTicket { event, seat, code: RejectCode::UnknownRecipient },
-        ),
         ReceiptBody::Ticket { event, seat } => {
+            let balance =
+                handle.map(|handle| state.get_account(handle).balance).ok_or(RejectCode::UnknownRecipient);
+            if let Err(code) =
+                balance.and_then(|balance| charge_received_ticket(state, environment, (account, balance)))
+            {
+                return ReceiptEffects::reply(sender, ReceiptBody::ReturnTicket { event, seat, code });
+            }
             add_ticket(state, account, event, seat, TicketState::Held);
             ReceiptEffects::new(Status::Settled, 0)
         }

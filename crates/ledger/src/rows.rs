@@ -110,7 +110,7 @@ pub struct SaleRow {
     pub void_count: u64,
 }
 
-/// Identifies a row of a managed sale, or the reserves of an account. Its encoding is part of the stored key, and has
+/// Identifies a row of a managed sale, or the reserves or the quotas of an account. Its encoding is part of the stored key, and has
 /// at most 40 bytes.
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum SaleKey {
@@ -121,13 +121,14 @@ pub enum SaleKey {
     SeatBlock(EventId, u32),
     /// It has the level and the index of the node.
     SearchNode(EventId, u8, u32),
+    DailyUsage(AccountId),
 }
 
 impl SaleKey {
     /// Returns the account under which the row is stored.
     pub fn get_owner(self) -> AccountId {
         match self {
-            Self::Reserves(account) => account,
+            Self::Reserves(account) | Self::DailyUsage(account) => account,
             Self::Sale(event)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)

@@ -69,7 +69,9 @@ pub enum RejectCode {
     IssuerCannotPay,
     #[error("a shard that the purchase needs is not accepting messages")]
     RouteCongested,
-    #[error("the account is at its limit of cancellations per day, stored payouts or holds")]
+    #[error(
+        "an account is at its daily quota of new state, cancellations or received tickets, or at its limit of payouts or holds"
+    )]
     QuotaExceeded,
     #[error("this index of the payout batch is already paid")]
     AlreadyPaid,

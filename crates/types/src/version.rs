@@ -113,6 +113,8 @@ pub struct ProtocolConfig {
     /// Whether segments are relayed before their block is certified. It decides no block, but a committee must switch
     /// together, and an older release does not understand the messages.
     pub has_early_relay: bool,
+    /// Whether an account has daily quotas on the state that it creates for free, and on the tickets that it is sent.
+    pub has_state_quotas: bool,
     /// Whether a block may be signed before its decision. Its order then comes from the coin of its own round instead of
     /// the next, and its header depends on the consensus position.
     pub has_tentative_blocks: bool,
@@ -144,6 +146,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
+    has_state_quotas: false,
     has_tentative_blocks: false,
     omits_implied_digests: false,
 };
@@ -169,6 +172,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
+    has_state_quotas: false,
     has_tentative_blocks: false,
     omits_implied_digests: false,
 };
@@ -183,6 +187,7 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     forecasts_sales: true,
     segment_limit_bytes: 24 << 10,
     has_early_relay: true,
+    has_state_quotas: true,
     has_tentative_blocks: true,
     omits_implied_digests: true,
     ..PROTOCOL_2

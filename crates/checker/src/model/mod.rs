@@ -8,6 +8,7 @@ mod genesis;
 mod operations;
 mod payouts;
 mod queries;
+mod quotas;
 mod receipts;
 mod records;
 mod sales;
@@ -95,6 +96,7 @@ pub struct Bucket<'a> {
     events: BTreeMap<EventId, EventState>,
     /// Per issuer, the last day on which it cancelled events, and their number.
     daily_cancellations: BTreeMap<AccountId, (u64, u32)>,
+    usage: BTreeMap<AccountId, quotas::Usage>,
     sales: BTreeMap<EventId, SaleState>,
     funds_holds: BTreeMap<AccountId, Vec<FundsHold>>,
     payouts: Payouts,
@@ -112,6 +114,7 @@ impl<'a> Bucket<'a> {
             tickets: BTreeMap::new(),
             events: BTreeMap::new(),
             daily_cancellations: BTreeMap::new(),
+            usage: BTreeMap::new(),
             sales: BTreeMap::new(),
             funds_holds: BTreeMap::new(),
             payouts: Payouts::default(),

@@ -107,7 +107,12 @@ impl Bucket<'_> {
     ) -> Effect {
         require(is_key_operation(operation) || !self.is_frozen(key.account), RejectCode::AccountFrozen)
             .and(require(is_permitted, RejectCode::NotAuthorized))
-            .and_then(|()| self.try_operation(key, operation, conditions))
+            .and_then(|()| {
+                let usage = self.check_quota(key.account, operation, conditions)?;
+                let effect = self.try_operation(key, operation, conditions)?;
+                self.usage.extend(usage.map(|usage| (key.account, usage)));
+                Ok(effect)
+            })
             .unwrap_or_else(Effect::reject)
     }
 

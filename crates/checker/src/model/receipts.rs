@@ -59,6 +59,9 @@ impl Bucket<'_> {
                 Effect::settle()
             }
             ReceiptBody::Ticket { event, seat } => {
+                if let Err(code) = self.count_received_ticket(account, conditions) {
+                    return return_ticket(event, seat, code);
+                }
                 self.insert_seat(account, event, seat, TicketState::Held);
                 Effect::settle()
             }

@@ -134,7 +134,8 @@ fn moved_bucket_is_executed_without_the_store() {
 fn ticket_list_behind_many_deletions_is_loaded_once_and_then_cheap() {
     const TICKET_COUNT: u32 = 10_000;
     let mut test = TestNetwork::new(1);
-    let [issuer, holder, to] = test.get_wallets();
+    // Each recipient accepts about 1,000 tickets a day.
+    let [issuer, holder, recipients @ ..] = test.get_wallets::<12>();
     let (event, terms) =
         (EventId { issuer, number: 0 }, TicketTerms { face_price: 0, ..DERIVED_TICKET_TERMS });
     let range = SeatRange { first_seat: 0, seat_count: TICKET_COUNT, terms, opens_at_ms: 0 };
@@ -147,8 +148,10 @@ fn ticket_list_behind_many_deletions_is_loaded_once_and_then_cheap() {
     let config = mojave_execution::CacheConfig { row_bytes: 64 << 10, ..Default::default() };
     let store = test.shards[0].primary.store.clone();
     *test.get_executor(0) = mojave_execution::Executor::open(test.network.clone(), ShardId(0), store, config);
-    let transfers =
-        (0..TICKET_COUNT - 1).map(|seat| Operation::TransferTicket { ticket: TicketId { event, seat }, to });
+    let transfers = (0..TICKET_COUNT - 1).map(|seat| Operation::TransferTicket {
+        ticket: TicketId { event, seat },
+        to: recipients[seat as usize % recipients.len()],
+    });
     let items = transfers.map(|operation| Item::Request(test.sign(holder, operation))).collect();
     let height = test.commit(0, items).last().unwrap().header.height;
 

@@ -1,0 +1,113 @@
+//! Daily limits on the permanent state that an account creates without paying, and on the tickets that it is sent.
+//!
+//! Seats are charged when they are issued. That bounds the rows of their tickets too, at any price, and adds nothing to a
+//! purchase (`journal/state-quotas.md`).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{AccountId, Amount, MAX_SEATS_PER_ISSUE, Operation, RejectCode};
+
+use crate::rows::SaleKey;
+use crate::state::LedgerState;
+use crate::step::{Environment, require};
+
+pub const DAY_MS: u64 = 24 * 3_600_000;
+/// Per day, besides one per minor unit of the balance.
+const FREE_STATE_UNITS: u64 = 10_000;
+const SEATS_PER_UNIT: u64 = 64;
+/// Every shard stores a cancellation.
+const CANCELLATION_UNITS: u64 = 8;
+/// Per day, besides one per `BALANCE_PER_RECEIVED_TICKET`.
+const FREE_RECEIVED_TICKETS: u64 = 1000;
+const BALANCE_PER_RECEIVED_TICKET: Amount = 10_000;
+
+/// What one account has used on the last day on which it used anything.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct DailyUsage {
+    /// Days since the Unix epoch.
+    day_index: u64,
+    state_units: u64,
+    received_ticket_count: u64,
+}
+
+fn load_usage(state: &mut impl LedgerState, environment: &Environment<'_>, account: AccountId) -> DailyUsage {
+    let (usage, day_index): (DailyUsage, _) =
+        (state.load_sale_row(SaleKey::DailyUsage(account)), environment.ledger_time_ms / DAY_MS);
+    if usage.day_index < day_index { DailyUsage { day_index, ..DailyUsage::default() } } else { usage }
+}
+
+#[inline]
+fn count_state_units(operation: &Operation) -> u64 {
+    match operation {
+        Operation::IssueTickets { range, .. } => {
+            1 + u64::from(range.seat_count.min(MAX_SEATS_PER_ISSUE)) / SEATS_PER_UNIT
+        }
+        Operation::SetRows { row_lengths, .. } => row_lengths.len() as u64,
+        Operation::AdmitAccounts { accounts, is_admitted: true, .. } => accounts.len() as u64,
+        Operation::CancelEvent { .. } => CANCELLATION_UNITS,
+        Operation::Payout { amount: 0, .. } => 1,
+        Operation::RotateKey { .. }
+        | Operation::FreezeAccount
+        | Operation::UnfreezeAccount
+        | Operation::OpenAccount { .. }
+        | Operation::Transfer { .. }
+        | Operation::ListTicket { .. }
+        | Operation::CancelListing { .. }
+        | Operation::Purchase { .. }
+        | Operation::TransferTicket { .. }
+        | Operation::RedeemTicket { .. }
+        | Operation::RefundTicket { .. }
+        | Operation::ScanTicket { .. }
+        | Operation::RepriceListing { .. }
+        | Operation::SetSaleRules { .. }
+        | Operation::UpdateSeats { .. }
+        | Operation::HoldSeats { .. }
+        | Operation::ReleaseSeats { .. }
+        | Operation::HoldFunds { .. }
+        | Operation::CaptureFunds { .. }
+        | Operation::RecallTicket { .. }
+        | Operation::ReleaseEscrow { .. }
+        | Operation::Payout { .. }
+        | Operation::AdmitAccounts { .. } => 0,
+    }
+}
+
+/// Runs `apply` if `operation` is within the quota of `account`, which has `balance`, and charges it if that succeeds.
+#[inline]
+pub fn apply_within_quota<S: LedgerState, T>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    (account, balance): (AccountId, Amount),
+    operation: &Operation,
+    apply: impl FnOnce(&mut S) -> Result<T, RejectCode>,
+) -> Result<T, RejectCode> {
+    let unit_count = if environment.protocol.has_state_quotas { count_state_units(operation) } else { 0 };
+    let usage = (unit_count > 0).then(|| {
+        let usage = load_usage(state, environment, account);
+        DailyUsage { state_units: usage.state_units + unit_count, ..usage }
+    });
+    require(
+        usage.is_none_or(|usage| usage.state_units <= FREE_STATE_UNITS + balance),
+        RejectCode::QuotaExceeded,
+    )?;
+    let result = apply(state)?;
+    if let Some(usage) = usage {
+        state.write_sale_row(SaleKey::DailyUsage(account), &usage);
+    }
+    Ok(result)
+}
+
+/// Counts a ticket that `account`, which has `balance`, is sent without having ordered it.
+pub fn charge_received_ticket(
+    state: &mut impl LedgerState,
+    environment: &Environment<'_>,
+    (account, balance): (AccountId, Amount),
+) -> Result<(), RejectCode> {
+    if environment.protocol.has_state_quotas {
+        let mut usage = load_usage(state, environment, account);
+        usage.received_ticket_count += 1;
+        let max_count = FREE_RECEIVED_TICKETS + balance / BALANCE_PER_RECEIVED_TICKET;
+        require(usage.received_ticket_count <= max_count, RejectCode::QuotaExceeded)?;
+        state.write_sale_row(SaleKey::DailyUsage(account), &usage);
+    }
+    Ok(())
+}
