@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::constants::{RISTRETTO_BASEPOINT_COMPRESSED, RISTRETTO_BASEPOINT_POINT};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 use sha2::{Digest as _, Sha512};
 
+use crate::lanes::{self, Group};
 use crate::{Digest, hash_parts};
 
 /// The cache of interpolation coefficients is cleared at this many signer sets. Ten validators have 120.
@@ -31,7 +32,11 @@ pub struct CoinSecret {
 pub struct CoinBase {
     name: Digest,
     point: RistrettoPoint,
+    encoding: [u8; 32],
 }
+
+/// An encoded point, and the point if it is decoded already.
+type Operand = ([u8; 32], Option<RistrettoPoint>);
 
 /// A share with its proof. The proof carries commitments rather than the challenge, which permits batching.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,7 +61,7 @@ pub struct ShareClaim<'a> {
 
 /// Splits a fresh secret so that `threshold` of the `validator_count` returned parts determine every coin.
 pub fn deal(validator_count: usize, threshold: usize, rng: &mut impl CryptoRng) -> Vec<CoinSecret> {
-    let coefficients: Vec<Scalar> = (0..threshold).map(|_| sample_scalar::<64>(rng)).collect();
+    let coefficients: Vec<Scalar> = (0..threshold).map(|_| sample_scalar(rng)).collect();
     let evaluate =
         |x: Scalar| coefficients.iter().fold(Scalar::ZERO, |sum, coefficient| sum * x + coefficient);
     (0..validator_count).map(|index| CoinSecret::from_scalar(evaluate(get_coordinate(index)))).collect()
@@ -66,9 +71,9 @@ fn get_coordinate(index: usize) -> Scalar {
     Scalar::from(index as u64 + 1)
 }
 
-fn sample_scalar<const BYTE_COUNT: usize>(rng: &mut impl CryptoRng) -> Scalar {
+fn sample_scalar(rng: &mut impl CryptoRng) -> Scalar {
     let mut bytes = [0; 64];
-    rng.fill_bytes(&mut bytes[..BYTE_COUNT]);
+    rng.fill_bytes(&mut bytes);
     Scalar::from_bytes_mod_order_wide(&bytes)
 }
 
@@ -94,7 +99,8 @@ fn compute_challenge(public_key: &[u8; 32], base: &CoinBase, share: &CoinShare) 
 impl CoinBase {
     /// Hashes `name`, which must identify the network, the committee and the round, to the group.
     pub fn new(name: Digest) -> Self {
-        Self { name, point: RistrettoPoint::from_uniform_bytes(&hash_wide(&[b"mojave/coin/base", &name.0])) }
+        let point = RistrettoPoint::from_uniform_bytes(&hash_wide(&[b"mojave/coin/base", &name.0]));
+        Self { name, point, encoding: point.compress().0 }
     }
 }
 
@@ -149,7 +155,7 @@ impl CoinShare {
 #[derive(Clone, Debug)]
 pub struct CoinVerifier {
     /// `None` marks a key that is no group element; no share is valid for it.
-    keys: Vec<([u8; 32], Option<RistrettoPoint>)>,
+    keys: Vec<Operand>,
     /// Per signer set and signer: whether the coefficient is negative, and its magnitude.
     coefficients: BTreeMap<Vec<usize>, Vec<(bool, Scalar)>>,
 }
@@ -177,29 +183,37 @@ impl CoinVerifier {
     /// Checks one random linear combination of `A + c * P = z * G` and `B + c * S = z * H` over all claims.
     fn verify_batch(&self, claims: &[ShareClaim<'_>], rng: &mut impl CryptoRng) -> Option<Vec<ShareElement>> {
         let mut terms = Vec::with_capacity(4 * claims.len() + 2);
-        let mut base_terms: BTreeMap<Digest, (Scalar, RistrettoPoint)> = BTreeMap::new();
+        let mut base_terms: BTreeMap<Digest, (Scalar, Operand)> = BTreeMap::new();
         let mut generator_scalar = Scalar::ZERO;
         let mut elements = Vec::with_capacity(claims.len());
         for &ShareClaim { signer, base, share } in claims {
-            let (key_bytes, key) = self.keys.get(signer)?;
+            let key = *self.keys.get(signer)?;
             let response = Scalar::from_canonical_bytes(share.response).into_option()?;
-            let challenge = compute_challenge(key_bytes, base, share);
+            let challenge = compute_challenge(&key.0, base, share);
             let element = share.decompress_element()?;
-            let (key_weight, base_weight) = (sample_scalar::<16>(rng), sample_scalar::<16>(rng));
+            let (key_weight, base_weight) = (lanes::sample_weight(rng), lanes::sample_weight(rng));
             terms.extend([
-                (key_weight, decompress_point(&share.key_commitment)?),
-                (key_weight * challenge, (*key)?),
-                (base_weight, decompress_point(&share.base_commitment)?),
-                (base_weight * challenge, element.0),
+                (key_weight, (share.key_commitment, None)),
+                (key_weight * challenge, key),
+                (base_weight, (share.base_commitment, None)),
+                (base_weight * challenge, (share.element, Some(element.0))),
             ]);
             generator_scalar -= key_weight * response;
-            base_terms.entry(base.name).or_insert((Scalar::ZERO, base.point)).0 -= base_weight * response;
+            base_terms.entry(base.name).or_insert((Scalar::ZERO, (base.encoding, Some(base.point)))).0 -=
+                base_weight * response;
             elements.push(element);
         }
-        terms.push((generator_scalar, RISTRETTO_BASEPOINT_POINT));
+        terms.push((generator_scalar, (RISTRETTO_BASEPOINT_COMPRESSED.0, Some(RISTRETTO_BASEPOINT_POINT))));
         terms.extend(base_terms.into_values());
-        let (scalars, points) = (terms.iter().map(|term| &term.0), terms.iter().map(|term| &term.1));
-        RistrettoPoint::vartime_multiscalar_mul(scalars, points).is_identity().then_some(elements)
+        let encoded_terms: Vec<_> =
+            terms.iter().map(|(scalar, (encoding, _))| (*scalar, *encoding)).collect();
+        let is_valid = lanes::check_sum(Group::Ristretto, &encoded_terms).unwrap_or_else(|| {
+            let points =
+                terms.iter().map(|(_, (encoding, point))| point.or_else(|| decompress_point(encoding)));
+            RistrettoPoint::optional_multiscalar_mul(terms.iter().map(|term| term.0), points)
+                .is_some_and(|sum| sum.is_identity())
+        });
+        is_valid.then_some(elements)
     }
 
     /// Returns the coin, given valid shares of at least `threshold` distinct signers.

@@ -6,6 +6,7 @@ pub mod batch_signing;
 pub mod coin;
 mod hash;
 mod hex_bytes;
+mod lanes;
 mod merkle;
 mod multi_proof;
 mod signature;

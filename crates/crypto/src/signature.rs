@@ -5,22 +5,21 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier as _};
+use commonware_cryptography::{BatchEntry, BatchVerifier as _, Hasher as _, Sha512};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use rand::CryptoRng;
+use rand::{CryptoRng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
+use crate::lanes::{self, Group};
 use crate::{Digest, Work};
 
-/// Below this many signatures, verifying one by one is faster than a batch.
+/// Below this many signatures, verifying one by one is faster than a library's batch, and than our own.
 const MIN_BATCH_SIZE: usize = 6;
-/// For these sizes commonware builds 10 kB of tables per signature. Parts of `MAX_PART_SIZE` reuse one buffer, which
-/// stays in the L2 cache. Larger batches use another algorithm.
-const SPLIT_BATCH_SIZES: std::ops::Range<usize> = MAX_PART_SIZE + 1..185;
-const MAX_PART_SIZE: usize = 40;
-/// commonware pads a batch to a multiple of this many signatures, and the padding costs as much as they do.
-const LANE_COUNT: usize = 8;
+const MIN_LANE_BATCH_SIZE: usize = 3;
 
 /// What a signature is for, and on which network. A signature is valid in one domain only.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +57,7 @@ fn decode_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 
 impl PublicKey {
     pub fn verify(&self, domain: &Domain, digest: &Digest, signature: &Signature) -> bool {
+        Work::SingleVerification.add_count(1);
         Claim { domain, digest: *digest, key: *self, signature: *signature }
             .verify(VerificationBackend::default())
     }
@@ -107,21 +107,25 @@ impl std::fmt::Debug for SecretKey {
     }
 }
 
-/// The library that verifies. Both accept exactly the same signatures; the default is the faster one on this CPU.
+/// The code that verifies. All accept exactly the same signatures; the default is the fastest one on this CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VerificationBackend {
-    /// It has AVX-512 IFMA and NEON code, but none for AVX2.
+    /// Our own batches with AVX-512 IFMA. Single signatures, and batches on other CPUs, go to commonware.
+    Lanes,
+    /// It has NEON code, but none for AVX2.
     Commonware,
     Zebra,
 }
 
 impl Default for VerificationBackend {
     fn default() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Zebra;
+        if lanes::is_supported() {
+            Self::Lanes
+        } else if cfg!(target_arch = "x86_64") {
+            Self::Zebra
+        } else {
+            Self::Commonware
         }
-        Self::Commonware
     }
 }
 
@@ -137,14 +141,18 @@ impl Claim<'_> {
         (decode_array(&self.key.0), decode_array(&self.signature.0))
     }
 
+    fn encode_challenge_input(&self) -> Vec<u8> {
+        let Domain(domain) = self.domain;
+        [&self.signature.0[..32], &self.key.0, &[domain.len() as u8], domain, &self.digest.0].concat()
+    }
+
     fn build_zebra_item(&self) -> ed25519_zebra::batch::Item {
         (self.key.0.into(), self.signature.0.into(), &self.domain.encode_message(&self.digest)).into()
     }
 
     fn verify(&self, backend: VerificationBackend) -> bool {
-        Work::SingleVerification.add_count(1);
         match backend {
-            VerificationBackend::Commonware => {
+            VerificationBackend::Lanes | VerificationBackend::Commonware => {
                 let (key, signature) = self.decode_for_commonware();
                 key.verify(&self.domain.0, &self.digest.0, &signature)
             }
@@ -192,19 +200,41 @@ impl<'a> BatchVerifier<'a> {
 
 impl VerificationBackend {
     fn verify_claims(self, claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
-        if claims.len() < MIN_BATCH_SIZE {
+        // The count and the use of `rng` are the same on every CPU, so that a simulation is too.
+        let is_small = claims.len() < MIN_BATCH_SIZE;
+        if is_small { Work::SingleVerification } else { Work::BatchedVerification }.add_count(claims.len());
+        let rng = &mut ChaCha20Rng::from_rng(rng);
+        if is_small && (self != Self::Lanes || claims.len() < MIN_LANE_BATCH_SIZE) {
             return claims.iter().all(|claim| claim.verify(self));
         }
-        Work::BatchedVerification.add_count(claims.len());
-        if self == Self::Zebra {
-            let mut verifier = ed25519_zebra::batch::Verifier::new();
-            claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
-            return verifier.verify(rng).is_ok();
+        match self {
+            Self::Lanes => Self::verify_with_lanes(claims, rng)
+                .unwrap_or_else(|| Self::verify_with_commonware(claims, rng)),
+            Self::Commonware => Self::verify_with_commonware(claims, rng),
+            Self::Zebra => {
+                let mut verifier = ed25519_zebra::batch::Verifier::new();
+                claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
+                verifier.verify(rng).is_ok()
+            }
         }
-        let part_count =
-            if SPLIT_BATCH_SIZES.contains(&claims.len()) { claims.len().div_ceil(MAX_PART_SIZE) } else { 1 };
-        let part_size = claims.len().div_ceil(part_count).next_multiple_of(LANE_COUNT);
-        claims.chunks(part_size).all(|part| Self::verify_with_commonware(part, rng))
+    }
+
+    /// Checks that the sum of `z * (R + h * A - s * B)` has small order, with a random `z` for each claim.
+    fn verify_with_lanes(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> Option<bool> {
+        let inputs: Vec<_> = claims.iter().map(Claim::encode_challenge_input).collect();
+        // The base point and the keys have long scalars, and the commitments after them short ones.
+        let mut terms = vec![(Scalar::ZERO, ED25519_BASEPOINT_COMPRESSED.0); 1 + 2 * claims.len()];
+        for (index, (claim, hash)) in claims.iter().zip(Sha512::hash_many(&inputs, &Sequential)).enumerate() {
+            let halves = claim.signature.0.as_chunks().0;
+            let Some(response) = Scalar::from_canonical_bytes(halves[1]).into_option() else {
+                return Some(false);
+            };
+            let weight = lanes::sample_weight(rng);
+            terms[0].0 -= weight * response;
+            terms[1 + index] = (weight * Scalar::from_bytes_mod_order_wide(&hash.0), claim.key.0);
+            terms[1 + claims.len() + index] = (weight, halves[0]);
+        }
+        lanes::check_sum(Group::Edwards, &terms)
     }
 
     fn verify_with_commonware(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {

@@ -5,10 +5,6 @@
 //!
 //! [`SecretKey`]: crate::SecretKey
 
-#[cfg(target_arch = "x86_64")]
-mod base_table;
-#[cfg(target_arch = "x86_64")]
-mod field;
 mod portable;
 
 use commonware_cryptography::{Hasher, Sha512};
@@ -16,7 +12,7 @@ use commonware_parallel::Sequential;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::scalar::clamp_integer;
 
-use crate::{Digest, Domain, PublicKey, Signature};
+use crate::{Digest, Domain, PublicKey, Signature, lanes};
 
 /// An RFC 8032 key after expansion.
 #[derive(Clone, Copy)]
@@ -42,17 +38,7 @@ fn multiply_base(scalars: &[Scalar]) -> Vec<[u8; 32]> {
     if scalars.is_empty() {
         return Vec::new();
     }
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512ifma") {
-        static TABLE: std::sync::OnceLock<base_table::BaseTable> = std::sync::OnceLock::new();
-        let scalars: Vec<_> = scalars.iter().map(Scalar::to_bytes).collect();
-        #[allow(
-            unsafe_code,
-            reason = "the functions are safe on a CPU with their target feature, which was detected"
-        )]
-        return unsafe { TABLE.get_or_init(|| base_table::BaseTable::new()).multiply(&scalars) };
-    }
-    portable::multiply_base(scalars)
+    lanes::multiply_base(scalars).unwrap_or_else(|| portable::multiply_base(scalars))
 }
 
 /// Returns the key of each RFC 8032 seed.

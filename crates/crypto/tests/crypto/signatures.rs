@@ -35,6 +35,7 @@ fn create_valid_case(rng: &mut ChaCha8Rng) -> Case {
 fn count_valid_cases(cases: &[Case]) -> usize {
     let count = count_valid_cases_with(VerificationBackend::Commonware, cases);
     assert_eq!(count_valid_cases_with(VerificationBackend::Zebra, cases), count);
+    assert_eq!(count_valid_cases_with(VerificationBackend::Lanes, cases), count);
     count
 }
 
@@ -149,13 +150,13 @@ fn response_plus_the_group_order_is_invalid() {
 }
 
 #[test]
-fn one_invalid_signature_fails_a_batch_that_is_verified_in_parts() {
+fn one_invalid_signature_fails_a_batch_at_any_index() {
     let (domain, mut rng) = (Domain::new(TAG, &NETWORK_ID), ChaCha8Rng::seed_from_u64(9));
     let cases: Vec<_> = (0..186).map(|_| create_valid_case(&mut rng)).collect();
     for size in [40, 41, 81, 121, 161, 184, 185] {
         // The index `size` is outside the batch, which is then valid.
         for invalid_index in (0..size).step_by(8).chain([size - 1, size]) {
-            let mut batch = BatchVerifier::with_backend(VerificationBackend::Commonware);
+            let mut batch = BatchVerifier::default();
             for (index, (key, digest, signature)) in cases[..size].iter().enumerate() {
                 batch.push(
                     key,
