@@ -1,8 +1,10 @@
-//! The measured commit time, and the relay timeouts that are multiples of it.
+//! The measured commit time, and the timeouts that are multiples of it.
 
 use mojave_types::Micros;
 
 use crate::config::Tuning;
+
+const INITIAL_AVERAGE: Micros = 100_000;
 
 /// A moving average of the time from proposing a batch to its commit, about three one-way delays.
 #[derive(Clone, Copy)]
@@ -14,12 +16,18 @@ pub(crate) struct CommitTime {
 impl CommitTime {
     pub fn new(tuning: &Tuning) -> Self {
         let bounds = tuning.commit_time_bounds;
-        Self { average: 100_000.clamp(bounds.0, bounds.1), bounds }
+        Self { average: INITIAL_AVERAGE.clamp(bounds.0, bounds.1), bounds }
     }
 
     pub fn record(&mut self, sample: Micros) {
         self.average =
             (self.average - self.average / 8).saturating_add(sample.clamp(self.bounds.0, self.bounds.1) / 8);
+    }
+
+    /// How long the verdicts on a small batch may take after its arrival: one delay and the verification. It is at least
+    /// that of a wide-area network, because on a local one the verification is most of it.
+    pub fn get_verdict_timeout(self) -> Micros {
+        self.average.max(INITIAL_AVERAGE.min(self.bounds.1)) / 2
     }
 
     /// How long a backup waits to see the primary's proposal: one round and one delay, with a margin.

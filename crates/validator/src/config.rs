@@ -46,8 +46,7 @@ pub struct Tuning {
     pub certificate_timeout: Micros,
     /// How long execution may wait for batches or certificates before it seeks a snapshot.
     pub stall_timeout: Micros,
-    /// How long after its arrival a large batch waits for peers' verdicts before it is verified locally. A small one waits
-    /// a third of it.
+    /// How long after its arrival a large batch waits for peers' verdicts at least, before it is verified locally.
     pub verdict_timeout: Micros,
     /// How long a verdict waits for another message to share a write with.
     pub verdict_delay: Micros,

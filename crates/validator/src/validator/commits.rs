@@ -65,6 +65,7 @@ impl Validator {
             }
         }
         self.relay.set_commit_time(self.commit_time);
+        self.pipeline.verification.commit_time = self.commit_time;
         self.pipeline.push_commit(commit);
         true
     }

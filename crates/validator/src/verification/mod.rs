@@ -22,6 +22,7 @@ use rand_chacha::ChaCha20Rng;
 
 use self::early_batches::EarlyBatches;
 use self::verdicts::Verdicts;
+use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
@@ -33,8 +34,6 @@ const BYTES_PER_ITEM_OF_WORK: usize = 1024;
 const MAX_INLINE_SIGNATURES: usize = 1024;
 /// How much longer a large batch waits for verdicts while jobs are in flight.
 const BUSY_TIMEOUT_FACTOR: u64 = 6;
-/// How much shorter a small batch waits. Over a wide-area network its commit takes longer than that anyway.
-const SMALL_BATCH_TIMEOUT_DIVISOR: u64 = 3;
 
 struct Slot {
     received_at: Micros,
@@ -61,6 +60,7 @@ pub(crate) struct Verification {
     pinned_batches: Vec<(ValidatorIndex, Batch)>,
     deferred: DeferredBatches,
     pub verdicts: Verdicts,
+    pub commit_time: CommitTime,
     /// Batches decoded since the last `take_decoded`.
     decoded: Vec<UnverifiedItems>,
     /// The validators that consensus finds reliable, among which the verifiers of each author are designated.
@@ -85,6 +85,7 @@ impl Verification {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         let size = config.network.committee_size;
         Self {
+            commit_time: CommitTime::new(&config.tuning),
             config,
             rng,
             slots: HashMap::new(),
@@ -299,9 +300,9 @@ impl Verification {
     /// Verifying at once would make a busy committee busier: each late verdict would add 2f verifiers. While this
     /// validator's own jobs are queued, those of the designated verifiers probably are too.
     fn get_verdict_timeout(&self, batch: &Batch) -> Micros {
-        let timeout = self.config.tuning.verdict_timeout;
+        let timeout = self.config.tuning.verdict_timeout.max(self.commit_time.get_verdict_timeout());
         if !self.is_large(estimate_work(batch)) {
-            timeout / SMALL_BATCH_TIMEOUT_DIVISOR
+            self.commit_time.get_verdict_timeout()
         } else if self.early_batches.iter().any(|batches| batches.job_bytes > 0) {
             timeout.saturating_mul(BUSY_TIMEOUT_FACTOR)
         } else {

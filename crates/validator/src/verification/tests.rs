@@ -159,6 +159,19 @@ fn verdicts_replace_verification_only_if_they_come_from_others_than_the_author()
 }
 
 #[test]
+fn verdicts_are_awaited_longer_on_a_slow_committee() {
+    let mut test = Test::new();
+    (0..100).for_each(|_| test.verification.commit_time.record(400_000));
+    let (batch, verification_count) = (test.create_batch(0, 5, 0), count_verifications());
+    test.receive_batch(OTHER_AUTHOR, &batch);
+    test.now += 190_000;
+    assert!(test.commit_batch(OTHER_AUTHOR, &batch, ProtocolVersion::V2).is_err());
+    assert_eq!(count_verifications(), verification_count);
+    test.now += 20_000;
+    assert_eq!(test.commit_batch(OTHER_AUTHOR, &batch, ProtocolVersion::V2), Ok(5));
+}
+
+#[test]
 fn designated_verifier_sends_verdicts_on_valid_batches_only() {
     let mut test = Test::new();
     let batches = [test.create_batch(0, 5, 0), test.create_batch(1, 5, 1)];
