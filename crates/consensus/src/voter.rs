@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_types::storage::Log;
-use mojave_types::{Micros, Round};
+use mojave_types::{Micros, Round, ValidatorSet};
 
 use crate::api::PayloadSource;
 use crate::batch_intake::BatchIntake;
@@ -19,6 +19,9 @@ use crate::vertex::{MAX_VOTES_PER_BALLOT, Node, Signer, VertexId, Votes};
 
 /// A certified vertex this close to the newest round still gets a vote, for peers that have lost another one.
 const REDUNDANT_VOTE_ROUNDS: u64 = 1;
+
+/// Within this fraction of the round trip after a ballot, a further vote can still get its vertex linked by the next round.
+const LATE_VOTE_DIVISOR: u64 = 5;
 
 struct Candidate {
     node: Arc<Node>,
@@ -71,11 +74,13 @@ pub(crate) struct Voter {
     /// Proposals that this validator has not voted for yet.
     candidates: BTreeMap<VertexId, Candidate>,
     pub is_execution_behind: bool,
+    /// The newest round whose eligible authors have had 2f+1 own votes, and since when.
+    voted_round: (Round, Micros),
 }
 
 impl Voter {
     pub fn new(signer: Signer) -> Self {
-        Self { signer, candidates: BTreeMap::new(), is_execution_behind: false }
+        Self { signer, candidates: BTreeMap::new(), is_execution_behind: false, voted_round: (Round(0), 0) }
     }
 
     pub fn insert_candidate(&mut self, node: Arc<Node>, now: Micros) {
@@ -100,14 +105,20 @@ impl Voter {
     pub fn select_candidates(
         &mut self,
         time_check: &TimeCheck<'_>,
-        store: &Store,
-        intake: &BatchIntake,
+        eligible: ValidatorSet,
+        (store, intake): (&Store, &BatchIntake),
         coins: &mut Coins,
         context: &mut Context,
     ) -> Selection {
         self.prune_candidates(store, context);
-        self.verify_shares(&store.dag, coins, context);
         let mut selection = Selection::default();
+        if !self.candidates.values().any(|candidate| {
+            (!candidate.is_share_verified || is_votable(&candidate.node, store, intake))
+                && !self.can_await_next_ballot(candidate, eligible, &store.dag, context)
+        }) {
+            return selection;
+        }
+        self.verify_shares(&store.dag, coins, context);
         for candidate in
             self.candidates.values_mut().filter(|candidate| is_votable(&candidate.node, store, intake))
         {
@@ -136,10 +147,30 @@ impl Voter {
         selection
     }
 
+    /// Returns whether `candidate` is too late for a strong link, and no round or leader slot needs it. The next round's ballot
+    /// then gets it the same weak link as a ballot of its own, which would cost a log sync and a message to every peer.
+    fn can_await_next_ballot(
+        &self,
+        candidate: &Candidate,
+        eligible: ValidatorSet,
+        dag: &Dag,
+        context: &mut Context,
+    ) -> bool {
+        let (id, round_trip) = (candidate.node.id(), context.timeouts.round_trip());
+        let (voted_round, voted_at) = self.voted_round;
+        let is_late = id.round <= dag.quorum_round()
+            || id.round == voted_round
+                && context.now > voted_at.saturating_add(round_trip / LATE_VOTE_DIVISOR);
+        is_late
+            && !eligible.contains(id.author)
+            && !context.poll_elapsed(candidate.arrival, round_trip.saturating_mul(2))
+    }
+
     /// Signs, logs and sends one ballot for `nodes`, unless there is none.
     pub fn cast_ballot(
         &mut self,
         nodes: &[Arc<Node>],
+        eligible: ValidatorSet,
         store: &mut Store,
         context: &mut Context,
         log: &mut dyn Log,
@@ -151,6 +182,13 @@ impl Voter {
             Arc::new(self.signer.sign_votes(references, store.fence.allocate_sequence(highest_round)));
         store.append_record(Record::OwnVotes(ballot.clone()), log);
         self.adopt_ballot(&ballot, &mut store.dag);
+        let voted_entries = store.dag.iter_entries(highest_round).filter(|(author, entry)| {
+            eligible.contains(*author)
+                && (entry.own_vote.is_some() || *author == context.own_index && entry.node.is_some())
+        });
+        if highest_round > self.voted_round.0 && voted_entries.count() >= context.size.quorum() {
+            self.voted_round = (highest_round, context.now);
+        }
         context.send_to_all(context.peers, Message::Votes(ballot.clone()), store.signed_end);
         Some(ballot)
     }

@@ -317,13 +317,15 @@ impl Consensus {
         };
         let Selection { nodes, outdated_round } = self.voter.select_candidates(
             &time_check,
-            &self.store,
-            &self.intake,
+            self.decider.eligible(),
+            (&self.store, &self.intake),
             &mut self.coins,
             &mut self.context,
         );
         self.proposer.require_round(outdated_round);
-        let Some(ballot) = self.voter.cast_ballot(&nodes, &mut self.store, &mut self.context, log) else {
+        let Some(ballot) =
+            self.voter.cast_ballot(&nodes, self.decider.eligible(), &mut self.store, &mut self.context, log)
+        else {
             return false;
         };
         for node in &nodes {
