@@ -33,6 +33,7 @@ use crate::verification::Verification;
 const MAX_ITEMS_PER_TURN: usize = 4096;
 /// The fixed work per batch equals that of this many items.
 const BATCH_OVERHEAD_ITEMS: usize = 32;
+const MAX_SMALL_BLOCK_ENTRIES: usize = 1024;
 /// Execution pauses while this many snapshots wait for the disk, since each holds its rows in memory.
 const MAX_PENDING_FLUSHES: usize = 3;
 
@@ -52,6 +53,8 @@ pub(crate) struct Pipeline {
     /// The items executed in this turn.
     turn_item_count: usize,
     executed_entry_count: u64,
+    /// Of the newest executed commit.
+    last_entry_count: usize,
 }
 
 impl Pipeline {
@@ -75,6 +78,7 @@ impl Pipeline {
             postponed_until: None,
             turn_item_count: 0,
             executed_entry_count: 0,
+            last_entry_count: 0,
         }
     }
 
@@ -120,6 +124,11 @@ impl Pipeline {
         let until = self.postponed_until.unwrap_or(now.saturating_add(self.config.tuning.max_pipeline_delay));
         self.postponed_until = (outbox.has_held() && backlog <= 1 && now < until).then_some(until);
         self.postponed_until.is_some()
+    }
+
+    /// Returns whether the next commit, if it is like the last, takes about as long as a log sync at most.
+    pub fn has_small_blocks(&self) -> bool {
+        self.last_entry_count <= MAX_SMALL_BLOCK_ENTRIES
     }
 
     /// Verifies the small batches of peers between this round's vote and block signature and the next proposal, when
@@ -172,6 +181,7 @@ impl Pipeline {
         self.state.poll_records(&batches, outbox).then_some(())?;
         self.turn_item_count += batches.iter().map(|items| items.len() + BATCH_OVERHEAD_ITEMS).sum::<usize>();
         let blocks = self.state.execute_commit(commit, &batches);
+        self.last_entry_count = blocks.iter().map(|pending| pending.block.entries.len()).sum();
         Some((batches, blocks))
     }
 
@@ -245,7 +255,8 @@ impl Pipeline {
         true
     }
 
-    pub fn next_deadline(&self) -> Option<Micros> {
+    /// With `is_log_pending`, a sync will cause a turn.
+    pub fn next_deadline(&self, is_log_pending: bool) -> Option<Micros> {
         let resume_at = self.postponed_until.or_else(|| {
             let deadlines = [
                 self.execute_at,
@@ -254,6 +265,9 @@ impl Pipeline {
             ];
             deadlines.into_iter().flatten().min()
         });
-        resume_at.into_iter().chain(self.verification.verdicts.next_deadline()).min()
+        resume_at
+            .into_iter()
+            .chain(self.verification.verdicts.next_deadline().filter(|_| !is_log_pending))
+            .min()
     }
 }

@@ -132,8 +132,8 @@ impl Validator {
         self.sync.set_move_tasks(executor.get_height(), executor.list_move_tasks(self.config.id.index), now);
     }
 
-    /// Returns whether a block was certified.
-    pub(super) fn certify_blocks(&mut self, now: Micros) -> bool {
+    /// Sends the signatures that the durable log permits to the committee, to other shards and to clients.
+    pub(super) fn sign_blocks(&mut self) {
         // While it catches up, `poll` prefers the certificates of peers to signing.
         if self.readiness.is_ready && !self.sync.is_replacing_store() {
             let Self { pipeline: Pipeline { state, certification, speculation, .. }, relay, clients, .. } =
@@ -150,6 +150,11 @@ impl Validator {
             }
             speculation.sign_blocks(&self.config, &mut *self.log, &mut self.outbox, push);
         }
+    }
+
+    /// Returns whether a block was certified.
+    pub(super) fn certify_blocks(&mut self, now: Micros) -> bool {
+        self.sign_blocks();
         let certified = self.pipeline.certification.poll(&mut *self.log, &mut self.outbox, now);
         if certified.is_empty() {
             return false;

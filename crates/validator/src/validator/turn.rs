@@ -20,6 +20,7 @@ impl Validator {
         self.last_polled_at = now;
         if self.outbox.release_durable(&mut *self.log) {
             // Effects leave only after the turn, so any further work in this one would lengthen the round.
+            self.sign_blocks();
             self.pipeline.verification.verdicts.poll(&mut self.outbox, now);
             self.has_more_work = true;
             return;
@@ -36,8 +37,13 @@ impl Validator {
         let had_protocol_items = !self.mempool.protocol_queue.is_empty();
         let status = self.consensus.get_status();
         let is_postponed = self.pipeline.postpone(status.pending_commit_count, &self.outbox, now);
-        if !is_postponed {
+        // Little work fits into the log sync. Its signature or verdicts then share the write of the held message.
+        let overlaps_sync = is_postponed && self.pipeline.has_small_blocks();
+        if !is_postponed || overlaps_sync {
             self.pipeline.verification.prepare_received(status.eligible, &mut self.outbox, now);
+            if overlaps_sync {
+                self.pipeline.verification.verify_deferred(now);
+            }
             allow_blocking_reads(|| self.execute_commits(now));
         }
         let was_execution_paused = self.pipeline.certification.is_full();
@@ -82,7 +88,7 @@ impl Validator {
             self.consensus.next_deadline(),
             self.sync.next_deadline(),
             self.sealed.volumes.next_deadline(),
-            self.pipeline.next_deadline(),
+            self.pipeline.next_deadline(self.outbox.has_held()),
             self.relay.next_deadline(self.readiness.is_ready, now),
             self.outbox.timers.get_earliest().map(|deadline| deadline.max(now)),
         ]

@@ -199,8 +199,10 @@ impl Verification {
 
     pub fn verify_deferred(&mut self, now: Micros) {
         let DeferredBatches { batches, lists, .. } = std::mem::take(&mut self.deferred);
-        self.verify_inline(&batches, &lists, now);
-        self.verdicts.expedite(now);
+        if !batches.is_empty() {
+            self.verify_inline(&batches, &lists, now);
+            self.verdicts.expedite(now);
+        }
     }
 
     /// Decodes `batch` unless it has a slot. If that takes a job, then with `should_verify` the job also verifies it.

@@ -62,11 +62,12 @@ impl Verdicts {
         self.unsent.iter_mut().for_each(|(_, deadline)| *deadline = now);
     }
 
-    /// Sends the own verdicts, if possible together with another message.
+    /// Sends the own verdicts, if possible together with another message, also one that still waits for the log.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        if let Some((digests, _)) =
-            self.unsent.take_if(|(_, deadline)| now >= *deadline || outbox.has_broadcast())
-        {
+        let is_due = |(_, deadline): &mut (_, Micros)| {
+            outbox.has_broadcast() || now >= *deadline && !outbox.has_held()
+        };
+        if let Some((digests, _)) = self.unsent.take_if(is_due) {
             outbox.broadcast(PeerMessage::BatchesVerified(digests));
         }
     }
