@@ -131,9 +131,16 @@ impl Consensus {
         self.context.timers.get_earliest().map(|deadline| deadline.max(self.context.now))
     }
 
+    /// An overdue round may be waiting for a full link, on which further batches would delay its votes.
     pub fn can_stream_batch(&self) -> bool {
-        let backlog = &self.proposer.backlog;
-        backlog.can_stage_batch() && backlog.has_staging_credit(&self.store.payload_budget)
+        let (backlog, timeout) =
+            (&self.proposer.backlog, self.context.timeouts.get_retry_timeout(0).saturating_mul(2));
+        let is_overdue = self.proposer.is_active()
+            && self
+                .proposer
+                .get_proposal_time()
+                .is_some_and(|time| self.context.now > time.saturating_add(timeout));
+        !is_overdue && backlog.can_stage_batch() && backlog.has_staging_credit(&self.store.payload_budget)
     }
 
     /// Sends a batch ahead of the next vertex. Call it only if `can_stream_batch` returns true.

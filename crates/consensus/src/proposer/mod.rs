@@ -68,6 +68,10 @@ impl Proposer {
         self.proposed_round
     }
 
+    pub fn get_proposal_time(&self) -> Option<Micros> {
+        self.pacer.proposal_time()
+    }
+
     pub fn is_active(&self) -> bool {
         self.is_active
     }

@@ -85,6 +85,14 @@ fn author_that_is_always_late_within_the_grace_period_does_not_slow_the_committe
 }
 
 #[test]
+fn late_vertices_of_an_ineligible_author_share_the_ballots_of_the_next_round() {
+    let scenario = Scenario { proposal_delay: 70 * MILLISECOND, ..Scenario::default() };
+    let [punctual, late] = [Scenario::default(), scenario]
+        .map(|scenario| measure_latency(scenario, Timing::default(), 10 * SECOND));
+    assert!(late.sync_count < punctual.sync_count + 0.3, "{late:?} against {punctual:?}");
+}
+
+#[test]
 #[ignore = "prints the table in journal/consensus-latency.md"]
 fn print_latency_table() {
     let mut scenarios = Vec::new();
