@@ -32,6 +32,7 @@ and execution made 19,568 reads of the store. On a real disk a recently flushed 
 | Read both kinds of rows for one commit, and drop them after it | Chosen: the seed passes. Nothing needs invalidation, because no uncached row changes while execution waits. |
 
 A commit with fewer than 192 such reads makes them itself. The job also reads the sealed ranges that witnesses name: 3,000 invented ones took a turn of 15 ms.
+A vertex of 32,768 `Prove` items, which once took a turn of [162 ms](payload-budget.md), takes 4 ms of simulated time with that job.
 
 ## All other reads
 
@@ -58,4 +59,4 @@ One fair queue now holds every read of the local disk. It replaced the pool for 
 
 ## Still on the protocol thread
 
-Rows that execution misses in its caches, and the own log during recovery.
+Rows that execution misses in its caches, the push of a segment that has waited behind 1,024 others, and the own log during recovery.

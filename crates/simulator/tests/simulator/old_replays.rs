@@ -1,6 +1,7 @@
 //! A faulty author orders old requests again, whose records are only on disk.
 
 use mojave_consensus::{Batch, Message};
+use mojave_simulator::Fault;
 use mojave_types::volume::{ProvenPages, RecordWitness};
 use mojave_types::{Item, RequestId, RequestKey, Round, ShardId, SignedRequest, encode};
 
@@ -74,5 +75,52 @@ fn assert_items_take_no_long_turn(
     assert!(entries.any(|entry| entry.key == key), "the batch was not executed");
     let turn_time = script.get_usage(1).max_turn_time;
     assert!(turn_time < 10 * MILLISECOND, "a turn took {turn_time} microseconds");
+    Ok(())
+}
+
+#[test]
+fn vertex_of_32768_proofs_takes_no_long_turn() -> TestResult {
+    const PROOFS_PER_BATCH: usize = 4096;
+    for snapshot_interval_ms in [3_600_000, 700, 100] {
+        let mut scenario = create_forgetful_scenario(1);
+        scenario.parameters.snapshot_interval_ms = snapshot_interval_ms;
+        let mut script = Script::start(scenario)?;
+        let mut author = FaultyAuthor::replace(&mut script)?;
+        let request = script.sign_transfer(0, 5, 1);
+        script.settle(&request)?;
+        script.advance_rounds(Round(150))?;
+        script.run_for(SECOND)?;
+
+        // A round that stalls without the vertex exempts it from its author's budget.
+        script.inject_fault(Fault::SetStopped(3, true))?;
+        let marker = script.sign_transfer(0, 5, 1);
+        let mut digests = Vec::new();
+        for batch_index in 0..8 {
+            let keys = (0..PROOFS_PER_BATCH)
+                .map(|index| create_old_key(&request, batch_index * PROOFS_PER_BATCH + index));
+            let mut items: Vec<_> = keys.map(|key| Item::Prove { key, account: key.account }).collect();
+            items[0] = Item::Request(marker.clone());
+            let batch = Batch::new(encode(&items));
+            digests.push(batch.digest());
+            author.broadcast(&mut script, Message::Batch(batch));
+        }
+        author.propose(&mut script, author.get_newest_round() + 1, digests);
+        script.run_for(4 * SECOND)?;
+        script.inject_fault(Fault::SetStopped(3, false))?;
+        script.transfer(0, 5, 1)?;
+        script.run_for(2 * SECOND)?;
+
+        let entries = script.get_blocks(ShardId(0)).iter().flat_map(|block| &block.entries);
+        assert_eq!(
+            entries
+                .filter(|entry| entry.key == marker.request.key)
+                .filter(|entry| entry.account == entry.key.account)
+                .count(),
+            8,
+            "not every batch was executed"
+        );
+        let turn_time = script.get_usage(1).max_turn_time;
+        assert!(turn_time < 20 * MILLISECOND, "a turn took {turn_time} microseconds");
+    }
     Ok(())
 }

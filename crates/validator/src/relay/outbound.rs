@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use mojave_crypto::MerkleTree;
 use mojave_execution::{ChannelProgress, ExecutedBlock, Executor};
+use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{
     Bundle, Certificate, ChannelState, MAX_BUNDLE_SEGMENT_BYTES, Micros, Round, ShardId, ValidatorId,
     ValidatorSet,
@@ -85,7 +86,8 @@ impl<'a> ChannelProof<'a> {
     ) {
         let (mut sequence, mut size_bytes) = (part.sequences.start, part.size_bytes);
         for _ in 0..MAX_PUSHED_BUNDLES {
-            let bundle = self.build_bundle(to.shard, sequence, size_bytes, executor);
+            // Only a segment that has waited outside the chain since before a flush is not in memory.
+            let bundle = allow_blocking_reads(|| self.build_bundle(to.shard, sequence, size_bytes, executor));
             let Some(bundle) = bundle.filter(|bundle| part.sequences.contains(&bundle.run.first_sequence))
             else {
                 return;
