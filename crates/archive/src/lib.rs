@@ -9,6 +9,7 @@ mod objects;
 mod restores;
 mod s3;
 mod segments;
+mod snapshots;
 #[cfg(feature = "testing")]
 pub mod testing;
 #[cfg(test)]
@@ -19,4 +20,5 @@ mod volumes;
 pub use archive::Archive;
 pub use archiver::run_archiver;
 pub use location::ArchiveLocation;
+pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use verification::{Gap, ShardReport, verify_shard};

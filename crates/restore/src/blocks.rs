@@ -86,7 +86,7 @@ pub fn replay_blocks(
             };
             replayed.apply_block(block)?;
             let (shard, height) = (block.certificate.header.shard, block.certificate.header.height);
-            show_progress(&format!("replayed block {height} of shard {shard}"));
+            show_progress(&format!("replayed block {height} of shard {shard}"))?;
             queues[shard.index()].blocks.pop_front();
         }
     })

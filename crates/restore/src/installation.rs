@@ -17,14 +17,15 @@ pub struct Workspace {
 }
 
 impl Workspace {
-    pub fn create(directory: &HostDirectory) -> Result<Self> {
-        let lock =
-            File::open(&directory.0).with_context(|| format!("cannot open {}", directory.0.display()))?;
+    pub fn create(directory: &Path) -> Result<Self> {
+        let lock = File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
         match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another restore of {} is running", directory.0.display()),
-            result => result.with_context(|| format!("cannot lock {}", directory.0.display()))?,
+            Err(TryLockError::WouldBlock) => {
+                bail!("another restore or snapshot is running in {}", directory.display())
+            }
+            result => result.with_context(|| format!("cannot lock {}", directory.display()))?,
         }
-        let path = directory.0.join("restore.partial");
+        let path = directory.join("restore.partial");
         remove_directory(&path)?;
         Ok(Self { path, _lock: lock })
     }

@@ -7,29 +7,33 @@ mod blocks;
 mod installation;
 mod replayed_store;
 mod report;
+mod snapshots;
 mod survivors;
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
+use mojave_crypto::PublicKey;
 use mojave_node::deployment::HostDirectory;
 use mojave_types::{Genesis, Network, Restore};
 
 use self::installation::Workspace;
-use self::replayed_store::ReplayedStore;
 pub use self::report::{Report, ShardReport};
+pub use self::snapshots::{ReplayStart, SnapshotReport, store_snapshot};
 use self::survivors::Survivors;
 
 pub struct RestoreOptions {
     pub directory: HostDirectory,
     pub archive: ArchiveLocation,
+    /// The key whose snapshots are trusted. Without one, the replay starts at genesis.
+    pub snapshot_signer: Option<PublicKey>,
     /// With more known blocks after the cut, nothing is changed.
     pub max_discarded_block_count: u64,
 }
 
-/// Receives a description of the progress, many times per second.
-pub type ProgressSink<'a> = &'a dyn Fn(&str);
+/// Receives a description of the progress, many times per second. An error ends the work.
+pub type ProgressSink<'a> = &'a dyn Fn(&str) -> Result<()>;
 
 fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Network>> {
     Ok(Arc::new(Network::new(Genesis { restores, ..network.genesis.clone() })?))
@@ -58,7 +62,7 @@ fn find_lost_network(
 
 /// Replays the archive up to its last consistent cut, and installs that state unless it discards too many blocks.
 pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -> Result<Report> {
-    let RestoreOptions { directory, archive: location, max_discarded_block_count } = options;
+    let RestoreOptions { directory, archive: location, snapshot_signer, max_discarded_block_count } = options;
     let validators = directory.list_validators()?;
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
@@ -66,12 +70,13 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let extend_restores =
         |restore: Restore| replace_restores(&lost, [lost.genesis.restores.clone(), vec![restore]].concat());
     let newest = begun.clone().map_or(Ok(lost.clone()), extend_restores)?;
-    let workspace = Workspace::create(directory)?;
+    let workspace = Workspace::create(&directory.0)?;
     let survivors = Survivors::open(directory, &validators, &newest, lost.get_generation())?;
 
     let archive = Archive::open(location, lost.clone())?;
-    let mut replayed = ReplayedStore::create(&lost, &workspace)?;
     let limits = begun.as_ref().map(|restore| &restore.heights[..]);
+    let (mut replayed, start) =
+        snapshots::start_replay(&archive, &lost, &workspace, *snapshot_signer, limits)?;
     blocks::replay_blocks(&archive, &lost, limits, &mut replayed, show_progress)?;
     let replay = replayed.finish()?;
     let restore = replay.build_restore();
@@ -84,10 +89,10 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     );
     let network = extend_restores(restore)?;
 
-    let mut report = report::build_report(directory, &archive, &network, replay, &survivors)?;
+    let mut report = report::build_report(directory, &archive, &network, (replay, start), &survivors)?;
     if report.discarded_block_count <= *max_discarded_block_count {
         survivors::require_stopped_network(&network)?;
-        show_progress("writing the data directories");
+        show_progress("writing the data directories")?;
         let outdated: Vec<_> = validators.into_iter().filter(|id| !survivors.is_restored(*id)).collect();
         installation::install_state(directory, &workspace, &network, replay, &outdated)?;
         report.is_restored = true;

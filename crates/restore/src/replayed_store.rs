@@ -1,33 +1,82 @@
 //! A replay with its rows on disk, so that its memory is bounded.
 
+use std::io::{Read, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_execution::Replay;
 use mojave_execution::genesis::plan_rows;
 use mojave_storage::{DataDirectory, initialize, open, write_genesis_store};
-use mojave_types::storage::{StateChanges, Watermarks};
+use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, Watermarks};
 use mojave_types::{CONTROL_SHARD, CertifiedBlock, Network, ValidatorId, ValidatorIndex};
 
 use crate::installation::Workspace;
 
 const MAX_UNFLUSHED_BYTES: u64 = 128 << 20;
+const ROWS_PER_PIECE: usize = 500_000;
 
 pub struct ReplayedStore {
     pub replay: Replay,
+    watermarks: Watermarks,
     /// Only its state store is used.
     disk: DataDirectory,
 }
 
+/// Rows in ascending order. In a snapshot, such pieces follow the progress of the replay, and an empty one ends them.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Piece(Vec<(Vec<u8>, Vec<u8>)>);
+
+impl ChangeSet for Piece {
+    fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
+        self.0.iter().for_each(|(key, value)| visit(key, Some(value)));
+    }
+}
+
+fn create_disk(network: &Network, workspace: &Workspace) -> Result<DataDirectory> {
+    let (path, empty_store) = (workspace.get_path("replay"), workspace.get_path("empty"));
+    let id = ValidatorId { shard: CONTROL_SHARD, index: ValidatorIndex(0) };
+    mojave_node::remove_directory(&path)?;
+    write_genesis_store(&empty_store, network.id, id.shard, Vec::new())?;
+    initialize(&path, &empty_store, network.id, id)?;
+    Ok(open(&path, &empty_store, network.id, id, Box::new(|| {}))?)
+}
+
 impl ReplayedStore {
+    /// Starts at genesis.
     pub fn create(network: &Arc<Network>, workspace: &Workspace) -> Result<Self> {
-        let (path, empty_store) = (workspace.get_path("replay"), workspace.get_path("empty"));
-        let id = ValidatorId { shard: CONTROL_SHARD, index: ValidatorIndex(0) };
-        write_genesis_store(&empty_store, network.id, id.shard, Vec::new())?;
-        initialize(&path, &empty_store, network.id, id)?;
-        let disk = open(&path, &empty_store, network.id, id, Box::new(|| {}))?;
+        let disk = create_disk(network, workspace)?;
         network.shards().for_each(|shard| disk.store.ingest(plan_rows(network, shard)));
-        Ok(Self { replay: Replay::open(network.clone(), disk.store.clone()), disk })
+        Ok(Self {
+            replay: Replay::open(network.clone(), disk.store.clone()),
+            watermarks: Watermarks::default(),
+            disk,
+        })
+    }
+
+    /// Continues from what [`Self::save`] has written.
+    pub fn load(network: &Arc<Network>, workspace: &Workspace, reader: &mut impl Read) -> Result<Self> {
+        let (progress, disk) = (Vec::<u8>::deserialize_reader(reader)?, create_disk(network, workspace)?);
+        while let Some(piece) = Some(Piece::deserialize_reader(reader)?).filter(|piece| !piece.0.is_empty()) {
+            disk.store.ingest(vec![Box::new(piece)]);
+        }
+        let replay = Replay::resume(network.clone(), disk.store.clone(), &progress)?;
+        Ok(Self { replay, watermarks: Watermarks::default(), disk })
+    }
+
+    /// It must follow [`Self::finish`].
+    pub fn save(&self, writer: &mut impl Write) -> Result<()> {
+        self.replay.encode_progress().serialize(writer)?;
+        let (mut piece, mut result) = (Piece::default(), Ok(()));
+        self.disk.store.scan(&Partition(0).prefix(), &Partition::SHARD.prefix(), &mut |key, value| {
+            if piece.0.len() == ROWS_PER_PIECE {
+                result = std::mem::take(&mut piece).serialize(writer);
+            }
+            piece.0.extend((!self.watermarks.is_expired(key)).then(|| (key.to_vec(), value.to_vec())));
+            result.is_ok()
+        });
+        result?;
+        Ok((piece, Piece::default()).serialize(writer)?)
     }
 
     pub fn apply_block(&mut self, block: &CertifiedBlock) -> Result<()> {
@@ -42,7 +91,8 @@ impl ReplayedStore {
         let StateChanges { rows, live_partitions, watermark_ms, record_watermarks_ms, .. } =
             self.replay.take_changes();
         self.disk.store.ingest(vec![rows]);
-        self.disk.store.allow_expiry(&live_partitions, &Watermarks { watermark_ms, record_watermarks_ms });
+        self.watermarks = Watermarks { watermark_ms, record_watermarks_ms };
+        self.disk.store.allow_expiry(&live_partitions, &self.watermarks);
     }
 
     /// Returns the checked replay, with all its rows in the store.

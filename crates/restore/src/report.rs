@@ -13,6 +13,7 @@ use mojave_types::{BlockHeader, Height, Network, ShardId, Step};
 use serde::Serialize;
 
 use crate::blocks::read_blocks;
+use crate::snapshots::ReplayStart;
 use crate::survivors::Survivors;
 
 #[derive(Debug, Serialize)]
@@ -37,6 +38,7 @@ pub struct Report {
     pub generation: usize,
     /// Hosts can work together only if it is equal.
     pub generation_id: String,
+    pub start: ReplayStart,
     pub shards: Vec<ShardReport>,
     /// The receipts whose debit is recovered and whose credit follows in the first new blocks.
     pub receipt_count: usize,
@@ -95,14 +97,15 @@ pub fn build_report(
     directory: &HostDirectory,
     archive: &Archive,
     network: &Network,
-    replay: &Replay,
+    (replay, start): (&Replay, ReplayStart),
     survivors: &Survivors,
 ) -> Result<Report> {
     let generation = network.get_generation();
     let path = directory.0.join(format!("restore-{generation}-discarded.jsonl"));
     let (mut list, mut shards) = (RequestList { path: &path, writer: None, request_count: 0 }, Vec::new());
     for shard in network.shards() {
-        let (kept, archived_height) = (replay.get_header(shard), archive.find_last_height(shard)?);
+        let kept = replay.get_header(shard);
+        let archived_height = archive.find_last_height(shard)?.max(kept.height);
         shards.push(ShardReport {
             shard,
             height: kept.height,
@@ -118,6 +121,7 @@ pub fn build_report(
     }
     Ok(Report {
         is_restored: false,
+        start,
         generation,
         generation_id: network.compute_generation_id().to_string(),
         receipt_count: replay.count_receipts_in_transit(),

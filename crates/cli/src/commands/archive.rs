@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ShardReport, verify_shard};
+use mojave_restore::store_snapshot;
 use mojave_types::Height;
 
 use super::archiver::choose_location;
+use super::restore::{describe_start, run_replay};
 use crate::session::NetworkArguments;
 
-/// Check the archive of blocks and sealed records
+/// Check the archive of blocks and sealed records, or add a snapshot to it
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -20,6 +22,20 @@ pub struct Arguments {
 enum Command {
     /// Read and verify every certified block and every live volume, and name each gap
     Verify(VerifyArguments),
+    /// Replay the archive, and store the state of all shards in it, so that `mojave restore` need not start at block 1
+    ///
+    /// It continues from the last snapshot of the same credential, which must be from `credential issue --archiver`. It contacts
+    /// no validator, and needs space for the state in the network directory.
+    Snapshot(SnapshotArguments),
+}
+
+#[derive(clap::Args)]
+struct SnapshotArguments {
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in the network directory]
+    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
+    archive: Option<ArchiveLocation>,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 #[derive(clap::Args)]
@@ -48,7 +64,31 @@ fn describe_report(report: &ShardReport) -> Vec<String> {
     [summary].into_iter().chain(gaps.iter().map(|gap| format!("  {gap}"))).collect()
 }
 
-pub fn run(Arguments { command: Command::Verify(arguments) }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Verify(arguments) => verify_archive(arguments),
+        Command::Snapshot(arguments) => take_snapshot(arguments),
+    }
+}
+
+fn take_snapshot(SnapshotArguments { archive, network: options }: SnapshotArguments) -> Result<()> {
+    let (network, directory) = (options.load_network()?, options.get_directory());
+    let credential = (options.credential.load_credential(&network, directory)?)
+        .context("pass --credential with a file from `mojave credential issue --archiver`")?;
+    let location = choose_location(archive, directory)?;
+    let report = run_replay(|show_progress| {
+        store_snapshot(&network, &location, &credential, directory, show_progress)
+    })?;
+    let mut lines = describe_start(&report.start);
+    lines.push(format!(
+        "Stored a snapshot of {} bytes, up to the heights {:?}",
+        report.size_bytes, report.heights
+    ));
+    lines.push(format!("Restore from it with --snapshot-signer {}", report.signer));
+    options.print(lines.join("\n"), &report)
+}
+
+fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     let (network, directory) = (arguments.network.load_network()?, arguments.network.get_directory());
     let shards: Vec<_> =
         network.shards().filter(|shard| arguments.shard.is_none_or(|id| id == shard.0)).collect();

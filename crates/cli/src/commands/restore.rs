@@ -5,8 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use mojave_archive::ArchiveLocation;
+use mojave_crypto::PublicKey;
 use mojave_node::deployment::HostDirectory;
-use mojave_restore::{Report, RestoreOptions, ShardReport, restore_host};
+use mojave_restore::{ProgressSink, ReplayStart, Report, RestoreOptions, ShardReport, restore_host};
 use mojave_testbed::Progress;
 
 use super::archiver::choose_location;
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in --directory]
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
+    /// Start from the newest snapshot that this key has signed, instead of from block 1. `mojave archive snapshot` prints it
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    snapshot_signer: Option<PublicKey>,
     /// Restore even if this many blocks in the archive or on this host are discarded, with their payments
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     max_discarded_blocks: u64,
@@ -32,12 +36,34 @@ pub struct Arguments {
     json: bool,
 }
 
+fn format_time(time_ms: u64) -> String {
+    const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_999;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.min(END_OF_YEAR_9999_MS)))
+        .to_string()
+}
+
+pub fn describe_start(start: &ReplayStart) -> Vec<String> {
+    let origin = start
+        .snapshot_time_ms
+        .map_or("genesis".to_owned(), |time_ms| format!("the snapshot of {}", format_time(time_ms)));
+    start.snapshot_errors.iter().cloned().chain([format!("Replayed from {origin}")]).collect()
+}
+
+/// Shows the progress of `replay`, which can be repeated after an interruption at any step.
+pub fn run_replay<T>(replay: impl FnOnce(ProgressSink<'_>) -> Result<T>) -> Result<T> {
+    mojave_node::raise_file_limit();
+    let terminal = Terminal::open()?;
+    terminal.show_stage("Replaying the archive");
+    replay(&|text| {
+        terminal.show_detail(text);
+        terminal.interrupt.require_unset()
+    })
+}
+
 fn describe_shard(report: &ShardReport) -> Vec<String> {
     let ShardReport { shard, height, ledger_time_ms, archived_height, known_height, unreadable_height } =
         *report;
-    // A later time cannot be formatted.
-    let time_ms = ledger_time_ms.min(253_402_300_799_999);
-    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms));
+    let time = format_time(ledger_time_ms);
     let mut lines = vec![format!("Shard {shard}: the last block recovered is {height}, of {time}")];
     if archived_height > height {
         let cause = match unreadable_height.filter(|unreadable| *unreadable == height + 1) {
@@ -46,18 +72,18 @@ fn describe_shard(report: &ShardReport) -> Vec<String> {
         };
         lines.push(format!("  discards blocks {} to {archived_height}: {cause}", height + 1));
     }
-    let last_height = archived_height.max(height);
-    if known_height > last_height {
+    if known_height > archived_height {
         lines.push(format!(
             "  discards blocks {} to {known_height}: this host has them, but the archive does not",
-            last_height + 1
+            archived_height + 1
         ));
     }
     lines
 }
 
 fn describe_report(report: &Report) -> String {
-    let mut lines: Vec<_> = report.shards.iter().flat_map(describe_shard).collect();
+    let mut lines = describe_start(&report.start);
+    lines.extend(report.shards.iter().flat_map(describe_shard));
     lines.push(
         "Any later block is lost, whether or not it is named here. Resend the requests of that time.".into(),
     );
@@ -82,20 +108,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = RestoreOptions {
         archive: choose_location(arguments.archive, &arguments.directory)?,
         directory: HostDirectory(arguments.directory),
+        snapshot_signer: arguments.snapshot_signer,
         max_discarded_block_count: arguments.max_discarded_blocks,
     };
-    mojave_node::raise_file_limit();
-    let terminal = Terminal::open()?;
-    terminal.show_stage("Replaying the archive");
-    let show_progress = |text: &str| {
-        // Nothing is changed before the last step, and that can be repeated.
-        if terminal.interrupt.is_set() {
-            std::process::exit(130);
-        }
-        terminal.show_detail(text);
-    };
-    let report = restore_host(&options, &show_progress)?;
-    terminal.clear();
+    let report = run_replay(|show_progress| restore_host(&options, show_progress))?;
     println!(
         "{}",
         if arguments.json { serde_json::to_string_pretty(&report)? } else { describe_report(&report) }

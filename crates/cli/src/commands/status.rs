@@ -63,7 +63,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let loads = view.as_ref().map(|view| project_shard_loads(network, view, &[]));
 
     let mut text = format!("network {:?} ({})\n\n", network.genesis.name, network.id);
-    writeln!(text, "shard   ready     height  epoch  buckets   load/s")?;
+    writeln!(text, "shard   ready     height       epoch  buckets   load/s")?;
     let (mut rows, mut problems) = (Vec::new(), Vec::new());
     for (shard, committee) in network.shards().zip(&committees) {
         let ready_count = committee.count_ready();
@@ -75,7 +75,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let [buckets_text, load_text] =
             [bucket_count, load].map(|value| value.map_or("?".into(), |value| value.to_string()));
         let ready_text = format!("{ready_count}/{}", size.0);
-        writeln!(text, "{:>5}{ready_text:>8}{height:>11}{epoch:>7}{buckets_text:>9}{load_text:>9}", shard.0)?;
+        writeln!(
+            text,
+            "{:>5}{ready_text:>8}{height:>11}{epoch:>12}{buckets_text:>9}{load_text:>9}",
+            shard.0
+        )?;
         let ledger_time_ms = committee.find_confirmed(|status| status.ledger_time_ms);
         let lead_ms = ledger_time_ms.saturating_sub(read_wall_clock() / 1000);
         if lead_ms > MAX_LEAD_MS {

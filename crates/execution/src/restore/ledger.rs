@@ -6,19 +6,18 @@ use std::ops::Range;
 use mojave_crypto::Signature;
 use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
 use mojave_state::keys::RowKey;
-use mojave_state::{AccountSlot, Bucket, BucketTable, CacheConfig, RecordValue, Seals, State};
+use mojave_state::{AccountSlot, Bucket, BucketSummary, BucketTable, CacheConfig, RecordValue, Seals, State};
 use mojave_types::storage::{ChangeSet, Partition, SharedReader};
 use mojave_types::{
-    AccountId, BUCKET_COUNT, BlockHeader, CONTROL_SHARD, CertifiedBlock, Entry, Epoch, EventId, Height,
-    Network, Operation, Ownership, Receipt, ReceiptBody, Record, Request, RequestKey, ShardId, SignedRequest,
-    Status, Step, encode,
+    AccountId, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, CertifiedBlock, Entry, Epoch, EventId,
+    Height, Network, Operation, Ownership, Receipt, ReceiptBody, Record, Request, RequestKey, ShardId,
+    SignedRequest, Status, Step, encode,
 };
 
 use super::list_buckets;
 use crate::block_builder::BlockBuilder;
 use crate::channels::{Channel, Channels, Message};
 use crate::expiry_ticks::ExpiryTicks;
-use crate::genesis::summarize_buckets;
 use crate::hops::{RecordRole, ShardLedger};
 
 /// The ledger time, shard, height and index of an entry. It orders the receipts of one channel as that does.
@@ -35,15 +34,19 @@ pub(super) struct ReplayedLedger {
     free_routes: Ownership,
     congested_routes: Ownership,
     /// The receipts in transit, with the entries that have emitted them.
-    receipts: BTreeMap<RequestKey, Vec<(EntryPosition, Receipt)>>,
+    pub receipts: BTreeMap<RequestKey, Vec<(EntryPosition, Receipt)>>,
     /// The changes up to this height are in the store at the next block.
     taken_height: Option<Height>,
 }
 
 impl ReplayedLedger {
-    pub fn open(network: &Network, store: SharedReader) -> Self {
+    pub fn open(
+        network: &Network,
+        store: SharedReader,
+        summaries: impl Iterator<Item = (BucketId, BucketSummary)>,
+    ) -> Self {
         let mut buckets: Vec<_> = list_buckets().map(|bucket| Bucket::new(bucket, true)).collect();
-        for (bucket, summary) in network.shards().flat_map(|shard| summarize_buckets(network, shard)) {
+        for (bucket, summary) in summaries {
             buckets[bucket.index()].summary = summary;
         }
         let (buckets, seals) = (BucketTable::new(buckets), Seals::load(network, CONTROL_SHARD, &*store));

@@ -5,11 +5,13 @@
 
 mod dependencies;
 mod ledger;
+mod progress;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_control::ControlState;
 use mojave_ledger::Environment;
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
@@ -21,6 +23,7 @@ use mojave_types::{
 use self::ledger::ReplayedLedger;
 pub use self::rows::RestoredShard;
 pub(crate) use self::rows::{RestoreRow, get_receipt_key};
+use crate::genesis::summarize_buckets;
 use crate::shard_row::ShardRow;
 use crate::system_row::SystemRow;
 
@@ -28,6 +31,7 @@ use crate::system_row::SystemRow;
 #[error("{0}")]
 pub struct ReplayError(String);
 
+#[derive(BorshSerialize, BorshDeserialize)]
 struct ShardProgress {
     /// That of the last replayed block, or of genesis.
     header: BlockHeader,
@@ -36,7 +40,7 @@ struct ShardProgress {
 }
 
 /// A move that the control shard has switched, and whose destination has not activated the bucket.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Switch {
     id: MoveId,
     route: BucketMove,
@@ -77,7 +81,11 @@ impl Replay {
             switches: BTreeMap::new(),
             cancellations: BTreeSet::new(),
             partial_cancellations: BTreeMap::new(),
-            ledger: ReplayedLedger::open(&network, store),
+            ledger: ReplayedLedger::open(
+                &network,
+                store,
+                network.shards().flat_map(|shard| summarize_buckets(&network, shard)),
+            ),
             network,
         }
     }

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod faulty_store;
+mod relocation;
 mod restores;
 
 use std::fs;

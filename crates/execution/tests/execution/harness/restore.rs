@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mojave_execution::{CacheConfig, ExecutedBlock, Replay, genesis};
 use mojave_storage::memory::MemoryDisk;
 use mojave_sync::{RowStore, StateStore};
-use mojave_types::storage::Watermarks;
+use mojave_types::storage::{Partition, Watermarks};
 use mojave_types::testing::certify_header;
 use mojave_types::*;
 
@@ -17,7 +17,8 @@ impl TestNetwork {
         CertifiedBlock { certificate, events: block.events.clone(), entries: block.entries.iter().collect() }
     }
 
-    /// Replays at most `limits[shard]` blocks of each shard. `choose_index` picks one of a number of applicable blocks.
+    /// Replays at most `limits[shard]` blocks of each shard. `choose_index` picks one of a number of applicable blocks,
+    /// and decides when the replay is flushed and resumed as from a snapshot.
     pub fn replay_blocks(&self, limits: &[usize], mut choose_index: impl FnMut(usize) -> usize) -> Replay {
         let store = MemoryDisk::new(Vec::new()).open().store;
         self.network.shards().for_each(|shard| store.ingest(genesis::plan_rows(&self.network, shard)));
@@ -37,6 +38,11 @@ impl TestNetwork {
                 let watermarks =
                     Watermarks { watermark_ms: 0, record_watermarks_ms: changes.record_watermarks_ms };
                 store.allow_expiry(&changes.live_partitions, &watermarks);
+                if choose_index(2) == 0 {
+                    store.delete_partitions(&[Partition::SHARD]);
+                    replay = Replay::resume(self.network.clone(), store.clone(), &replay.encode_progress())
+                        .unwrap();
+                }
             }
             if heads.is_empty() {
                 replay.verify_totals().unwrap();

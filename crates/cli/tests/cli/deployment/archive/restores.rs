@@ -285,3 +285,45 @@ fn store_that_is_slow_or_down_is_not_taken_for_the_end_of_the_history() {
     fixture.start_restored_network();
     fixture.assert_history_is_complete();
 }
+
+#[test]
+fn snapshot_of_a_trusted_key_replaces_the_blocks_before_it() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    let root = fixture.get_path("");
+    let snapshot =
+        "archive snapshot --network h1 --archive storage/bucket/ledger --credential archiver.credential.key";
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    let old_segments = [0, 1].map(|shard| fixture.list_segments(shard)).concat();
+    let first_report = Shell(&root).run(snapshot);
+    let first_objects = list_files(&fixture.get_path("storage"));
+    fixture.settle_transfer(1, 2);
+    fixture.wait_until_archived();
+    assert!(Shell(&root).run(snapshot)["start"]["snapshot_time_ms"].is_u64());
+    fixture.settle_transfer(2, 3);
+    fixture.wait_until_archived();
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+
+    old_segments.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let mut second_parts = list_files(&fixture.get_path("storage"));
+    second_parts.retain(|path| path.parent().unwrap().ends_with("parts") && !first_objects.contains(path));
+    second_parts.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+    let other_key = fixture.client.network().genesis.planner_key;
+    fixture
+        .deployment
+        .assert_command_fails(&format!("{RESTORE} h1 --snapshot-signer {other_key}"), "block 1 is missing");
+    let report = fixture
+        .restore_hosts(1..=4, &format!("--snapshot-signer {}", first_report["signer"].as_str().unwrap()));
+    assert!(report["start"]["snapshot_errors"][0].as_str().unwrap().contains("is damaged"));
+    fixture.start_restored_network();
+    let balances = fixture.get_balances();
+    assert_eq!(
+        [0, 1, 3].map(|index| balances[&fixture.get_wallet(index)]),
+        [-7, 0, 7].map(|change| INITIAL_BALANCE.strict_add_signed(change))
+    );
+    fixture.resend_requests();
+    assert_eq!(fixture.get_balances(), balances);
+}

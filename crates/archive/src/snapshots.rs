@@ -1,0 +1,154 @@
+//! Snapshots of the whole network's state, which shorten a restore. Here each is only a stream of bytes.
+//!
+//! Unlike a block, a snapshot has no certificate. Its reader names the key that it trusts.
+
+use std::io::{self, Cursor, Read, Write};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, PublicKey, hash_bulk};
+use mojave_types::{BlockHeader, ClientCredential};
+
+use crate::archive::Archive;
+use crate::confirmation::{Confirmed, authenticate_archiver, decode_confirmed, encode_confirmed};
+use crate::objects::{DamagedObject, ignore_damage};
+
+const DIRECTORY: &str = "snapshots";
+/// The size of a part before compression.
+const PART_BYTES: usize = 8 << 20;
+/// It allows a snapshot of over 10 TB.
+const MAX_MANIFEST_BYTES: u64 = 64 << 20;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Snapshot {
+    /// The last block in the snapshot, indexed by shard.
+    pub headers: Vec<BlockHeader>,
+    part_digests: Vec<Digest>,
+}
+
+impl Snapshot {
+    fn get_directory(&self) -> String {
+        get_directory(self.headers.iter().map(|header| header.ledger_time_ms).max().unwrap_or_default())
+    }
+}
+
+fn get_directory(ledger_time_ms: u64) -> String {
+    format!("{DIRECTORY}/{ledger_time_ms:015}")
+}
+
+pub struct SnapshotWriter<'a> {
+    archive: &'a Archive,
+    snapshot: Snapshot,
+    buffer: Vec<u8>,
+}
+
+impl Write for SnapshotWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.buffer.len() == PART_BYTES {
+            self.flush()?;
+        }
+        let byte_count = bytes.len().min(PART_BYTES - self.buffer.len());
+        self.buffer.extend_from_slice(&bytes[..byte_count]);
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let part = lz4_flex::block::compress(&self.buffer);
+        let digest = hash_bulk(&part);
+        let name = format!("{}/parts/{digest}", self.snapshot.get_directory());
+        self.archive
+            .objects
+            .write(&name, part.into())
+            .map_err(|error| io::Error::other(format!("{error:#}")))?;
+        self.snapshot.part_digests.push(digest);
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+impl SnapshotWriter<'_> {
+    /// Reads every part back, and then stores the manifest, which makes the snapshot visible. Returns its size.
+    pub fn finish(mut self, credential: &ClientCredential) -> Result<u64> {
+        self.flush()?;
+        let size_bytes = io::copy(&mut self.archive.open_snapshot(&self.snapshot), &mut io::sink())?;
+        let objects = &self.archive.objects;
+        let (digest, pieces) = encode_confirmed(&objects.network, credential, DIRECTORY, &self.snapshot);
+        objects.write(
+            &format!("{}/manifest/{digest}", self.snapshot.get_directory()),
+            pieces.into_iter().collect(),
+        )?;
+        Ok(size_bytes)
+    }
+}
+
+pub struct SnapshotReader<'a> {
+    archive: &'a Archive,
+    directory: String,
+    part_digests: std::slice::Iter<'a, Digest>,
+    part: Cursor<Vec<u8>>,
+}
+
+impl SnapshotReader<'_> {
+    fn read_part(&self, digest: Digest) -> Result<Vec<u8>> {
+        let name = format!("{}/parts/{digest}", self.directory);
+        let max_bytes = lz4_flex::block::get_maximum_output_size(PART_BYTES) as u64;
+        let bytes =
+            self.archive.objects.read(&name, max_bytes)?.with_context(|| format!("{name} is missing"))?;
+        let part =
+            (hash_bulk(&bytes) == digest).then(|| lz4_flex::block::decompress(&bytes, PART_BYTES).ok());
+        Ok(part.flatten().ok_or(DamagedObject(name))?)
+    }
+}
+
+impl Read for SnapshotReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.part.position() == self.part.get_ref().len() as u64
+            && let Some(digest) = self.part_digests.next()
+        {
+            self.part =
+                Cursor::new(self.read_part(*digest).map_err(|error| io::Error::other(format!("{error:#}")))?);
+        }
+        self.part.read(buffer)
+    }
+}
+
+impl Archive {
+    /// Fails unless `credential` may sign a snapshot, and the store accepts one.
+    pub fn probe_snapshot_writing(&self, credential: &ClientCredential) -> Result<()> {
+        authenticate_archiver(&self.objects.network, credential)?;
+        self.probe_reading().and_then(|()| self.probe_writing())
+    }
+
+    pub fn create_snapshot(&self, headers: Vec<BlockHeader>) -> SnapshotWriter<'_> {
+        SnapshotWriter {
+            archive: self,
+            snapshot: Snapshot { headers, part_digests: Vec::new() },
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Returns the ledger times under which snapshots are stored, newest first.
+    pub fn list_snapshot_times(&self) -> Result<Vec<u64>> {
+        Ok(self.objects.list_directories(DIRECTORY)?.into_iter().rev().collect())
+    }
+
+    /// Returns a finished snapshot of `ledger_time_ms` that `signer` has signed.
+    pub fn find_snapshot(&self, ledger_time_ms: u64, signer: PublicKey) -> Result<Option<Snapshot>> {
+        let directory = format!("{}/manifest", get_directory(ledger_time_ms));
+        for digest in self.objects.list_objects(&directory, |name, _| name.parse::<Digest>().ok())? {
+            let bytes =
+                ignore_damage(self.objects.read(&format!("{directory}/{digest}"), MAX_MANIFEST_BYTES))?;
+            let confirmed: Option<Confirmed<Snapshot>> =
+                bytes.and_then(|bytes| decode_confirmed(&self.objects.network, DIRECTORY, &bytes));
+            if let Some(confirmed) = confirmed.filter(|confirmed| confirmed.archiver.key == Some(signer)) {
+                return Ok(Some(confirmed.value));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn open_snapshot<'a>(&'a self, snapshot: &'a Snapshot) -> SnapshotReader<'a> {
+        let (directory, part_digests) = (snapshot.get_directory(), snapshot.part_digests.iter());
+        SnapshotReader { archive: self, directory, part_digests, part: Cursor::default() }
+    }
+}
