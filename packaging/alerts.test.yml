@@ -173,6 +173,7 @@ tests:
     interval: 5s
     input_series:
       - { series: mojave_unconfirmed_clock_jump_milliseconds, values: 0x12 3600000x12 }
+      - { series: mojave_certified_height, values: 0+100x24 }
     promql_expr_test:
       - expr: *firing
         eval_time: 2m
@@ -232,8 +233,20 @@ tests:
       - { series: mojave_dropped_frames_total, values: 0x12 1+1x180 }
     promql_expr_test:
       - expr: *firing
-        eval_time: 7m
+        eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveFramesDropped"}', value: 1 }]
+
+  - name: a store that has lost blocks, of which validators lack some
+    interval: 5s
+    input_series:
+      - { series: mojave_archiver_repaired_blocks_total, values: 0x12 40x24 }
+      - { series: mojave_archiver_gaps_total, values: 0x12 1x24 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="MojaveArchiveRepaired"}', value: 1 }
+          - { labels: '{alertname="MojaveArchiveGap"}', value: 1 }
 
   - name: a planner that cannot read the control state
     interval: 5s

@@ -37,6 +37,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The archiver or its store has failed, so the disk grows.
+      - alert: MojaveArchiveRepaired
+        expr: increase(mojave_archiver_repaired_blocks_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The store has lost blocks that validators still had. Run `mojave archive verify`, since it may have lost older ones.
+      - alert: MojaveArchiveGap
+        expr: mojave_archiver_gaps_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: No validator has had a block that the archive lacks. A restore cannot pass it. Restart the archiver to clear this.
       - alert: MojaveVolumesUnarchived
         expr: mojave_unarchived_volumes > 0
         for: 10m
@@ -79,7 +89,8 @@ groups:
         annotations:
           summary: The clock of this machine, or of most of its committee, is wrong.
       - alert: MojaveClockJump
-        expr: mojave_unconfirmed_clock_jump_milliseconds > 0
+        # A start after a long idle time looks like a jump too, until the first request confirms the clock.
+        expr: mojave_unconfirmed_clock_jump_milliseconds > 0 and changes(mojave_certified_height[20s]) > 0
         for: 30s
         labels: { severity: warning }
         annotations:
@@ -95,8 +106,8 @@ groups:
         annotations:
           summary: A client has no valid credential. The log gives its address and the cause.
       - alert: MojaveFramesDropped
-        expr: rate(mojave_dropped_frames_total[1m]) > 0
-        for: 5m
+        expr: rate(mojave_dropped_frames_total[20s]) > 0
+        for: 30s
         labels: { severity: warning }
         annotations:
           summary: A peer or a client reads too slowly.

@@ -25,6 +25,7 @@ install -d "$package/lib/systemd/system" "$package/DEBIAN"
 for unit in "$root"/packaging/*.service; do
     cat "$unit" "$root/packaging/sandbox.conf" >"$package/lib/systemd/system/${unit##*/}"
 done
+install -m 0644 -t "$package/lib/systemd/system" "$root"/packaging/*.timer
 # These files hold tokens and S3 keys. systemd reads them as root.
 for defaults in "$root"/packaging/*.default; do
     path=/etc/default/$(basename "$defaults" .default)

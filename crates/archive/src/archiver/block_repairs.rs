@@ -108,6 +108,7 @@ fn repair_blocks(
         }
         context.publish_segment(height, &segment)?;
         context.has_repaired.store(true, Ordering::Relaxed);
+        context.count_repaired_blocks(segment.len() as u64);
         height += segment.len() as u64;
     }
     if height > first_height {

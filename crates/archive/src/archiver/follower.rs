@@ -74,6 +74,7 @@ impl BlockFollower {
     fn skip_gap(&mut self, gap_height: Height) -> Result<()> {
         tracing::error!(height = %gap_height, "no validator has the next block");
         self.task.record_result(false);
+        self.context.count_gaps(1);
         self.context.has_repaired.store(false, Ordering::Relaxed);
         self.context.repair_end_height.store(u64::MAX, Ordering::Relaxed);
         let deadline = Instant::now() + self.gap_wait;
@@ -133,7 +134,7 @@ impl BlockFollower {
         self.set_resume_height(first_height);
         let mut parent = self.read_parent_hash(first_height)?;
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
-        let (mut uploaded_at, mut is_at_gap) = (None::<Instant>, false);
+        let (started_at, mut uploaded_at, mut is_at_gap) = (Instant::now(), None::<Instant>, false);
         loop {
             let fitting_count = self.context.get_segments().count_fitting_blocks(first_height, &blocks);
             let is_small = blocks.iter().map(Vec::len).sum::<usize>() < SMALL_SEGMENT_BYTES;
@@ -162,7 +163,11 @@ impl BlockFollower {
             let page = self.receive_page(next_height, if is_idle { IDLE_WAIT } else { POLL_INTERVAL })?;
             is_at_gap = page.is_none();
             let page = page.unwrap_or_default();
-            if is_idle && !is_at_gap && page.is_empty() && due_at.elapsed() > IDLE_WAIT {
+            if is_idle
+                && !is_at_gap
+                && page.is_empty()
+                && uploaded_at.map_or(started_at, |_| due_at).elapsed() > IDLE_WAIT
+            {
                 self.task.record_result(true);
             }
             let page_bytes = append_page(&mut blocks, &mut parent, &page)?;

@@ -110,8 +110,13 @@ pub fn run_archiver(
     check_marker(&archive, &announcer, &credential)?;
     let (sender, fatal_errors) = mpsc::channel();
     for shard in network.shards() {
-        let context =
-            Arc::new(ShardContext::new(archive.clone(), credential.clone(), announcer.clone(), shard));
+        let context = Arc::new(ShardContext::new(
+            archive.clone(),
+            credential.clone(),
+            announcer.clone(),
+            shard,
+            status.clone(),
+        ));
         let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
         let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
         spawn_worker("blocks", shard, task, sender.clone(), move || follower.follow_blocks())?;

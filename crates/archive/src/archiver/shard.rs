@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
+use mojave_monitor::ServiceStatus;
 use mojave_types::archive::Announcement;
 use mojave_types::{AuthenticatedClient, ClientCredential, Height, Network, ShardId};
 
@@ -16,6 +17,7 @@ pub struct ShardContext {
     pub credential: ClientCredential,
     pub announcer: Announcer,
     pub shard: ShardId,
+    status: ServiceStatus,
     /// The blocks from this height on are left to the follower. It is `u64::MAX` while no validator has the
     /// follower's next block.
     pub repair_end_height: AtomicU64,
@@ -29,15 +31,31 @@ impl ShardContext {
         credential: ClientCredential,
         announcer: Announcer,
         shard: ShardId,
+        status: ServiceStatus,
     ) -> Self {
-        Self {
+        let context = Self {
+            status,
             archive,
             credential,
             announcer,
             shard,
             repair_end_height: 0.into(),
             has_repaired: false.into(),
-        }
+        };
+        // An alert on an increase needs the sample before it.
+        context.count_repaired_blocks(0);
+        context.count_gaps(0);
+        context
+    }
+
+    pub fn count_repaired_blocks(&self, block_count: u64) {
+        let help = "Blocks that were stored again because a validator could not read them back.";
+        self.status.add_count("repaired_blocks", help, vec![("shard", self.shard.to_string())], block_count);
+    }
+
+    pub fn count_gaps(&self, gap_count: u64) {
+        let help = "Times that no validator had the next block.";
+        self.status.add_count("gaps", help, vec![("shard", self.shard.to_string())], gap_count);
     }
 
     pub fn get_network(&self) -> &Arc<Network> {
