@@ -11,7 +11,7 @@ tests:
       - { series: mojave_round, values: 0+100x180 }
       - { series: mojave_certified_height, values: 100+100x180 }
       - { series: mojave_archived_height, values: 0+100x180 }
-      - { series: mojave_unacknowledged_segments, values: 3 9 4 4 4 4 4 4 4 4 4 4x169 }
+      - { series: mojave_channel_stall_milliseconds, values: 0x10 5000 0x168 }
       - { series: mojave_unarchived_volumes, values: 0x10 1x5 0x163 }
       - { series: mojave_missing_volumes, values: 0x10 1x2 0x166 }
       - { series: mojave_disk_pressure, values: 0x180 }
@@ -36,7 +36,7 @@ tests:
       - { series: mojave_round, values: 7x180 }
       - { series: mojave_certified_height, values: 5x180 }
       - { series: mojave_archived_height, values: 5x180 }
-      - { series: mojave_unacknowledged_segments, values: 0x180 }
+      - { series: mojave_channel_stall_milliseconds, values: 0x180 }
       - { series: mojave_ledger_time_lead_seconds, values: 0-5x180 }
       - { series: mojave_next_credential_expiry_seconds, values: 0x180 }
       - { series: mojave_datagram_frames_total, values: 9x180 }
@@ -74,21 +74,11 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveShardStalled"}', value: 1 }]
 
-  - name: a stopped shard, seen from a busy one
+  - name: a stopped shard, seen from another
     interval: 5s
     input_series:
-      - { series: mojave_unacknowledged_segments, values: 3x12 4+100x12 }
-      - { series: mojave_certified_height, values: 0+100x24 }
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 2m
-        exp_samples: [{ labels: '{alertname="MojaveChannelBacklog"}', value: 1 }]
-
-  - name: a stopped shard, seen from an idle one
-    interval: 5s
-    input_series:
-      - { series: mojave_unacknowledged_segments, values: 0x12 1x12 }
-      - { series: mojave_certified_height, values: 0+100x12 1200x12 }
+      - { series: mojave_channel_stall_milliseconds, values: 0x12 0+5000x12 }
+      - { series: mojave_ready, values: 1x24 }
     promql_expr_test:
       - expr: *firing
         eval_time: 2m

@@ -22,12 +22,7 @@ groups:
         annotations:
           summary: Requests wait, and no block is certified. The shard has no quorum, or this validator is cut off.
       - alert: MojaveChannelBacklog
-        expr: |
-          min_over_time(mojave_unacknowledged_segments[20s]) > 0
-          and resets(mojave_unacknowledged_segments[20s]) == 0
-          and (min_over_time(mojave_unacknowledged_segments[20s]) > mojave_unacknowledged_segments offset 40s
-            or changes(mojave_certified_height[20s]) == 0)
-        for: 15s
+        expr: mojave_channel_stall_milliseconds > 30000 and mojave_ready == 1
         labels: { severity: critical }
         annotations:
           summary: Another shard acknowledges nothing. It is down or unreachable.

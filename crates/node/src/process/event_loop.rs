@@ -12,6 +12,7 @@ use mojave_types::{
 };
 use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 
+use super::channel_watch::ChannelWatch;
 use super::disk_watch::DiskWatch;
 use super::input::Input;
 use super::jobs::JobThreads;
@@ -43,6 +44,7 @@ pub(super) struct EventLoop {
     applied_epoch: Option<Epoch>,
     monitor: Option<Monitor>,
     disk_watch: DiskWatch,
+    channel_watch: ChannelWatch,
     buffer: Vec<u8>,
 }
 
@@ -64,6 +66,7 @@ impl EventLoop {
             applied_epoch: None,
             monitor,
             disk_watch,
+            channel_watch: ChannelWatch::default(),
             buffer: Vec::new(),
         }
     }
@@ -94,6 +97,9 @@ impl EventLoop {
                     transport: self.endpoint.get_statistics(),
                     disk_pressure: self.protocol.get_validator().get_disk_pressure(),
                     disk_available_bytes: self.disk_watch.space.available_bytes,
+                    channel_stall: self
+                        .channel_watch
+                        .measure_stall(self.protocol.get_validator().list_channels(), now),
                     wall_time_ms: read_wall_clock() / 1000,
                 });
             }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use mojave_network::Statistics;
-use mojave_types::{ValidatorId, ValidatorStatus};
+use mojave_types::{Micros, ValidatorId, ValidatorStatus};
 use mojave_validator::DiskPressure;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
@@ -20,6 +20,7 @@ pub(super) struct Sample {
     pub transport: Statistics,
     pub disk_pressure: DiskPressure,
     pub disk_available_bytes: u64,
+    pub channel_stall: Micros,
     pub wall_time_ms: u64,
 }
 
@@ -35,7 +36,8 @@ pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
 
 impl Collector for Sample {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Self { status, transport, disk_pressure, disk_available_bytes, wall_time_ms } = self;
+        let Self { status, transport, disk_pressure, disk_available_bytes, channel_stall, wall_time_ms } =
+            self;
         #[rustfmt::skip]
         let gauges = [
             ("ready", "1 unless the validator is recovering, catching up or out of disk space.", status.is_ready.into()),
@@ -57,6 +59,8 @@ impl Collector for Sample {
             ("missing_volumes", "Volumes that are missing, damaged or not checked yet.", status.missing_volume_count),
             ("pending_requests", "Admitted requests that are not committed.", status.pending_request_count),
             ("unacknowledged_segments", "The backlog of all channels.", status.unacknowledged_segment_count),
+            ("channel_stall_milliseconds", "The longest time for which a channel with a backlog has had no acknowledgement.",
+                channel_stall / 1000),
             ("max_commit_gap_milliseconds", "The longest stall since the start.", status.max_commit_gap_ms),
             ("unconfirmed_clock_jump_milliseconds", "A jump of the wall clock that timestamps do not follow yet.",
                 status.unconfirmed_clock_jump_ms),

@@ -1,5 +1,6 @@
 //! The validator process: its start-up, threads and shutdown.
 
+mod channel_watch;
 mod disk_watch;
 mod event_loop;
 mod faults;

@@ -8,6 +8,7 @@ mod turn;
 use std::sync::Arc;
 
 use mojave_consensus::Consensus;
+use mojave_execution::ChannelProgress;
 use mojave_execution::StoreReads;
 use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
@@ -307,9 +308,13 @@ impl Validator {
         (&mut self.clients, context)
     }
 
+    /// Returns the progress of the channels with every other shard.
+    pub fn list_channels(&self) -> impl Iterator<Item = ChannelProgress> {
+        self.config.list_other_shards().map(|peer| self.pipeline.executor().get_channel_progress(peer))
+    }
+
     pub fn get_status(&self, now: Micros) -> ValidatorStatus {
         let (consensus, executor) = (self.consensus.get_status(), self.pipeline.executor());
-        let channels = self.config.list_other_shards().map(|peer| executor.get_channel_progress(peer));
         ValidatorStatus {
             release: env!("CARGO_PKG_VERSION").to_owned(),
             supported_protocol: self.config.tuning.supported_protocol,
@@ -333,7 +338,8 @@ impl Validator {
             missing_volume_count: self.sealed.volumes.count_missing_volumes() as u64,
             unarchived_volume_count: self.sealed.volumes.get_unarchived_roots().len() as u64,
             pending_request_count: self.mempool.admission.count_pending() as u64,
-            unacknowledged_segment_count: channels
+            unacknowledged_segment_count: self
+                .list_channels()
                 .map(|channel| channel.sent_count - channel.acknowledged_count)
                 .sum(),
             executed_entry_count: self.pipeline.count_executed_entries(),
