@@ -19,10 +19,23 @@ Another row supports a reference if its own is within 2, or if four rows share i
 
 | Sign | Weight |
 |---|---|
-| Another row has fewer cells; the rows before and after have consecutive references | 2 each |
+| Another row has fewer cells; in a column that counts up or down, the rows before and after have consecutive references | 2 each |
 | Another row has no reference; the reference is an outlier; it is round or padded, unlike most | 1 each |
-| The amount is about 16 times below the median; joined, it would be near the largest or below | 1 each |
+| The amount is far below the lower quartile; joined, it would be near the larger ones | 1 each |
 | All other amounts have a fraction; only this row has a number in the column after the reference | 1 each |
+
+## Measured
+
+We generated 100 files per case, with log-normal whole amounts around 300 and three-digit invoices, and previewed each. Then we replaced one row by an unquoted amount from 1,000 to 9,999,
+half of them multiples of 50, and previewed it again.
+
+| Invoices | Rows | Valid files refused | Split amounts accepted |
+|---|---|---|---|
+| Consecutive | 3 / 10 / 50 | 0 / 0 / 0 | 9 / 8 / 6 |
+| Random | 3 / 10 / 50 | 3 / 1 / 1 | 33 / 27 / 22 |
+
+Our first weights accepted fewer split amounts (25 / 18 / 11 with random invoices), but refused 20 of the valid files of 50 rows. Two random neighbors were often consecutive by chance, and
+"below the median" held for the ordinary tail of the amounts.
 
 ## What cannot be decided
 
