@@ -26,6 +26,10 @@ impl SendClass {
     pub fn new(rank: SenderRank, seller_shard: Option<ShardId>) -> Self {
         Self { rank_group: rank.0.div_ceil(2).min(MAX_RANK_GROUP), seller_shard }
     }
+
+    pub fn with_seller_shard(self, seller_shard: Option<ShardId>) -> Self {
+        Self { seller_shard, ..self }
+    }
 }
 
 pub struct SendQueues {

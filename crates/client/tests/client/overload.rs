@@ -91,3 +91,13 @@ fn goodput_holds_at_three_times_the_capacity_and_latency_recovers_within_seconds
     assert!(find_max_latency(&samples, 1..11) < 60 * SECOND);
     assert!(find_max_latency(&samples, 16..31) < 2 * find_max_latency(&samples, 0..1));
 }
+
+#[test]
+fn backlog_follows_its_bucket_to_another_shard() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 6000, 5 * SECOND);
+    [0, 2].into_iter().for_each(|bucket| world.move_bucket(bucket, 1));
+    load.run_phase(&mut world, 6000, 10 * SECOND);
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..15);
+    assert!(max_latency < 9 * SECOND, "{max_latency} us");
+}

@@ -325,8 +325,21 @@ impl Submission {
         }
     }
 
+    /// Moves a queued `Submit` to the queue that a new one like it would join. Only the answers to that one pace it.
+    fn follow_move(&mut self, context: &mut Context) {
+        let class =
+            self.class.with_seller_shard(self.is_round_trip.then(|| self.get_counterparty_shard(context)));
+        let leg = &mut self.legs[Role::Sender as usize];
+        let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
+        if leg.state == LegState::Queued && (shard, class) != (leg.current.validator.shard, self.class) {
+            self.class = class;
+            self.enqueue(shard, context);
+        }
+    }
+
     /// Resends what waits for a failed validator, and the watches on a shard that no longer owns their account.
     pub fn reroute(&mut self, is_failed: impl Fn(ValidatorId) -> bool, context: &mut Context) {
+        self.follow_move(context);
         for role in ROLES {
             let is_watch = !self.is_submit(role);
             let leg = &mut self.legs[role as usize];
