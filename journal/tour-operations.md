@@ -63,3 +63,19 @@ The ledger does not enforce `resale_price`. A seller's shard does not know the e
 The token's signature joins the batch verification of its request. Checking it during execution would give a certified rejection,
 but would put a 40 µs verification on the protocol thread for anyone who asks. The token names the scanner's account, so a photograph of the code cannot burn the
 ticket, and no shard needs a list of an event's scanners.
+
+## The books
+
+Holders, listings, sale amounts and the postings of events are derived from table `entries`, with a position of their own. So the index
+format did not change, and the backfill of an older database is the same code as following. Time ranges and filtered feeds bisect
+the existing postings: an index by time would have cost every transfer another write.
+
+Wrong guess: that the feed's filter could be two query parameters. The OpenAPI fuzzer showed that "one needs the other" has no schema, so they are routes.
+
+## Not built
+
+| Job | Options, and what stopped them |
+|---|---|
+| A split payment | Shares sent like royalties would be `settled` before they arrive, and a mistyped recipient could not reject the request. A chain through all recipients is atomic, but the indexer's order and the restore know at most three hops, and cannot tell from an entry that a middle hop met congestion. |
+| The caller's reference | `Request` is signed and cannot grow, so it needs a wrapping operation in every classifier. A hash in the request id needs no ledger change, but two requests of one order in one millisecond would share an id. |
+| A trial balance for a past time | It needs a consistent cut of all shards at that time, which the index does not store. |

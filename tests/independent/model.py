@@ -239,6 +239,7 @@ class Model:
                 self._cancellations.inform_shard(mojave.EventId(sender, number), entry.shard)
                 return Receipt("cancellation", sender)
             case _:
+                assert isinstance(operation, TicketOperation), f"the workload sends no {operation}"
                 return self._apply_ticket_operation(sender, operation, entry)
         return None
 
@@ -326,6 +327,7 @@ class Model:
                 reject_if(seat not in unsold, "seat_unavailable")
                 reject_if(time_ms < unsold[seat].opens_at_ms, "sale_not_open")
         else:
+            assert isinstance(order.seats, mojave.AnySeats)
             reject_if(time_ms < min(event.opening_times_ms), "sale_not_open")
             seats = sorted(seat for seat in unsold if time_ms >= unsold[seat].opens_at_ms)[: order.seats.count]
             reject_if(len(seats) < order.seats.count, "seat_unavailable")

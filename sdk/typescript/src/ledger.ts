@@ -318,13 +318,10 @@ export class Ledger {
   async readChanges(cursor?: string | null, options: ChangeOptions = {}): Promise<ChangePage> {
     requireKnownKeys(options, ["limit", "waitMs", "about"], "option");
     const { limit = 1000, waitMs = 0, about } = options;
-    const filter =
-      typeof about === "object" ? { account: about.issuer, event_number: about.number } : { account: about };
-    return this.#transport.getJson("/v1/changes", this.#timeoutMs, {
-      ...filter,
-      cursor,
-      limit,
-      wait_ms: Math.ceil(waitMs),
-    });
+    let segments: Segments = [];
+    if (about != null)
+      segments = typeof about === "string" ? ["accounts", about] : ["events", about.issuer, about.number];
+    const query = { cursor, limit, wait_ms: Math.ceil(waitMs) };
+    return this.#transport.getJson(buildPath([...segments, "changes"]), this.#timeoutMs, query);
   }
 }

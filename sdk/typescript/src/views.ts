@@ -125,7 +125,7 @@ export interface Entry {
   balance: Amount;
   tickets: TicketId[];
   price: Amount | null;
-  sale: { gross: Amount; fee: Amount; royalty: Amount } | null;
+  sale?: { gross: Amount; fee: Amount; royalty: Amount };
 }
 
 /** Store `next_cursor` in the transaction that processes `items`, and no entry is missed or repeated. */

@@ -1,11 +1,13 @@
-//! Past balances, and the parameters that narrow a statement or the change feed.
+//! Past balances, the time range of a statement, and the change feeds of one account or event.
 
 use axum::Json;
 use mojave_indexer::{FeedFilter, IndexReader};
-use mojave_types::EventId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::history::{EntryPage, EntryPageQuery, wait_for_changes};
+use super::parameters::WaitQuery;
+use super::tickets::EventId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
@@ -20,28 +22,34 @@ pub struct TimeRangeQuery {
     pub until_ms: Option<u64>,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct FilterQuery {
-    /// Only the entries on this account, or with `event_number`, those about its event.
-    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}$")]
-    account: Option<AccountId>,
-    /// It needs `account`.
-    #[param(format = Int64, maximum = 4294967295_u32)]
-    event_number: Option<u32>,
+/// Follow an account's entries
+///
+/// Oldest first, each exactly once, with the cursors of `/v1/changes`.
+#[utoipa::path(get, path = "/v1/accounts/{account}/changes", tag = "history",
+    params(("account" = AccountId, Path), EntryPageQuery, WaitQuery),
+    responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
+pub async fn list_account_changes(
+    services: State,
+    Path(account): Path<AccountId>,
+    Query(page): Query<EntryPageQuery>,
+    Query(wait): Query<WaitQuery>,
+) -> ApiResult<EntryPage> {
+    wait_for_changes(services, Some(FeedFilter::Account(account.0)), page, wait).await
 }
 
-impl FilterQuery {
-    pub fn build_filter(&self) -> Result<Option<FeedFilter>, ApiError> {
-        match (self.account, self.event_number) {
-            (None, None) => Ok(None),
-            (Some(account), None) => Ok(Some(FeedFilter::Account(account.0))),
-            (Some(issuer), Some(number)) => Ok(Some(FeedFilter::Event(EventId { issuer: issuer.0, number }))),
-            (None, Some(_)) => {
-                Err(ApiError::new(Code::InvalidParameter, "event_number needs account, the issuer"))
-            }
-        }
-    }
+/// Follow the entries that name an event or carry its seats
+///
+/// Oldest first, each exactly once, with the cursors of `/v1/changes`.
+#[utoipa::path(get, path = "/v1/events/{issuer}/{number}/changes", tag = "history",
+    params(EventId, EntryPageQuery, WaitQuery),
+    responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
+pub async fn list_event_changes(
+    services: State,
+    Path(event): Path<EventId>,
+    Query(page): Query<EntryPageQuery>,
+    Query(wait): Query<WaitQuery>,
+) -> ApiResult<EntryPage> {
+    wait_for_changes(services, Some(FeedFilter::Event(event.into())), page, wait).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,13 +1,13 @@
 //! Statements, ticket histories and the change feed, from the indexer's database.
 
 use axum::Json;
-use mojave_indexer::{Cursor, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
+use mojave_indexer::{Cursor, FeedFilter, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Operation, ReceiptBody, Step};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::books::{FilterQuery, TimeRangeQuery};
+use super::books::TimeRangeQuery;
 use super::parameters::WaitQuery;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
@@ -124,6 +124,7 @@ struct Entry {
     /// The asking price of `list_ticket` and `reprice_listing`.
     price: Option<Decimal>,
     /// The amounts of a successful `order`, once its `delivery` is indexed.
+    #[serde(skip_serializing_if = "Option::is_none")]
     sale: Option<SaleAmounts>,
 }
 
@@ -247,17 +248,24 @@ pub async fn get_ticket_history(
 /// Follow all entries
 ///
 /// Oldest first, each exactly once. A request's hops are in order, and so are an account's entries across moves.
-#[utoipa::path(get, path = "/v1/changes", tag = "history", params(EntryPageQuery, WaitQuery, FilterQuery),
+#[utoipa::path(get, path = "/v1/changes", tag = "history", params(EntryPageQuery, WaitQuery),
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn list_changes(
     services: State,
     Query(page): Query<EntryPageQuery>,
     Query(wait): Query<WaitQuery>,
-    Query(filter): Query<FilterQuery>,
+) -> ApiResult<EntryPage> {
+    wait_for_changes(services, None, page, wait).await
+}
+
+pub async fn wait_for_changes(
+    services: State,
+    filter: Option<FeedFilter>,
+    page: EntryPageQuery,
+    wait: WaitQuery,
 ) -> ApiResult<EntryPage> {
     let deadline = Instant::now() + wait.get_duration()?;
     let (cursor, limit) = page.into_parts();
-    let filter = filter.build_filter()?;
     loop {
         let page = services
             .query_index(move |index| match filter {

@@ -58,6 +58,8 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guar
         routes!(holdings::list_listings),
         routes!(holdings::list_holdings),
         routes!(history::list_changes),
+        routes!(books::list_account_changes),
+        routes!(books::list_event_changes),
         routes!(history::get_index_status),
         routes!(monitoring::get_network),
         routes!(monitoring::get_overview),

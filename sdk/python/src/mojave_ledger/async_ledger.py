@@ -277,12 +277,9 @@ class AsyncLedger(BaseLedger):
 
         `about` selects the entries of one account or event.
         """
-        account, event_number = (about.issuer, about.number) if isinstance(about, EventId) else (about, None)
-        query = {
-            "cursor": cursor,
-            "limit": limit,
-            "wait_ms": math.ceil(wait_ms),
-            "account": account,
-            "event_number": event_number,
-        }
-        return convert_json(ChangePage, await self._transport.get_json("/v1/changes", self._timeout_s, query))
+        if isinstance(about, EventId):
+            path = _build_path("events", about.issuer, about.number, "changes")
+        else:
+            path = _build_path("changes") if about is None else _build_path("accounts", about, "changes")
+        query = {"cursor": cursor, "limit": limit, "wait_ms": math.ceil(wait_ms)}
+        return convert_json(ChangePage, await self._transport.get_json(path, self._timeout_s, query))
