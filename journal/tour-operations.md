@@ -18,6 +18,13 @@ The ordinary paths learn of the first two from a bit in a byte that they already
 account each became a `FlagPair`. So no row grows, and no look-up is added. `Operation` stays at 88 bytes and `ReceiptBody` at 72.
 A look-up of a reserves row on every debit was rejected: for an absent row it is a RocksDB read per account and snapshot.
 
+| Instructions in `Executor::execute`, 120,000 requests | Before | After | Added per request |
+|---|---|---|---|
+| Transfers | 4,409 million | 4,412 million | 26 |
+| Purchases of a named seat | 8,123 million | 8,153 million | 246 |
+
+These are single runs of `transfer_benchmark 2 20000 2000 30`, and with `200000` seats, under callgrind. The machine was too busy for timing.
+
 ## Expiry
 
 | Option | Verdict |
@@ -43,7 +50,8 @@ Rows are bits beside the seats and not ranges: every order decodes all ranges of
 | An exact tree of longest runs | Every sale rewrites a path, and expiry would have to as well. |
 | **A tree of upper bounds, each with the time until which it holds** | Chosen. Taking seats keeps a bound true, an absent node bounds nothing, and only a failed search writes. |
 
-The tree is a cache, so the checker's model has none, and compares it with a plain scan.
+The tree is a cache, so the checker's model has none, and compares it with a plain scan. A test sells 80,000 seats in 3,000 rows, and bounds the rows
+that any 1,000 orders read by 1.5 times those of the first 1,000, and those of sold-out orders by half.
 
 ## Escrow and refunds
 
@@ -55,6 +63,9 @@ The tree is a cache, so the checker's model has none, and compares it with a pla
 | A revocation frees its part of the escrow | The issuer could empty the escrow by revoking everything. It stays until the release. |
 | Every shard refunds its own holders on a cancellation | It needs an index of tickets by event, which every ordinary purchase would write. |
 | **One recall per ticket, driven from the indexer** | Chosen. A wrong holder only returns the money, and holders can still claim from the escrow themselves. |
+
+On a local network of 2 shards, `ticket refund-event` refunded 80,000 tickets of 2,000 holders in 30 s. That was one run of a build without inlining at a load
+average above 100, so it shows the result and not the speed.
 
 The ledger does not enforce `resale_price`. A seller's shard does not know the event's policy, so every ticket would have to carry its last price.
 

@@ -123,7 +123,10 @@ fn every_route_names_an_unknown_parameter_and_its_subject() {
     }
     let statement_path = format!("/v1/accounts/{}/statement", "00".repeat(16));
     for (response, expected) in [
-        (fixture.get_path(&format!("{statement_path}?wait_ms=1")), "accepts cursor, limit, timeout_ms"),
+        (
+            fixture.get_path(&format!("{statement_path}?wait_ms=1")),
+            "accepts cursor, limit, since_ms, until_ms, timeout_ms",
+        ),
         (fixture.get_path("/v1/changes?limit=1&limit=2"), "duplicate field `limit`"),
         (fixture.send_call("GET /v1/changes", &["host: localhost"], "{}"), "a read must have no body"),
     ] {
