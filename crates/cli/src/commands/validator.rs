@@ -200,6 +200,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         },
     };
     abort_on_panic();
+    crate::allocator::enable_thread_cache();
     let stop_reason = run_validator(options)?;
     if let StopReason::Halted(reason) = &stop_reason
         && let Err(error) = marker.create(reason)

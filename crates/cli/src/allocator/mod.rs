@@ -1,11 +1,16 @@
 //! The memory allocator.
 
+mod thread_cache;
+
 use mimalloc::MiMalloc;
 use mojave_simulator::CountingAllocator;
 
+use self::thread_cache::ThreadCache;
+pub use self::thread_cache::enable_thread_cache;
+
 /// The count lets `mojave simulate` check its bounds on memory. See `journal/simulated-cost.md`.
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
+static ALLOCATOR: CountingAllocator<ThreadCache<MiMalloc>> = CountingAllocator(ThreadCache(MiMalloc));
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
