@@ -99,6 +99,7 @@ pub fn create_database_options(expiry: SharedExpiry) -> Options {
     let mut options = create_options(true);
     options.set_level_zero_file_num_compaction_trigger(rand::random_range(COMPACTION_TRIGGERS));
     options.set_max_open_files(MAX_DATABASE_FILE_COUNT);
+    options.set_compression_type(DBCompressionType::Lz4);
     options.set_ratelimiter(COMPACTION_BYTES_PER_S, 10_000, 10);
     options.set_compaction_filter_factory(expiry);
     options
