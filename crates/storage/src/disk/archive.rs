@@ -24,6 +24,7 @@ const PROFILE: Profile = Profile {
     // A flush releases many segments at once, and a deletion costs the disk a discard and a new allocation.
     max_spare_count: 48,
     prewrites_zeros: false,
+    pads_syncs: false,
     rejects_damage: false,
 };
 const MAX_BLOCK_BYTES: usize = MAX_RECORD_BYTES - PREFIX_BYTES;

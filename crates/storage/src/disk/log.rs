@@ -14,6 +14,7 @@ const PROFILE: Profile = Profile {
     segment_bytes: 8 << 20,
     max_spare_count: 48,
     prewrites_zeros: true,
+    pads_syncs: true,
     rejects_damage: true,
 };
 

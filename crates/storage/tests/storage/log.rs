@@ -169,3 +169,38 @@ fn opening_rewrites_the_records_that_no_later_record_proves_durable() {
     assert_eq!((count_written_bytes() - previous_bytes) / MEBIBYTE, 2);
     assert_eq!(list_records(&fixture.open().log), expected);
 }
+
+#[test]
+fn a_large_sync_ends_at_a_page_boundary_in_every_segment_and_after_a_restart() {
+    let fixture = Fixture::new();
+    let mut expected = Vec::new();
+    for _ in 0..3 {
+        let mut log = fixture.open().log;
+        for index in 0..40 {
+            // The sizes leave every kind of gap, one too small for a header included.
+            expected.push(vec![index as u8; 40 * 4096 - 160 + 8 * index]);
+            let position = log.append(&[&expected[expected.len() - 1]]);
+            sync_log(&mut log);
+            let path = fixture.list_files("data/log", "segment").pop().unwrap();
+            let start = u64::from_str_radix(path.file_stem().unwrap().to_str().unwrap(), 16).unwrap();
+            assert_eq!((SEGMENT_HEADER_BYTES + log.get_end().0 - start) % 4096, 0);
+            assert_eq!(log.read(position).as_ref(), expected.last());
+        }
+    }
+    assert_eq!(fixture.list_files("data/log", "segment").len(), 3);
+    let directory = fixture.open();
+    assert_eq!((directory.condition, list_records(&directory.log)), (DiskCondition::Intact, expected));
+}
+
+#[test]
+fn torn_padding_loses_no_record() {
+    let fixture = Fixture::new();
+    let mut log = fixture.open().log;
+    log.append(&[&[1; 5000]]);
+    sync_log(&mut log);
+    drop(log);
+    flip_bit(&fixture.list_files("data/log", "segment")[0], 8000);
+    let directory = fixture.open();
+    assert_eq!((directory.condition, directory.log.get_end()), (DiskCondition::Intact, LogPosition(5016)));
+    assert_eq!(list_records(&directory.log), [[1; 5000]]);
+}

@@ -10,6 +10,9 @@ pub const SEGMENT_HEADER_BYTES: u64 = 32;
 pub const RECORD_HEADER_BYTES: usize = 16;
 pub const RECORD_ALIGNMENT: usize = 8;
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
+/// In the size field of a record that only fills a page. It exists from disk version 3.
+const PADDING_FLAG: u32 = 1 << 31;
+pub const PAGE_BYTES: u64 = 4096;
 pub const MAGIC: [u8; 10] = *b"mojave-seg";
 pub const SPARE_EXTENSION: &str = "spare";
 
@@ -37,6 +40,7 @@ pub struct Salt(pub u64);
 #[derive(Clone, Copy)]
 pub struct RecordHeader {
     pub payload_bytes: usize,
+    is_padding: bool,
     /// How far the durable end was before this record when it was appended. It saturates.
     unsynced_bytes: u32,
     payload_checksum: u32,
@@ -70,6 +74,30 @@ impl Salt {
 
     /// Appends a record for `position` to `buffer`, whose length must be aligned. The caller checks the size of `parts`.
     pub fn encode_record(self, position: u64, durable_end: u64, parts: &[&[u8]], buffer: &mut Vec<u8>) {
+        self.encode_with_flags(position, durable_end, 0, parts, buffer);
+    }
+
+    /// Appends a record that no visitor sees, and that ends at a page boundary of the segment at `segment_start`.
+    pub fn encode_padding(self, segment_start: u64, position: u64, durable_end: u64, buffer: &mut Vec<u8>) {
+        let payload_offset = SEGMENT_HEADER_BYTES + position - segment_start + RECORD_HEADER_BYTES as u64;
+        let payload_bytes = (payload_offset.next_multiple_of(PAGE_BYTES) - payload_offset) as usize;
+        self.encode_with_flags(
+            position,
+            durable_end,
+            PADDING_FLAG,
+            &[&[0; PAGE_BYTES as usize][..payload_bytes]],
+            buffer,
+        );
+    }
+
+    fn encode_with_flags(
+        self,
+        position: u64,
+        durable_end: u64,
+        flags: u32,
+        parts: &[&[u8]],
+        buffer: &mut Vec<u8>,
+    ) {
         let payload_bytes: usize = parts.iter().map(|part| part.len()).sum();
         let offset = buffer.len();
         buffer.reserve(RECORD_HEADER_BYTES + payload_bytes + RECORD_ALIGNMENT);
@@ -77,7 +105,7 @@ impl Salt {
         parts.iter().for_each(|part| buffer.extend_from_slice(part));
         let (header, payload) = buffer[offset..].split_at_mut(RECORD_HEADER_BYTES);
         let unsynced_bytes = u32::try_from(position - durable_end).unwrap_or(u32::MAX);
-        header[..4].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
+        header[..4].copy_from_slice(&(payload_bytes as u32 | flags).to_le_bytes());
         header[4..8].copy_from_slice(&unsynced_bytes.to_le_bytes());
         header[8..12].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
         let checksum = self.compute_header_checksum(position, &header[..12]);
@@ -90,11 +118,12 @@ impl Salt {
         let header = bytes.first_chunk::<RECORD_HEADER_BYTES>()?;
         let [payload_bytes, unsynced_bytes, payload_checksum, checksum] =
             std::array::from_fn(|index| u32::from_le_bytes(header.as_chunks().0[index]));
-        let payload_bytes = payload_bytes as usize;
+        let (payload_bytes, is_padding) =
+            ((payload_bytes & !PADDING_FLAG) as usize, payload_bytes & PADDING_FLAG != 0);
         let is_valid = checksum != 0
             && payload_bytes <= MAX_RECORD_BYTES
             && checksum == self.compute_header_checksum(position, &header[..12]);
-        is_valid.then_some(RecordHeader { payload_bytes, unsynced_bytes, payload_checksum })
+        is_valid.then_some(RecordHeader { payload_bytes, is_padding, unsynced_bytes, payload_checksum })
     }
 
     /// Returns the complete and valid record at the start of `bytes`.
@@ -108,7 +137,9 @@ impl Salt {
     pub fn visit_records(self, start: u64, bytes: &[u8], visit: &mut dyn FnMut(u64, &[u8])) -> usize {
         let mut offset = 0;
         while let Some((header, payload)) = self.decode_record(start + offset as u64, &bytes[offset..]) {
-            visit(start + offset as u64, payload);
+            if !header.is_padding {
+                visit(start + offset as u64, payload);
+            }
             offset += header.get_record_bytes();
         }
         offset

@@ -20,6 +20,7 @@ const PROFILE: Profile = Profile {
     segment_bytes: 1 << 20,
     max_spare_count: 0,
     prewrites_zeros: false,
+    pads_syncs: false,
     rejects_damage: true,
 };
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 pub use self::format::MAX_RECORD_BYTES;
-use self::format::{SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt};
+use self::format::{PAGE_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt};
 pub use self::reads::RecordLocation;
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
 use super::error::{Context, Result, StorageError};
@@ -31,8 +31,17 @@ pub struct Profile {
     /// The most released segments that are kept for reuse.
     pub max_spare_count: usize,
     pub prewrites_zeros: bool,
+    /// Whether a sync of more than a page ends at a page boundary, so that the next one does not write that page again.
+    pub pads_syncs: bool,
     /// Whether opening verifies every record, or only finds the end of the last segment.
     pub rejects_damage: bool,
+}
+
+impl Profile {
+    /// Returns the segment of a buffer at `position`, if the previous buffer is in the one at `segment_start`.
+    fn choose_segment_start(&self, segment_start: u64, position: u64) -> u64 {
+        if position - segment_start >= self.segment_bytes { position } else { segment_start }
+    }
 }
 
 pub struct RecordSequence {
@@ -42,6 +51,8 @@ pub struct RecordSequence {
     shared: Arc<Shared>,
     /// The records that the writer does not have yet.
     pending: Buffer,
+    /// The start of the segment that will hold `pending`.
+    pending_segment_start: u64,
     requested_end: u64,
     writer: Option<JoinHandle<()>>,
 }
@@ -83,6 +94,7 @@ impl RecordSequence {
             salt,
             shared,
             pending: Buffer { start: end, bytes: Vec::new() },
+            pending_segment_start: profile.choose_segment_start(start, end),
             requested_end: end,
             writer: Some(writer),
         })
@@ -131,6 +143,16 @@ impl RecordSequence {
 
     pub fn request_sync(&mut self) {
         if self.requested_end < self.get_end() {
+            // With smaller syncs, the log would consist mostly of padding.
+            if self.profile.pads_syncs && self.pending.bytes.len() as u64 > PAGE_BYTES {
+                let (position, durable_end) = (self.get_end(), self.get_durable_end());
+                self.salt.encode_padding(
+                    self.pending_segment_start,
+                    position,
+                    durable_end,
+                    &mut self.pending.bytes,
+                );
+            }
             self.requested_end = self.get_end();
             self.submit_pending();
         }
@@ -146,6 +168,8 @@ impl RecordSequence {
     fn submit_pending(&mut self) {
         let next_buffer = Buffer { start: self.get_end(), bytes: Vec::with_capacity(WRITE_BEHIND_BYTES / 2) };
         let buffer = std::mem::replace(&mut self.pending, next_buffer);
+        self.pending_segment_start =
+            self.profile.choose_segment_start(self.pending_segment_start, self.pending.start);
         let mut state = self.shared.wait_until(|state| {
             state.unwritten.front().is_none_or(|oldest| buffer.start - oldest.start < MAX_UNWRITTEN_BYTES)
         });

@@ -159,7 +159,7 @@ impl Writer {
     /// Writes `buffers`, and syncs them together if a sync is requested.
     fn write_buffers(&mut self, buffers: &[Arc<Buffer>]) -> Result<()> {
         for buffer in buffers {
-            if self.written_end - self.segment.start >= self.profile.segment_bytes {
+            if self.profile.choose_segment_start(self.segment.start, buffer.start) != self.segment.start {
                 self.start_segment()?;
             }
             self.write_bytes(&buffer.bytes)?;
