@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::{Result, ensure};
 use mojave_control::project_shard_loads;
 use mojave_network::read_wall_clock;
-use mojave_types::CONTROL_SHARD;
+use mojave_types::{CONTROL_SHARD, CommitteeSize, ValidatorId, ValidatorStatus};
 use serde_json::json;
 
 use crate::session::{CommitteeReports, NetworkArguments};
@@ -15,11 +15,19 @@ const MAX_LAG_BLOCKS: u64 = 50;
 /// A ledger time that is further ahead of the wall clock is reported.
 const MAX_LEAD_MS: u64 = 5000;
 
-/// Show the health, height and load of each shard; exit with 1 if one has no quorum
+/// Show the health, height, archive lag, protocol version and load of each shard; exit with 1 if one has no quorum
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+fn is_lagging(status: &ValidatorStatus, height: u64) -> bool {
+    height.saturating_sub(status.certified_height.0) > MAX_LAG_BLOCKS
+}
+
+fn count_accusers(committee: &CommitteeReports, id: ValidatorId) -> usize {
+    committee.list_statuses().filter(|status| status.misbehaving.contains(id.index)).count()
 }
 
 fn list_problems(committee: &CommitteeReports) -> Vec<String> {
@@ -29,7 +37,7 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
         match status {
             None => problems.push(format!("validator {id} does not answer")),
             Some(status) if !status.is_ready => problems.push(format!("validator {id} is not ready")),
-            Some(status) if height.saturating_sub(status.certified_height.0) > MAX_LAG_BLOCKS => {
+            Some(status) if is_lagging(status, height) => {
                 problems.push(format!("validator {id} lags at height {}", status.certified_height.0));
             }
             Some(status) if status.missing_volume_count > 0 => {
@@ -40,8 +48,7 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
             }
             Some(_) => {}
         }
-        let accuser_count =
-            committee.list_statuses().filter(|status| status.misbehaving.contains(id.index)).count();
+        let accuser_count = count_accusers(committee, *id);
         if accuser_count > 0 {
             problems.push(format!(
                 "validator {id} is reported as misbehaving by {accuser_count} of its committee"
@@ -49,6 +56,16 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
         }
     }
     problems
+}
+
+/// Returns how many more members may fail without harm. A member that only f others accuse may be correct.
+fn count_spare_faults(committee: &CommitteeReports, size: CommitteeSize) -> usize {
+    let height = committee.find_confirmed(|status| status.certified_height.0);
+    let is_healthy = |(id, status): &&(ValidatorId, Option<ValidatorStatus>)| {
+        count_accusers(committee, *id) < size.weak_quorum()
+            && status.as_ref().is_some_and(|status| status.is_ready && !is_lagging(status, height))
+    };
+    committee.0.iter().filter(is_healthy).count().saturating_sub(size.quorum())
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -63,12 +80,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let loads = view.as_ref().map(|view| project_shard_loads(network, view, &[]));
 
     let mut text = format!("network {:?} ({})\n\n", network.genesis.name, network.id);
-    writeln!(text, "shard   ready     height       epoch  buckets   load/s")?;
+    writeln!(
+        text,
+        "shard   ready  spare faults     height  unarchived       epoch  protocol  buckets   load/s"
+    )?;
     let (mut rows, mut problems) = (Vec::new(), Vec::new());
     for (shard, committee) in network.shards().zip(&committees) {
         let ready_count = committee.count_ready();
         let height = committee.find_confirmed(|status| status.certified_height.0);
         let epoch = committee.find_confirmed(|status| status.epoch.0);
+        let unarchived_block_count =
+            height.saturating_sub(committee.find_confirmed(|status| status.archived_height.0));
+        let protocol_version = committee.find_confirmed(|status| status.active_protocol.0);
+        let spare_fault_count = count_spare_faults(committee, size);
         let owners = view.as_ref().map(|view| &view.ownership.owners);
         let bucket_count = owners.map(|owners| owners.iter().filter(|owner| **owner == shard).count() as u64);
         let load = loads.as_ref().map(|loads| loads[shard.index()]);
@@ -77,7 +101,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let ready_text = format!("{ready_count}/{}", size.0);
         writeln!(
             text,
-            "{:>5}{ready_text:>8}{height:>11}{epoch:>12}{buckets_text:>9}{load_text:>9}",
+            "{:>5}{ready_text:>8}{spare_fault_count:>14}{height:>11}{unarchived_block_count:>12}{epoch:>12}{protocol_version:>10}{buckets_text:>9}{load_text:>9}",
             shard.0
         )?;
         let ledger_time_ms = committee.find_confirmed(|status| status.ledger_time_ms);
@@ -92,6 +116,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         rows.push(json!({
             "shard": shard, "ready_count": ready_count, "height": height, "epoch": epoch,
             "bucket_count": bucket_count, "cost_per_s": load, "ledger_time_lead_ms": lead_ms,
+            "spare_fault_count": spare_fault_count, "unarchived_block_count": unarchived_block_count,
+            "protocol_version": protocol_version,
         }));
     }
     let move_count = view.as_ref().map(|view| view.moves.len());

@@ -345,3 +345,23 @@ fn archiver_refuses_an_ordinary_credential() {
     deployment
         .assert_command_fails("archiver --network h1 --credential client.credential.key", "issue --archiver");
 }
+
+#[test]
+fn status_shows_the_archive_lag_the_protocol_and_the_spare_faults() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create(false);
+    let root = fixture.get_path("");
+    let list_values = |field: &str| {
+        let status = Shell(&root).run("status --network h1");
+        [0, 1].map(|shard| status["shards"][shard][field].as_u64().unwrap())
+    };
+    fixture.restart_hosts(true);
+    fixture.deployment.run_command("transfer --network h1 --from treasury --to registrar --amount 1");
+    wait_until("both shards have a block", || !list_values("unarchived_block_count").contains(&0));
+    assert_eq!(list_values("protocol_version"), [u64::from(mojave_types::ProtocolVersion::LATEST.0); 2]);
+    assert_eq!(list_values("spare_fault_count"), [1, 1]);
+    fixture.restart_archiver("");
+    wait_until("the archive is current", || list_values("unarchived_block_count") == [0, 0]);
+    fixture.hosts.remove(3).stop_gracefully();
+    assert_eq!(list_values("spare_fault_count"), [0, 0]);
+}

@@ -283,6 +283,9 @@ fn store_that_is_slow_or_down_is_not_taken_for_the_end_of_the_history() {
     (1..=4).for_each(|host| assert!(restore_host(host).status.success()));
     store.lock().faults = Faults::default();
     fixture.start_restored_network();
+    // The restored records are sealed again, and the resends must find them there.
+    fixture.pay_until_sealed();
+    fixture.pay_until_sealed();
     fixture.assert_history_is_complete();
 }
 
