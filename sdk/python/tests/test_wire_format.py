@@ -1,3 +1,4 @@
+import pickle
 import time
 import uuid
 from pathlib import Path
@@ -76,3 +77,15 @@ def test_request_ids_are_distinct_uuid7s_of_the_current_time():
     for request_id in ids:
         assert (request_id.version, request_id.variant) == (7, uuid.RFC_4122)
         assert start_ms <= request_id.int >> 80 <= time.time_ns() // 1_000_000
+
+
+def test_proof_from_a_block_that_a_restore_has_discarded_is_refused(tmp_path: Path) -> None:
+    def load_restored(height: int) -> mojave.Network:
+        restores = f'{{"restores": [{{"heights": [0, {height}], "ledger_time_ms": 0}}],'
+        (tmp_path / "genesis.json").write_text(VECTORS["genesis_json"].replace("{", restores, 1), encoding="utf-8")
+        return pickle.loads(pickle.dumps(mojave.Network.load(tmp_path / "genesis.json")))
+
+    proof = bytes.fromhex(VECTORS["certificate"] + VECTORS["entries"][0]["proven_entry"])
+    assert load_restored(42).verify_proof(proof).height == 42
+    with pytest.raises(mojave.LedgerError, match="discarded"):
+        load_restored(41).verify_proof(proof)

@@ -10,6 +10,7 @@ import * as wire from "./wire.js";
 
 const CERTIFICATE_CACHE_SIZE = 1024;
 const MAX_MERKLE_DEPTH = 32;
+const EPOCHS_PER_GENERATION = 1_000_000_000;
 
 export function computeNetworkId(genesis: Uint8Array): Digest {
   return hashTagged("mojave/genesis:", genesis);
@@ -55,10 +56,13 @@ export class Network {
   readonly recordRetentionMs: number;
   readonly maxIdLeadMs: number;
   readonly #genesis: wire.Genesis;
+  readonly #restoredHeights: bigint[][];
   /** By certificate, oldest first. */
   readonly #certifiedHeaders = new Map<string, wire.BlockHeader>();
 
-  constructor(genesis: Uint8Array) {
+  /** `restoredHeights` has, for each restore of the network, the last block that it has kept of each shard. */
+  constructor(genesis: Uint8Array, restoredHeights: bigint[][] = []) {
+    this.#restoredHeights = restoredHeights;
     this.id = computeNetworkId(genesis);
     this.#genesis = decodeValue(wire.genesis, viewBytes(genesis));
     this.registrar = this.#genesis.registrar;
@@ -76,13 +80,18 @@ export class Network {
     const text = readFileSync(path, "utf8").replace(/"(?:[^"\\]|\\.)*"|\d+/g, wrapInteger);
     const genesis = JSON.parse(text, (_, value) => (value?.integer ? BigInt(value.integer) : value));
     if (genesis.format_version !== 1n) throw new RangeError(`format_version must be 1, got ${genesis.format_version}`);
-    return new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }));
+    const restoredHeights = (genesis.restores ?? []).map((restore: { heights: bigint[] }) => restore.heights);
+    return new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }), restoredHeights);
   }
 
   #verifyCertificate(text: string): wire.BlockHeader {
     const { header, descendants, signers, signatures } = decodeValue(wire.certificate, parseHex(text));
     const committee = this.#genesis.committees[header.shard]?.validators;
     if (!committee) throw new RangeError(`shard ${header.shard} is not in genesis`);
+    const laterRestores = this.#restoredHeights.slice(Math.floor(Number(header.epoch) / EPOCHS_PER_GENERATION));
+    if (laterRestores.some((heights) => header.height > (heights[header.shard] ?? 0))) {
+      throw new RangeError("a restore of the network has discarded the block");
+    }
     const quorum = 2 * Math.floor((committee.length - 1) / 3) + 1;
     const members = committee.filter((_, index) => (signers >>> index) & 1);
     if (members.length !== quorum || signatures.length !== quorum || signers >= 2 ** committee.length) {

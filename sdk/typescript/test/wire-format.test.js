@@ -82,3 +82,16 @@ test("request ids are distinct UUIDv7s of the current time", () => {
     assert.ok(startMs <= timeMs && timeMs <= Date.now());
   }
 });
+
+test("proof from a block that a restore has discarded is refused", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "mojave-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const loadRestored = (height) => {
+    const restores = `{"restores": [{"heights": [0, ${height}], "ledger_time_ms": 0}],`;
+    writeFileSync(join(directory, "genesis.json"), vectors.genesis_json.replace("{", restores));
+    return Network.load(join(directory, "genesis.json"));
+  };
+  const proof = vectors.certificate + vectors.entries[0].proven_entry;
+  assert.equal(loadRestored(42).verifyProof(proof).height, 42);
+  assert.throws(() => loadRestored(41).verifyProof(proof), /discarded/);
+});

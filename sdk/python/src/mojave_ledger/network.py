@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import struct
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
@@ -18,6 +19,7 @@ from .views import Outcome
 
 _CERTIFICATE_CACHE_SIZE = 1024
 _MAX_MERKLE_DEPTH = 32
+_EPOCHS_PER_GENERATION = 1_000_000_000
 
 
 def compute_network_id(genesis: bytes) -> Digest:
@@ -41,9 +43,13 @@ def _compute_merkle_root(leaf: bytes, reader: Reader) -> Digest:
 
 
 class Network:
-    """Built from an encoded genesis. Its `id` is the hash of those bytes."""
+    """Built from an encoded genesis. Its `id` is the hash of those bytes.
 
-    def __init__(self, genesis: bytes) -> None:
+    `restored_heights` has, for each restore of the network, the last block that it has kept of each shard.
+    """
+
+    def __init__(self, genesis: bytes, restored_heights: Sequence[Sequence[int]] = ()) -> None:
+        self._restored_heights = restored_heights
         self.id: Digest = compute_network_id(genesis)
         self._genesis = decode_value(_wire.Genesis, genesis)
         self.registrar = self._genesis.registrar
@@ -53,8 +59,8 @@ class Network:
         self.parameters = self._genesis.parameters
         self._get_certified_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
 
-    def __reduce__(self) -> tuple[type[Self], tuple[bytes]]:
-        return type(self), (encode_value(self._genesis),)
+    def __reduce__(self) -> tuple[type[Self], tuple[bytes, Sequence[Sequence[int]]]]:
+        return type(self), (encode_value(self._genesis), self._restored_heights)
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -63,7 +69,8 @@ class Network:
         if document.get("format_version") != 1:
             raise ValueError(f"format_version must be 1, got {document.get('format_version')}")
         try:
-            return cls(encode_value(convert_json(_wire.Genesis, document)))
+            restored_heights = [restore["heights"] for restore in document.get("restores", [])]
+            return cls(encode_value(convert_json(_wire.Genesis, document)), restored_heights)
         except KeyError as error:
             raise ValueError(f"{path} has no field {error}") from None
 
@@ -72,6 +79,9 @@ class Network:
         header = certificate.header
         if header.shard >= len(self._genesis.committees):
             raise ValueError(f"shard {header.shard} is not in genesis")
+        later_restores = self._restored_heights[header.epoch // _EPOCHS_PER_GENERATION :]
+        if any(header.height > heights[header.shard] for heights in later_restores):
+            raise ValueError("a restore of the network has discarded the block")
         committee = self._genesis.committees[header.shard].validators
         quorum = 2 * ((len(committee) - 1) // 3) + 1
         signers = [validator for index, validator in enumerate(committee) if certificate.signers >> index & 1]
