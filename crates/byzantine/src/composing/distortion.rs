@@ -99,8 +99,13 @@ impl Distortion {
 
     fn alter_sync_message(self, message: &mut SyncMessage, observations: &Observations) {
         match message {
-            SyncMessage::GetOffer { base, above, min_height, .. } => {
-                self.alter_counters([&mut base.0, &mut above.0, &mut min_height.0], u64::MAX)
+            SyncMessage::GetOffer { search_id, base, above, min_height } => {
+                let own_base = *base;
+                self.alter_counters([&mut base.0, &mut above.0, &mut min_height.0], u64::MAX);
+                // The answer omits changes that the wrapped validator lacks, so it must not match that validator's search.
+                if *base > own_base {
+                    *search_id = !*search_id;
+                }
             }
             SyncMessage::Offer { offer, .. } if self.is_lowest() => *offer = None,
             SyncMessage::Offer { offer, .. } => {
