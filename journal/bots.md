@@ -68,6 +68,10 @@ With 4 shards of 4, the last version had 704 ms. At load averages of 60 to 170 t
 Validators decide the shares, so a client only has to keep a refused class from blocking the others. A queue per rank broke one of the overload tests:
 a bulk sender's rank rose, and its new calls overtook its own backlog from another queue. All ranks from 4,096 requests on now share one.
 
+A real run with a cold start then showed two more faults: its first requests took 32 s, and later ones 0.5 s. Validators had refused its repeat senders, since
+the mean number of light requests starts at 0. They now hold nothing back while most requests are light. And the client gave a backlog one release per new
+call of its own class only. With new calls of any class, the longest latency in the model fell from 38.2 to 8.4 s.
+
 ## Sold-out orders
 
 | Option, compared on paper | Verdict |

@@ -121,6 +121,15 @@ impl SendQueue {
         can_borrow
     }
 
+    /// Notes a new submission of another class, which entitles the backlog to a release as one of its own class does.
+    pub fn record_overtaking(&mut self, started_at: Micros, now: Micros) {
+        if !self.is_empty() && now.saturating_sub(started_at) <= MAX_NEW_AGE {
+            self.owed_count = (self.owed_count + 1).min(MAX_BORROWED_COUNT);
+            // Its answer would have earned this much more than it cost.
+            self.credit += i64::from(self.owed_count > 0);
+        }
+    }
+
     fn can_borrow(&self) -> bool {
         self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
     }

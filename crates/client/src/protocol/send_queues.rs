@@ -59,7 +59,11 @@ impl SendQueues {
     /// Returns whether a submission may be sent without waiting in a queue.
     pub fn try_bypass(&mut self, class: SendClass, started_at: Micros, now: Micros) -> bool {
         self.target.record_submission(started_at, now);
-        self.queues.get_mut(&class).is_none_or(|queue| queue.try_bypass(started_at, now))
+        let Some(queue) = self.queues.get_mut(&class).filter(|queue| !queue.is_empty()) else {
+            self.queues.values_mut().for_each(|queue| queue.record_overtaking(started_at, now));
+            return true;
+        };
+        queue.try_bypass(started_at, now)
     }
 
     /// Notes that the shard has saved a submission after `latency`, which makes the moving average `mean_latency`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mojave_client::{CallId, ClientConfig, ClientEvent};
-use mojave_types::Micros;
+use mojave_types::{AccountId, BucketId, Micros};
 
 use crate::world::{World, build_account};
 
@@ -15,6 +15,8 @@ const BLOCK_CAPACITY: usize = 110;
 #[derive(Default)]
 struct Load {
     start_times: BTreeMap<CallId, Micros>,
+    /// Whether each request has an account of its own.
+    has_new_senders: bool,
 }
 
 /// When a request was submitted, relative to the first, and its latency unless it timed out.
@@ -24,7 +26,9 @@ impl Load {
     fn run_phase(&mut self, world: &mut World, rate_per_s: u64, duration: Micros) {
         for _ in 0..duration / TURN_INTERVAL {
             for _ in 0..rate_per_s * TURN_INTERVAL / SECOND {
-                let request = world.sign_transfer(build_account(1, 0), build_account(2, 2));
+                let number = if self.has_new_senders { self.start_times.len() as u128 } else { 0 };
+                let sender = AccountId((number << 64).to_be_bytes()).with_bucket(BucketId(0));
+                let request = world.sign_transfer(sender, build_account(2, 2));
                 self.start_times.insert(world.core.submit(request, world.now).unwrap(), world.now);
             }
             world.run_for(TURN_INTERVAL);
@@ -67,6 +71,18 @@ fn backlog_drains_while_later_requests_are_slower_than_the_first_ones() {
         let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..22);
         assert!(max_latency < 15 * SECOND, "{max_latency} us at {later_rate_per_s} requests/s");
     }
+}
+
+#[test]
+fn backlog_drains_while_later_requests_are_of_another_class() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 100, SECOND);
+    world.ledgers[0].commit_delay = 500_000;
+    load.run_phase(&mut world, 6000, 2 * SECOND);
+    load.has_new_senders = true;
+    load.run_phase(&mut world, 1000, 20 * SECOND);
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..23);
+    assert!(max_latency < 15 * SECOND, "{max_latency} us");
 }
 
 #[test]

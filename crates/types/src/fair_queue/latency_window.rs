@@ -75,7 +75,11 @@ impl LatencyWindow {
         }
     }
 
-    /// Returns whether busy senders dominate. Otherwise they are not why requests are late, and should not wait.
+    /// Returns whether most requests come from light senders. Busy ones are then not why requests are late.
+    pub fn is_mostly_light(&self) -> bool {
+        self.busy_share <= FLOOD_END_SHARE
+    }
+
     pub fn is_flooded(&self) -> bool {
         self.is_flooded
     }

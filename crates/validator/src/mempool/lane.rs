@@ -80,7 +80,7 @@ impl Lane {
     }
 
     pub fn has_free_slot(&self) -> bool {
-        self.busy_count < self.get_slot_count()
+        self.window.is_mostly_light() || self.busy_count < self.get_slot_count()
     }
 
     pub fn has_queue(&self) -> bool {
