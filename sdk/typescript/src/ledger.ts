@@ -274,7 +274,7 @@ export class Ledger {
   }
 
   listTickets(holder: AccountId, options: PageOptions = {}): AsyncGenerator<Ticket> {
-    return this.#listItems(["accounts", holder, "tickets"], getPageSize(options, 100));
+    return this.#listItems(["accounts", holder, "tickets"], getPageSize(options, 1000));
   }
 
   listUnsoldSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<number> {

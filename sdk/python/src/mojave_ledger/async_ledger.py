@@ -227,7 +227,7 @@ class AsyncLedger(BaseLedger):
     def list_seats(self, event: EventId, *, page_size: int = 1000) -> Items[SeatStatus]:
         return Items(self._read_pages(SeatStatus, page_size, "events", event.issuer, event.number, "seats"))
 
-    def list_tickets(self, holder: AccountId, *, page_size: int = 100) -> Items[Ticket]:
+    def list_tickets(self, holder: AccountId, *, page_size: int = 1000) -> Items[Ticket]:
         return Items(self._read_pages(Ticket, page_size, "accounts", holder, "tickets"))
 
     def list_unsold_seats(self, event: EventId, *, page_size: int = 1000) -> Items[int]:

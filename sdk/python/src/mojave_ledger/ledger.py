@@ -125,7 +125,7 @@ class Ledger(BaseLedger):
     def list_seats(self, event: EventId, *, page_size: int = 1000) -> Iterator[SeatStatus]:
         return _iterate_items(self._get_client().list_seats(event, page_size=page_size))
 
-    def list_tickets(self, holder: AccountId, *, page_size: int = 100) -> Iterator[Ticket]:
+    def list_tickets(self, holder: AccountId, *, page_size: int = 1000) -> Iterator[Ticket]:
         return _iterate_items(self._get_client().list_tickets(holder, page_size=page_size))
 
     def list_unsold_seats(self, event: EventId, *, page_size: int = 1000) -> Iterator[int]:
