@@ -53,6 +53,9 @@ Rows are bits beside the seats and not ranges: every order decodes all ranges of
 The tree is a cache, so the checker's model has none, and compares it with a plain scan. A test sells 80,000 seats in 3,000 rows, and bounds the rows
 that any 1,000 orders read by 1.5 times those of the first 1,000, and those of sold-out orders by half.
 
+One request first arranged or withdrew up to 16,384 seats, which is 256 row writes for one signature, ten times those of the largest purchase.
+The limit is now 2,048, so a stadium takes 40 requests.
+
 ## Escrow and refunds
 
 | Option | Verdict |

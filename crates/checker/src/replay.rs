@@ -230,6 +230,10 @@ impl Replay<'_, '_> {
         let problems = [
             (entry.account != entry.key.account, "it ran on another account than its sender"),
             (!operation.is_well_formed(), "it is malformed"),
+            (
+                operation.get_scan_token().is_some_and(|token| !token.verify(self.context.network)),
+                "its token has an invalid signature",
+            ),
             (is_permitted.is_none(), "it has no valid signature by a key of the account"),
             (id_time_ms < self.get_watermarks(position.block).0, "its id is below the watermark"),
             (id_time_ms > time_ms.saturating_add(max_id_lead_ms), "its id is too far ahead of ledger time"),

@@ -9,8 +9,9 @@ use crate::{Amount, Seat};
 pub const MAX_ACCOUNTS_PER_ADMISSION: usize = 32;
 /// The most rows in one `SetRows`.
 pub const MAX_ROWS_PER_UPDATE: usize = 256;
-/// The most seats that one request withdraws, restores or arranges in rows.
-pub const MAX_SEATS_PER_UPDATE: u32 = 16_384;
+/// The most seats that one request withdraws, restores or arranges in rows. It then writes about as many rows as
+/// the largest purchase.
+pub const MAX_SEATS_PER_UPDATE: u32 = 2048;
 /// The most seats of one event that one account has on hold.
 pub const MAX_HELD_SEATS: usize = 16;
 

@@ -110,7 +110,7 @@ fn adjacent_seats_are_neighbors_in_one_row() {
     assert_eq!(sale.buy(third, choose_within(4, 60, 5)), Err(SeatUnavailable));
     assert_eq!(sale.buy(third, choose_within(4, 60, 6)), Ok(vec![62, 63, 64, 65]));
     assert_eq!(sale.buy(third, choose_within(1, 2000, u32::MAX)), Err(SaleNotOpen));
-    for (first_seat, row_lengths) in [(0, [5, 0]), (0, [16_384, 1]), (u32::MAX - 1, [1, 1])] {
+    for (first_seat, row_lengths) in [(0, [5, 0]), (0, [2048, 1]), (u32::MAX - 1, [1, 1])] {
         assert_eq!(sale.set_rows(first_seat, &row_lengths), Rejected(InvalidArgument));
     }
     sale.test.verify_history();
@@ -225,7 +225,7 @@ fn update_splits_ranges_and_moves_the_opening() {
     assert_eq!(sale.buy(fan, choose_adjacent(3)), Err(SeatUnavailable));
     assert_eq!(sale.buy(fan, choose_adjacent(2)), Ok(vec![100, 101]));
     assert_eq!(sale.update_seats(2000..3000, Some(1), None, None), Rejected(InvalidArgument));
-    assert_eq!(sale.update_seats(0..16_385, None, None, Some(true)), Rejected(InvalidArgument));
+    assert_eq!(sale.update_seats(0..2049, None, None, Some(true)), Rejected(InvalidArgument));
     for seat in (200..452).step_by(2) {
         assert_eq!(sale.update_seats(seat..seat + 1, Some(2), None, None), Settled);
     }
@@ -245,8 +245,8 @@ fn stadium_sells_out_in_neighbors_at_a_constant_cost() {
     let terms = TicketTerms { face_price: 0, ..DERIVED_TICKET_TERMS };
     let range = SeatRange { first_seat: 0, seat_count: SEAT_COUNT, terms, opens_at_ms: 0 };
     assert_eq!(test.run(issuer, Operation::IssueTickets { event_number: 0, range }), Settled);
-    for first_seat in (0..SEAT_COUNT).step_by(4000) {
-        let row_lengths = [23, 26, 31].repeat(50);
+    for first_seat in (0..SEAT_COUNT).step_by(2000) {
+        let row_lengths = [23, 26, 31].repeat(25);
         assert_eq!(
             test.run(issuer, Operation::SetRows { event_number: 0, first_seat, row_lengths }),
             Settled

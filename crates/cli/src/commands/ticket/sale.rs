@@ -101,10 +101,10 @@ pub struct UpdateArguments {
     /// The new start of the sale, in milliseconds since the Unix epoch
     #[arg(long, group = "change", value_name = "TIME")]
     opens_at_ms: Option<u64>,
-    /// Take up to 16,384 seats off sale
+    /// Take up to 2,048 seats off sale
     #[arg(long, group = "change", conflicts_with = "restore")]
     withdraw: bool,
-    /// Put up to 16,384 withdrawn seats back on sale
+    /// Put up to 2,048 withdrawn seats back on sale
     #[arg(long, group = "change")]
     restore: bool,
 }
@@ -128,7 +128,7 @@ pub struct RowsArguments {
     /// The first seat of the first row
     #[arg(long, value_name = "SEAT", default_value_t = 1)]
     first_seat: u32,
-    /// The number of seats in each of up to 256 rows, 16,384 in all
+    /// The number of seats in each of up to 256 rows, 2,048 in all
     #[arg(long, value_name = "COUNT,...", value_delimiter = ',', required = true)]
     lengths: Vec<u16>,
 }
