@@ -24,12 +24,12 @@ become edges between blocks, and the graph must be acyclic. The same graph gives
 a client that saw a credit proves that the debit's block was certified, and one that saw an activation proves it of
 the cut. This is what catches an old owner that serves a read from just before the cut.
 
-Input stays encoded in memory. Joins sort 12- to 32-byte references, and a record is stored as the position of the
-entry that wrote it. Keys of derived accounts are computed only for senders and reads.
+The first version kept its input encoded in memory, and its joins sorted 12- to 32-byte references.
+[streaming-check.md](streaming-check.md) describes what replaced that. The figures below are the first version's.
 
 ## Measurements
 
-`cargo run --release -p mojave-checker --example measure_check -- SHARDS WALLETS REQUESTS`, on 32 cores with a load
+The example `measure_check`, on 32 cores with a load
 average of 13 to 21 from other work, one run each. The history is transfers with Zipf 0.6 and two outcomes per
 request. Memory is the peak of the whole process, input included.
 

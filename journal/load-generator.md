@@ -49,6 +49,42 @@ shard from a paused validator until a timeout passes, which would add that timeo
 therefore a separate loop that the fault injector tells which validators are healthy. It decodes only each block's
 certificate and events; the checker verifies the rest afterwards.
 
+## Bots
+
+A bot must not back off, and `mojave-client` does: during an overload it holds submissions in a queue. Following each of 450,000 requests/s
+for a timeout of 60 s would also take 27 million calls. Bots therefore send each request once, and a thread follows only 32 at a time, which keeps its
+routes current. All are in the history, so those that execute are checked. Their wallets are additional ones: with the least busy ordinary
+wallets, some fans' requests would have shared a bot's quota and timed out.
+
+## Through gateways
+
+The HTTP client is `mio` and `httparse` inside the generator's turn. `hyper` would have needed a runtime and a task per connection; it was not
+measured. At 4,000 requests/s on 2 shards, the generator took 62 to 65 µs per request through gateways and 35 to 39 directly, in three alternating runs each.
+The machine's load average was above 100, so the latencies say nothing: the p99 was 442 to 3,740 ms directly and 547 to 5,482 through gateways.
+Killing one of two gateways caused 499 resends and left nothing unresolved.
+
+HTTP/1.1 needs a connection per request in flight. The on-sale needs 24,000, and the test machine allows a process 20,000 descriptors. Pipelining
+would fit, but makes a transfer wait for the purchase before it, so such a run needs several load machines instead. For the same reason bots use batches.
+
+## What runs beside the validators
+
+A profile of 15,000 requests/s on 4 shards of 10, at 23 µs per request in the generator:
+
+| Part | Share of all that is not a validator |
+|---|---|
+| Generator thread | 73% |
+| Archiver | 12% |
+| Supervisor, mostly system calls | 5% |
+| Observer of blocks | 4% |
+| The planner's and the operator's clients | 3% |
+
+The generator's profile is flat after the curve arithmetic, which is 10 to 15% of it. Two changes were made. Hashing eight messages at a time cut SHA-512 from
+5.3% to 2.2% of the thread. The supervisor checks for exited children every 250 ms instead of every 10 ms, which was not measured alone. **The total did not
+measurably fall:** 16.6, 20.2 and 18.7 µs before, and 19.4, 20.3 and 24.8 after, alternating, at a load average of 90 to 170 and with other changes in between.
+
+We expected refusals to saturate the thread in an overload. With 40,000 requests/s offered to a network that settled 32,000, it took 17 µs per request and sent
+nothing late. It was late only when other processes saturated the machine, which the report now names.
+
 ## Wrong turns
 
 - Disk use was first the drop in free space. It reported 19.7 GiB for a run whose directory ended at 8.8 GB, and 9.6 GiB

@@ -44,7 +44,7 @@ const GATEWAY_RATE_PER_THREAD: f64 = 10_000.0;
 /// Of all generators together. A gateway accepts 8,192.
 const MAX_CONNECTIONS_PER_GATEWAY: usize = 8000;
 /// The part of the connections that bots get, if there are any.
-const BOT_CONNECTION_SHARE: f64 = 0.2;
+const BOT_CONNECTION_SHARE: f64 = 0.1;
 /// The descriptors that the process needs besides connections.
 const RESERVED_DESCRIPTOR_COUNT: usize = 256;
 /// A thread wakes at most this often, so that one write and one field inversion serve several requests.
