@@ -5,6 +5,7 @@
 //! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
 mod connection_shares;
+mod slot_queue;
 mod sold_out;
 mod suspects;
 mod window;
@@ -13,21 +14,17 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use mojave_types::{
-    AccountId, FairClass, FairQueue, SenderRank, SenderRanks, ShardId, SignedRequest, Status,
-};
+use mojave_types::{SenderRank, SenderRanks, ShardId, SignedRequest, Status};
 use tokio::sync::oneshot;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
+use self::slot_queue::{MAX_QUEUED_COUNT, SlotQueue};
 use self::sold_out::{PrimaryOrder, SoldOutEvents};
 use self::suspects::Suspects;
 pub use self::window::Completion;
 use self::window::{MIN_SIZE, WindowSize};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code};
-
-/// Per window. Beyond it, the newest requests of the longest queue are refused.
-const MAX_QUEUED_COUNT: usize = 16_384;
 
 /// The shards of a request's sender and of its counterparty. An outage or overload affects only the routes through it.
 pub type Route = (ShardId, ShardId);
@@ -42,39 +39,17 @@ enum RequestKind {
 
 type WindowId = (Route, RequestKind);
 
-/// A rank, a caller within it, or one of its accounts. A caller that names another's account uses only its own share.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Class {
-    Rank(SenderRank),
-    Caller(SenderRank, CallerId),
-    Account(SenderRank, CallerId, AccountId),
-}
-
-impl FairClass for Class {
-    fn get_parent(&self) -> Option<Self> {
-        match *self {
-            Self::Rank(_) => None,
-            Self::Caller(rank, _) => Some(Self::Rank(rank)),
-            Self::Account(rank, caller, _) => Some(Self::Caller(rank, caller)),
-        }
-    }
-}
-
+#[derive(Default)]
 struct Window {
     size: WindowSize,
     used_count: usize,
-    /// A grant carries the `limit_factor`.
-    queue: FairQueue<Class, oneshot::Sender<u32>>,
+    queue: SlotQueue,
 }
 
 impl Window {
-    fn new() -> Self {
-        Self { size: WindowSize::default(), used_count: 0, queue: FairQueue::new(1, MAX_QUEUED_COUNT) }
-    }
-
-    fn grant_slots(&mut self, slot_count: usize) {
+    fn grant_slots(&mut self, slot_count: usize, ranks: &SenderRanks) {
         while self.used_count < slot_count
-            && let Some((_, grant)) = self.queue.pop()
+            && let Some(grant) = self.queue.pop_request(ranks)
         {
             self.used_count += usize::from(grant.send(self.size.limit_factor).is_ok());
         }
@@ -163,16 +138,14 @@ impl Admission {
         };
         let (window, mut limit_factor) = ((!rank.is_light()).then_some((route, kind)), 1);
         let grant = window.and_then(|id| {
-            let window = state.windows.entry(id).or_insert_with(Window::new);
+            let window = state.windows.entry(id).or_default();
             if window.used_count < kind.get_slot_count(&window.size) {
                 window.used_count += 1;
                 limit_factor = window.size.limit_factor;
                 return None;
             }
-            let (sender, receiver) = oneshot::channel();
-            // Dropping a sender refuses its request.
-            drop(window.queue.push(Class::Account(rank, caller, signed.request.key.account), sender, 1, 1));
-            Some(receiver)
+            let sender_key = state.ranks.find_sender_key(caller, caller, signed);
+            Some(window.queue.push_request(rank, caller, signed.request.key.account, sender_key))
         });
         let (admission, completion) = (self.clone(), Completion::default());
         Ok(Permit {
@@ -245,7 +218,7 @@ impl Drop for Permit {
         let Some(window) = state.windows.get_mut(&id) else { return };
         window.used_count -= 1;
         window.size.record_completion(self.completion, !window.queue.is_empty());
-        window.grant_slots(kind.get_slot_count(&window.size));
+        window.grant_slots(kind.get_slot_count(&window.size), &state.ranks);
         if window.used_count == 0 {
             state.windows.remove(&id);
         }

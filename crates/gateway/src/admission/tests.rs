@@ -2,7 +2,7 @@ use std::net::Ipv4Addr;
 
 use futures_util::FutureExt;
 use mojave_crypto::{PublicKey, Signature};
-use mojave_types::{EventId, Operation, RejectCode, Request, RequestId, RequestKey, SeatChoice};
+use mojave_types::{AccountId, EventId, Operation, RejectCode, Request, RequestId, RequestKey, SeatChoice};
 
 use super::window::{INITIAL_SIZE, MIN_SIZE};
 use super::*;
@@ -93,6 +93,17 @@ fn returning_fan_passes_thousands_of_bots_of_the_same_caller() {
     let mut fan = request_permits(&admission, 0, 5000, 4);
     complete_requests(&mut bots, 6, Completion::Inconclusive);
     assert_eq!(count_decided(&mut fan), (4, 0));
+}
+
+#[test]
+fn returning_fan_does_not_wait_for_the_first_requests_of_bots() {
+    let admission = create_admission();
+    let mut first = request_permits(&admission, 0, 6000, FIRST_QUEUED_INDEX);
+    let _bots: Vec<_> =
+        (0..8).flat_map(|_| 0..2000).map(|bot| request_permit(&admission, 0, bot, TRANSFER)).collect();
+    let mut fan = request_permits(&admission, 0, 5000, 2);
+    complete_requests(&mut first, 10, Completion::Inconclusive);
+    assert_eq!(count_decided(&mut fan), (2, 0));
 }
 
 #[test]

@@ -23,6 +23,10 @@ impl SenderRank {
     /// Replaces the lowest rank for a caller whose recent requests mostly had no effect.
     pub const WASTEFUL: Self = Self(u16::BITS as u8 + 1);
 
+    fn from_count(count: u16) -> Self {
+        Self((u16::BITS - count.leading_zeros()) as u8)
+    }
+
     /// Returns whether no earlier request is remembered.
     pub fn is_light(self) -> bool {
         self.0 == 0
@@ -84,13 +88,23 @@ impl SenderRanks {
         let count = self.request_counts.entry(key).or_default();
         match std::mem::replace(count, count.saturating_add(1)) {
             0 if is_wasteful => SenderRank::WASTEFUL,
-            earlier_count => SenderRank((u16::BITS - earlier_count.leading_zeros()) as u8),
+            earlier_count => SenderRank::from_count(earlier_count),
         }
+    }
+
+    /// Returns the key under which [`Self::record_request`] counts `signed`.
+    pub fn find_sender_key(&self, scope: impl Hash, caller: impl Hash, signed: &SignedRequest) -> u32 {
+        self.compute_sender_key(scope, self.is_wasteful(&caller).then_some(caller), signed)
+    }
+
+    /// Returns the rank that the next request of a sender would have.
+    pub fn get_rank(&self, sender_key: u32) -> SenderRank {
+        SenderRank::from_count(self.request_counts.get(&sender_key).copied().unwrap_or(0))
     }
 
     /// Takes back the count of a request whose signature has proved invalid.
     pub fn forget_request(&mut self, scope: impl Hash, caller: impl Hash, signed: &SignedRequest) {
-        let key = self.compute_sender_key(scope, self.is_wasteful(&caller).then_some(caller), signed);
+        let key = self.find_sender_key(scope, caller, signed);
         self.request_counts.entry(key).and_modify(|count| *count = count.saturating_sub(1));
     }
 
