@@ -54,7 +54,10 @@ No header commits to the state, so a snapshot rests on its signer. Trusting any 
 
 ## Measurements
 
-A restore of 4 shards with 390,000 requests of an on-sale took 3.3 s and 570 MB of memory, from a directory in memory.
+`docs/restore.md` has the times. The first run, on a less loaded machine, took 3.3 s for 390,000 requests. A quarter of its samples were in the kernel's zeroing of new pages, and no
+function of the replay had more than 4%, so nothing was tuned. Buckets are independent between receipts, so the replay could use a thread per shard; a network at full load needs that.
+
+An archive of format 1 and protocol 2 from the previous release, with 49,000 requests and 23 moves, was restored. The audit balanced, and protocol 3 was activated afterwards.
 
 ## Wrong guesses
 
