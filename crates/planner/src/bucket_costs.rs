@@ -39,7 +39,11 @@ impl Default for BucketCosts {
 impl BucketCosts {
     pub fn add_view(&mut self, view: &ControlView, elapsed_ms: u64) {
         let weight = elapsed_ms as f64 / (elapsed_ms as f64 + SMOOTHING_MS);
-        for (smoothed, load) in self.averages.iter_mut().zip(&view.loads) {
+        // The first report of a shard is its average, so shards that began to report at different times are comparable.
+        let owners = &view.ownership.owners;
+        let previous_loads = self.sum_by_owner(owners, view.supported_versions.len());
+        for ((smoothed, load), owner) in self.averages.iter_mut().zip(&view.loads).zip(owners) {
+            let weight = if previous_loads[owner.index()] == 0.0 { 1.0 } else { weight };
             *smoothed += weight * (f64::from(load.cost_per_s) - *smoothed);
         }
     }
@@ -72,6 +76,14 @@ impl BucketCosts {
         let mut loads = vec![0.0; shard_count];
         owners.iter().zip(&self.averages).for_each(|(owner, cost)| loads[owner.index()] += cost);
         loads
+    }
+
+    /// Returns whether three quarters of `buckets` report half as much again as their average.
+    pub fn have_most_risen(&self, view: &ControlView, buckets: &[BucketId]) -> bool {
+        let has_risen = |bucket: &&BucketId| {
+            f64::from(view.loads[bucket.index()].cost_per_s) > 1.5 * self.get_cost(**bucket)
+        };
+        4 * buckets.iter().filter(has_risen).count() > 3 * buckets.len()
     }
 
     /// Returns whether the newest report divides the load among `buckets` differently from the averages, by Pearson's

@@ -6,6 +6,7 @@ mod config;
 mod planner;
 mod selection;
 mod service;
+mod settled_costs;
 mod spread;
 mod stalls;
 mod submission;

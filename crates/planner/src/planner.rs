@@ -9,6 +9,7 @@ use crate::bucket_costs::{BucketCosts, compute_noise};
 use crate::buckets::{list_movable_buckets, project_owners};
 use crate::config::PlannerConfig;
 use crate::selection::Selection;
+use crate::settled_costs::SettledCosts;
 use crate::stalls::StallDetector;
 use crate::submission::build_plan;
 use crate::trend::{LoadSample, LoadTrend, Urgency};
@@ -34,6 +35,7 @@ pub struct Planner {
     config: PlannerConfig,
     ledger_time_ms: u64,
     smoothed_costs: BucketCosts,
+    settled_costs: SettledCosts,
     stalls: StallDetector,
     shards: Vec<ShardHistory>,
 }
@@ -44,6 +46,7 @@ impl Planner {
             config,
             ledger_time_ms: 0,
             smoothed_costs: BucketCosts::default(),
+            settled_costs: SettledCosts::default(),
             stalls: StallDetector::default(),
             shards: Vec::new(),
         }
@@ -104,8 +107,9 @@ impl Planner {
         self.ledger_time_ms = view.ledger_time_ms;
         let earlier_costs = self.smoothed_costs.clone();
         self.smoothed_costs.add_view(view, elapsed_ms);
+        self.settled_costs.follow_averages(&self.smoothed_costs, view.ledger_time_ms);
         let mut available = self.list_available_shards(network, view, now_ms);
-        let loads = project_shard_loads(network, view, &[]);
+        let mut loads = project_shard_loads(network, view, &[]);
         let smoothed_loads = self.smoothed_costs.sum_by_owner(&project_owners(view), loads.len());
         let compute_mean = |get_load: &dyn Fn(usize) -> f64| {
             let total: f64 = available.iter().map(|shard| get_load(shard.index())).sum();
@@ -144,12 +148,17 @@ impl Planner {
                 hot_ratio: hot_load / mean_load,
                 mean_load,
                 is_concentrated,
+                is_general: earlier_costs.have_most_risen(view, &buckets),
             };
             hot_shards.extend(history.trend.add_report(sample, interval_ms).map(|urgency| (shard, urgency)));
         }
         hot_shards.sort_by_key(|(shard, _)| std::cmp::Reverse(loads[shard.index()]));
         available
             .sort_by(|left, right| smoothed_loads[left.index()].total_cmp(&smoothed_loads[right.index()]));
+
+        let is_cold = |shard: &ShardId| hot_shards.iter().all(|(hot_shard, _)| hot_shard != shard);
+        let cold_shards: Vec<_> = available.iter().copied().filter(is_cold).collect();
+        self.settled_costs.correct_loads(view, &self.smoothed_costs, &cold_shards, &mut loads);
 
         let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
         for (shard, _) in hot_shards.iter().filter(|(_, urgency)| *urgency == Urgency::Immediate) {

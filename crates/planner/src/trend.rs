@@ -39,6 +39,8 @@ pub struct LoadSample {
     pub mean_load: f64,
     /// Whether the load has shifted among the shard's buckets.
     pub is_concentrated: bool,
+    /// Whether the load has risen on most of them, and so perhaps on other shards that have not reported it yet.
+    pub is_general: bool,
 }
 
 /// An uninterrupted period of high load.
@@ -93,6 +95,7 @@ impl LoadTrend {
         let is_decisive = |step: Period| {
             step.is_confirmed()
                 || (step.is_concentrated
+                    && (step.report_count > 1 || !sample.is_general)
                     && step.excess_ms / 1000.0 * sample.mean_load >= DECISIVE_EXCESS_COST)
         };
         self.follow_up_ms = if self.step.is_some_and(is_decisive) {

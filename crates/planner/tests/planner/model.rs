@@ -9,10 +9,13 @@ use mojave_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const STEP_MS: u64 = 250;
+use crate::queues::Queues;
+
+pub const STEP_MS: u64 = 250;
 const COST_PER_EVENT: f64 = 3.0;
 
 pub struct Model {
+    pub queues: Option<Queues>,
     pub network: Network,
     /// The expected cost per second of each bucket.
     pub costs: Vec<f64>,
@@ -41,6 +44,7 @@ impl Model {
         Self {
             state: ControlState::new(&network),
             network,
+            queues: None,
             costs: vec![total_cost / BUCKET_COUNT as f64; BUCKET_COUNT],
             sizes: vec![500_000; BUCKET_COUNT],
             move_ms: 1500,
@@ -123,7 +127,8 @@ impl Model {
 
     fn sample_cost(&mut self, bucket: usize) -> u32 {
         let interval_s = self.get_report_interval_ms() as f64 / 1000.0;
-        let mut remaining = self.costs[bucket] * interval_s / COST_PER_EVENT;
+        let executed = self.queues.as_mut().map(|queues| std::mem::take(&mut queues.executed_costs[bucket]));
+        let mut remaining = executed.unwrap_or(self.costs[bucket] * interval_s) / COST_PER_EVENT;
         let mut event_count = 0.0;
         loop {
             remaining += (1.0 - self.rng.random::<f64>()).ln();
@@ -172,6 +177,9 @@ impl Model {
     /// Each shard reports once per interval, at its own phase.
     fn report_loads(&mut self) {
         let owners = self.build_view().ownership.owners;
+        if let Some(queues) = &mut self.queues {
+            queues.run_step(&self.costs, &owners, self.network.shard_count(), &mut self.rng);
+        }
         let step_count = self.get_report_interval_ms() / STEP_MS;
         for shard in self.network.shards() {
             if (self.now_ms / STEP_MS + u64::from(shard.0)) % step_count != 1

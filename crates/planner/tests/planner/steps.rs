@@ -3,6 +3,7 @@
 use mojave_types::ShardId;
 
 use crate::model::Model;
+use crate::queues::Queues;
 
 #[test]
 fn step_to_forty_percent_is_planned_on_its_first_full_report() {
@@ -55,5 +56,24 @@ fn rise_of_all_traffic_causes_no_plan_although_shards_report_it_at_different_tim
         model.costs.iter_mut().for_each(|cost| *cost *= factor);
         model.run(10_000);
         assert_eq!(model.plan_count, 0, "{shard_count} shards, factor {factor}");
+    }
+}
+
+/// The phases of `workloads/aged-on-sale.toml`, on shards that stall at times and that the sale saturates.
+#[test]
+fn step_on_shards_with_backlogs_needs_no_more_moves_than_it_has_hot_buckets() {
+    for (capacity, stall_probability) in [(100_000.0, 0.0), (100_000.0, 0.03), (35_000.0, 0.03)] {
+        for (earlier_cost, phase_ms) in [(40_000.0, 0), (218_000.0, 0), (218_000.0, 250)] {
+            let mut model = Model::with_zipf_wallets(16, earlier_cost);
+            model.queues = Some(Queues::new(capacity, stall_probability));
+            model.run(10_000 + phase_ms);
+            let earlier_count = model.started.len();
+            model.costs.iter_mut().for_each(|cost| *cost *= 218_000.0 / earlier_cost);
+            model.add_promoter_cost(128, 36_000.0);
+            model.run(40_000);
+            let (move_count, ratio) = (model.started.len() - earlier_count, model.compute_peak_ratio());
+            println!("capacity {capacity}, earlier cost {earlier_cost}: {move_count} moves, peak {ratio:.2}");
+            assert!(move_count <= 128 && ratio < 1.1);
+        }
     }
 }
