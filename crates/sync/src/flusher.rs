@@ -13,6 +13,9 @@ use crate::output::{JobQueue, JobResult, Outbox};
 use crate::store::{CheckpointId, StateStore};
 use crate::writes;
 
+/// A plan with more moves from one shard needs the links of all its validators, so none of them delays its flush.
+const MAX_STAGGERED_EXPORT_COUNT: usize = 32;
+
 pub struct FlushRequest {
     pub changes: StateChanges,
     pub certificate: Certificate,
@@ -90,8 +93,13 @@ impl Flusher {
         self.start_delayed_flush(outbox);
         self.submitted_height = height;
         self.pending_count += 1;
-        let is_exported = pinned_heights.contains(&height);
-        let backup_delay = if is_exported { self.config.get_backup_export_delay() } else { 0 };
+        let export_count = pinned_heights.iter().filter(|pinned_height| **pinned_height == height).count();
+        let is_exported = export_count > 0;
+        let backup_delay = if (1..=MAX_STAGGERED_EXPORT_COUNT).contains(&export_count) {
+            self.config.get_backup_export_delay()
+        } else {
+            0
+        };
         let (size, eligible) = (self.config.network.committee_size, certificate.header.eligible);
         let start_at =
             now.saturating_add(compute_flush_delay(size, self.config.id.index, eligible, backup_delay));

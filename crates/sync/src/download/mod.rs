@@ -156,7 +156,10 @@ impl Downloader {
         match index {
             None => transfer.handle_unavailable_manifest(from, retry_at),
             Some(index) if self.requests.remove_request(from, (subject, index)) => {
-                transfer.record_failure(from, index, retry_at, now)
+                transfer.record_failure(from, index, retry_at, now);
+                if from.shard != self.config.id.shard {
+                    transfer.handle_busy_source(now);
+                }
             }
             Some(_) => {}
         }

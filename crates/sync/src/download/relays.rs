@@ -26,7 +26,7 @@ pub struct Relays {
     /// It includes this validator if that is a relay.
     pub members: BTreeMap<ValidatorId, Source>,
     delay: Micros,
-    /// When the first chunk became known.
+    /// When the first chunk became known, or the source last refused one.
     pub started_at: Option<Micros>,
 }
 

@@ -181,6 +181,13 @@ impl Transfer {
         }
     }
 
+    /// A source refuses a chunk while it serves earlier moves. More relays would then only add to its queue.
+    pub fn handle_busy_source(&mut self, now: Micros) {
+        if let Some(relays) = &mut self.relays {
+            (relays.started_at, self.needs_all_links) = (Some(now), true);
+        }
+    }
+
     /// Verifies a chunk and keeps it if it is missing. After a corrupt one, its source is ignored.
     pub fn accept_chunk(
         &mut self,

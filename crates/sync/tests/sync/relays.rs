@@ -52,6 +52,17 @@ fn slow_source_sends_one_copy_too() {
 }
 
 #[test]
+fn saturated_source_uses_all_its_links_and_sends_few_extra_copies() {
+    let mut cluster = Cluster::new(10, Tuning { max_bulk_bytes_per_s: 4000, ..create_tuning() }, 1);
+    let exports = Exports::new(&mut cluster, &[20; 100]);
+    let ids = cluster.list_members(DESTINATION);
+    cluster.tuning = Tuning { max_buffered_bytes: 400_000, ..create_tuning() };
+    ids.iter().for_each(|id| cluster.restart_node(*id));
+    let (duration, copy_count) = stage_buckets(&mut cluster, &exports, &ids);
+    assert!(duration < 15 * SECOND && copy_count < 1.5, "{duration} µs, {copy_count} copies");
+}
+
+#[test]
 fn three_silent_corrupt_or_refusing_relays_cost_a_bounded_delay_and_few_copies() {
     for (kind, max_duration) in [("silent", 2 * SECOND), ("corrupt", SECOND), ("refusing", 7 * SECOND)] {
         let (mut cluster, exports) = create_cluster(create_tuning(), 1);
