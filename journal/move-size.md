@@ -44,6 +44,19 @@ sealed, so the shard would fall further behind. The histogram of ages is reset b
 | Only the first 8 MiB of a bucket | One large bucket is limited by each destination's own link, and a faulty relay could trickle its share for minutes. |
 | Requests to relays bypass the download pacer | Refused ones used up the credit that the relay's own share needs. The nine senders' pacers already add up to one rate. |
 
+## A saturated source
+
+On the 40 machines, the first version took the worst window at 300,000 requests/s from 9,300 to 1,115 ms. On the aged shard its 105 moves of 560 kB still took 6.7 to 13 s, in two waves, and two windows had 35 s. One run each.
+That run was not traced, so these two causes come from the code, and only the first was reproduced.
+
+**More relays fed the source's queue.** Four exporters at the pacer's minimum rate need 3.7 s for one copy, which is longer than the 2 s after which a second relay asks. Each extra copy lengthens the queue, which promotes further relays. We had
+derived that growth, and wrongly assumed that one copy takes under 2 s. A refusal by the source now restarts the delay, and brings in its other validators. In the test of a saturated source, that took 6.1 copies and 45.6 s to 1.4 copies and 10.6 s.
+
+**The switch waited for the source three more times:** for `Ready` behind its queued receipts, for a backlog that it sends per commit, and for an acknowledgement. The destination now tells the control state directly, and the source sends what is left at the cut.
+That would make a hot bucket unavailable for long, so the control state allows it only for a small backlog. Streaming deltas from the start would do the same for large buckets, and pace their catch-up; it needs a backlog on the destination, and was not built.
+
+The new schedule exposed an ambiguity: a parked receipt directly after its own request looks like one applied at once, so a restore wrote other records. Such a receipt now starts a block.
+
 ## The planner
 
 In its model, moves of 7 s on the ramp at 300,000/s reproduce the large plan: 5% per plan falls behind, until the shard counts as a step. A plan now also removes all that is above 1.25 times
@@ -57,3 +70,7 @@ the mean, and a slow rise is confirmed after 2 s instead of 1.5 s of excess, whi
 
 **A known opening time enters as load.** The control state adds a forecast to the costs in its view. The planner, the plan check and the wire format then need no new concept; a separate list would have needed
 a new query and an exception to the test for useless plans. Unbounded, a free `IssueTickets` could have raised the mean until no real shard looked hot.
+
+**The planner's extra moves came from its destinations.** `aged-on-sale.toml` had caused 510 moves, which we had put down to cheap moves. Once the model's shards had queues and stalls, it gave 112 to 426 moves for 128 hot buckets.
+A plan on the first report saw half of the shards before the rise of all traffic, or one just after a stall, and gave those everything. The hot buckets then cooled down for 30 s, so each repair moved ordinary ones, a dozen per plan.
+With destinations judged by their earlier averages, the same runs have 107 to 131 moves. A saturated source reports less than it is offered, so it still needs a second plan about 3 s later.

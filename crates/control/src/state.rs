@@ -20,6 +20,11 @@ use crate::verdict_history::VerdictHistory;
 const REPORT_LIFETIME_INTERVALS: u64 = 8;
 /// For this many report intervals after a move, a report may cover time before the bucket's activation.
 const PARTIAL_REPORT_INTERVALS: u64 = 4;
+/// A staged move switches at once if its bucket has had at most this cost since the plan, which is about 0.5 MB of changed
+/// rows. The bucket is unavailable while the source sends those that remain at the cut.
+const MAX_EARLY_SWITCH_COST: u64 = 10_000;
+/// The last report says little about the cost over a longer time.
+const MAX_EARLY_SWITCH_MS: u64 = 10_000;
 
 /// What the control shard must do after a transition.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -209,6 +214,16 @@ impl ControlState {
 
     pub fn apply_upcoming_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
         Arc::make_mut(&mut self.sales).add_sale(sale, ledger_time_ms);
+    }
+
+    /// Marks a move whose destination has its copy for the next switch, if its backlog is small.
+    pub fn apply_staged(&mut self, id: MoveId, ledger_time_ms: u64) {
+        let Some(status) = self.moves.iter().find(|status| status.id == id) else { return };
+        let elapsed_ms = ledger_time_ms.saturating_sub(status.started_at_ms);
+        let cost_per_s = u64::from(self.loads[status.route.bucket.index()].cost_per_s);
+        if elapsed_ms <= MAX_EARLY_SWITCH_MS && cost_per_s * elapsed_ms / 1000 <= MAX_EARLY_SWITCH_COST {
+            self.apply_caught_up(id);
+        }
     }
 
     /// Marks the move for the next switch. An unknown or finished `id` is ignored.

@@ -40,6 +40,8 @@ pub enum Weakening {
     UnsealedResidue,
     /// A shard drops the sealed range of a residue if the bucket has moved on.
     NoRangeForwarding,
+    /// After an early switch, the source does not send the rest of its backlog.
+    NoBacklogAtCut,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +55,8 @@ pub struct MoveModel {
     pub has_request: bool,
     /// From this move on, the request's id is so old that the source leaves its record in a residue.
     pub first_residue_move: Option<u8>,
+    /// Whether the control state may switch a move as soon as its destination has staged it.
+    pub has_early_switch: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -67,6 +71,8 @@ pub enum Action {
     Export(Shard),
     /// A quorum of the destination has staged the copy.
     Stage(Shard),
+    /// The same, with a `Staged` that the control state takes for `CaughtUp`.
+    StageAndSwitch(Shard),
     /// The source sends its backlog of changed rows.
     SendBacklog(Shard),
     /// A quorum of a former owner attests to the volume of its residue.
@@ -106,6 +112,7 @@ impl MoveModel {
             }
             if shard.incoming.as_ref().is_some_and(|incoming| !incoming.is_ready) {
                 actions.push(Action::Stage(index));
+                actions.extend(self.has_early_switch.then_some(Action::StageAndSwitch(index)));
             }
             actions.extend(shard.residue.map(|_| Action::SealResidue(index)));
             let senders = (0..SHARD_COUNT).filter(|source| !state.channels[*source][index].is_empty());
@@ -156,8 +163,13 @@ impl Model for MoveModel {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut state = state.clone();
-        Step { state: &mut state, weakening: self.weakening, first_residue_move: self.first_residue_move }
-            .apply_action(action);
+        Step {
+            state: &mut state,
+            weakening: self.weakening,
+            has_early_switch: self.has_early_switch,
+            first_residue_move: self.first_residue_move,
+        }
+        .apply_action(action);
         Some(state)
     }
 

@@ -11,6 +11,7 @@ use crate::{Action, Weakening};
 pub struct Step<'a> {
     pub state: &'a mut State,
     pub weakening: Option<Weakening>,
+    pub has_early_switch: bool,
     pub first_residue_move: Option<MoveId>,
 }
 
@@ -25,11 +26,14 @@ impl Step<'_> {
             Action::Abort => self.accept_abort(),
             Action::Switch => self.switch_owner(),
             Action::Export(shard) | Action::SendBacklog(shard) => self.advance_outgoing_moves(shard),
-            Action::Stage(shard) => {
+            Action::Stage(shard) | Action::StageAndSwitch(shard) => {
                 if let Some(incoming) = &mut self.state.shards[shard].incoming {
                     incoming.is_ready = true;
                     let route = incoming.route;
                     self.send_message(shard, route.source, Message::Ready(route.id));
+                    if action == Action::StageAndSwitch(shard) {
+                        self.send_message(shard, CONTROL_SHARD, Message::CaughtUp(route.id));
+                    }
                 }
             }
             Action::Deliver { source, destination } => {
@@ -183,11 +187,19 @@ impl Step<'_> {
             state.residue = Some(rows.has_record);
         }
         let is_sealed = rows.is_sealed || has_residue && !self.has_weakening(Weakening::UnsealedResidue);
+        let mut backlog = Vec::new();
         match self.state.shards[shard].outgoing.get_mut(&route.id) {
-            Some(outgoing) if outgoing.phase == SourcePhase::CaughtUp => {
-                outgoing.phase = SourcePhase::HandedOff
+            Some(outgoing)
+                if !matches!(outgoing.phase, SourcePhase::Exporting(_) | SourcePhase::HandedOff) =>
+            {
+                (outgoing.phase, backlog) = (SourcePhase::HandedOff, std::mem::take(&mut outgoing.backlog));
             }
             _ => self.state.oracle.has_unexpected_message = true,
+        }
+        if self.has_early_switch && !self.has_weakening(Weakening::NoBacklogAtCut) {
+            for write in backlog {
+                self.send_message(shard, route.destination, Message::Delta(route.id, write));
+            }
         }
         if !self.has_weakening(Weakening::LateCut) {
             self.state.shards[shard].active = None;

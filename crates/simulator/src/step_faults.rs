@@ -26,7 +26,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
     match message {
         ChannelMessage::Prepare { .. } => Some(Counter::CrashesAtPrepare),
         ChannelMessage::Manifest { .. } => Some(Counter::CrashesAtManifest),
-        ChannelMessage::Ready { .. } => Some(Counter::CrashesAtReady),
+        ChannelMessage::Ready { .. } | ChannelMessage::Staged { .. } => Some(Counter::CrashesAtReady),
         ChannelMessage::Delta { .. } => Some(Counter::CrashesAtDelta),
         ChannelMessage::CaughtUp { .. } => Some(Counter::CrashesAtCaughtUp),
         ChannelMessage::Epoch { .. } | ChannelMessage::ConfiguredEpoch { .. } => {

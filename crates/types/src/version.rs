@@ -106,6 +106,11 @@ pub struct ProtocolConfig {
     pub relays_chunks: bool,
     /// Whether a destination waits longer for its last eligible validators, the longer the copy has taken.
     pub scales_staging_grace: bool,
+    /// Whether a move with a small backlog switches as soon as its copy is staged, without waiting for the source.
+    pub switches_on_staging: bool,
+    /// Whether a parked receipt starts a block if it would directly follow its request. Otherwise the entries do not tell
+    /// it from a receipt that was applied at once, which leaves other records.
+    pub separates_parked_receipts: bool,
     /// Whether the loads in the control state include those expected of sales that open soon.
     pub forecasts_sales: bool,
     /// The largest segment of a channel. A block that sends more makes several, which several authors can order.
@@ -143,6 +148,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     leaves_residues: false,
     relays_chunks: false,
     scales_staging_grace: false,
+    switches_on_staging: false,
+    separates_parked_receipts: false,
     forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
@@ -169,6 +176,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     leaves_residues: false,
     relays_chunks: false,
     scales_staging_grace: false,
+    switches_on_staging: false,
+    separates_parked_receipts: false,
     forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
@@ -184,6 +193,8 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     leaves_residues: true,
     relays_chunks: true,
     scales_staging_grace: true,
+    switches_on_staging: true,
+    separates_parked_receipts: true,
     forecasts_sales: true,
     segment_limit_bytes: 24 << 10,
     has_early_relay: true,

@@ -95,6 +95,10 @@ pub enum Message {
         account: AccountId,
         body: ReceiptBody,
     },
+    /// From the destination to the control shard, beside `Ready`.
+    Staged {
+        id: MoveId,
+    },
 }
 
 impl Message {

@@ -130,6 +130,9 @@ impl Executor {
             Message::SealedRange { bucket, range } => {
                 route_sealed_range(state, &mut self.channels, destination, &self.ownership, (bucket, range));
             }
+            Message::Staged { id } => {
+                self.update_control(|control, time_ms| control.apply_staged(id, time_ms))
+            }
             Message::CaughtUp { id } => self.update_control(|control, _| control.apply_caught_up(id)),
             Message::Handoff { id, summary } => {
                 let parameters = &self.network.genesis.parameters;

@@ -293,11 +293,23 @@ impl Executor {
                 && let Some(receipt) = self.destination.take_parked_receipt(&mut self.state, id)
             {
                 remaining_count -= 1;
+                let last_index = self.block.entries.len().checked_sub(1);
+                if self.protocol.separates_parked_receipts
+                    && last_index.is_some_and(|index| self.block.entries.get(index).key == receipt.key)
+                {
+                    self.finish_block();
+                }
                 self.finish_full_block();
                 self.create_hop_executor().accept_parked_receipt(receipt);
             }
             let ledger_time_ms = self.block.header.ledger_time_ms;
-            self.destination.advance_move(&mut self.state, &mut self.channels, ledger_time_ms, id);
+            self.destination.advance_move(
+                &mut self.state,
+                &mut self.channels,
+                self.protocol,
+                ledger_time_ms,
+                id,
+            );
         }
         self.source.advance_moves(&mut self.state, &mut self.channels, &self.network.genesis.parameters);
     }

@@ -8,7 +8,7 @@ use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BlockHeader, BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters,
-    Receipt, ShardEvent, ValidatorIndex, ValidatorSet, encode,
+    ProtocolConfig, Receipt, ShardEvent, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
@@ -246,6 +246,7 @@ impl MigrationDestination {
         &mut self,
         state: &mut State,
         channels: &mut Channels,
+        protocol: &ProtocolConfig,
         ledger_time_ms: u64,
         id: MoveId,
     ) {
@@ -254,6 +255,9 @@ impl MigrationDestination {
         if incoming.get_deadline_ms().is_some_and(|deadline_ms| ledger_time_ms >= deadline_ms) {
             incoming.phase = Phase::Ready;
             channels.send_message(state, source, Message::Ready { id });
+            if protocol.switches_on_staging {
+                channels.send_message(state, CONTROL_SHARD, Message::Staged { id });
+            }
         } else if incoming.is_activated() && incoming.applied_count == incoming.parked_count {
             self.moves.remove(&id);
             channels.send_message(state, source, Message::Activated { id });

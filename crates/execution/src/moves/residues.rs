@@ -73,9 +73,16 @@ pub fn create_residues(
     let copied_span_ms = (ages.compute_high_age() + MARGIN_STEP_COUNT) * get_step_ms(parameters);
     for &id in buckets {
         let bucket = &state.buckets[id];
-        if bucket.summary.record_bytes.iter().sum::<u64>() > get_max_copied_record_bytes(parameters) {
-            let end_ms = ledger_time_ms.saturating_sub(copied_span_ms).min(bucket.summary.record_end_ms);
-            state.seals.create_residue(id, bucket, end_ms);
+        let (record_bytes, record_end_ms) =
+            (bucket.summary.record_bytes.iter().sum::<u64>(), bucket.summary.record_end_ms);
+        if record_bytes > get_max_copied_record_bytes(parameters) {
+            let end_ms = ledger_time_ms.saturating_sub(copied_span_ms).min(record_end_ms);
+            // The estimate assumes that the records are spread evenly over the unsealed time.
+            let oldest_ms = ledger_time_ms.saturating_sub(MAX_STEP_COUNT as u64 * get_step_ms(parameters));
+            let start_ms = state.seals.get_bounds(bucket.partition).sealed_before_ms.max(oldest_ms);
+            let percent =
+                100 * end_ms.saturating_sub(start_ms) / record_end_ms.saturating_sub(start_ms).max(1);
+            state.seals.create_residue(id, bucket, end_ms, record_bytes * percent / 100);
         }
     }
 }

@@ -304,7 +304,7 @@ impl MigrationSource {
         (phase, sent_bytes)
     }
 
-    /// Stops executing the bucket. The block that ended at the cut has sent the last deltas.
+    /// Stops executing the bucket. The block that ended at the cut has captured the last changed rows.
     pub fn hand_off_bucket(
         &mut self,
         state: &mut State,
@@ -313,9 +313,16 @@ impl MigrationSource {
         header: &mut BlockHeader,
         id: MoveId,
     ) {
-        let outgoing = self.moves.get_mut(&id).expect("only a caught-up move is switched");
-        outgoing.phase = Phase::HandedOff;
+        let outgoing = self.moves.get_mut(&id).expect("only an exported move is switched");
         let route = outgoing.route;
+        // A move that was switched on `Message::Staged` may still have a backlog.
+        match std::mem::replace(&mut outgoing.phase, Phase::HandedOff) {
+            Phase::Copying => _ = Self::send_backlog(state, channels, id, route, None, usize::MAX),
+            Phase::CatchingUp { cursor } => {
+                _ = Self::send_backlog(state, channels, id, route, cursor.as_deref(), usize::MAX)
+            }
+            Phase::Prepared | Phase::Draining { .. } | Phase::CaughtUp | Phase::HandedOff => {}
+        }
         let mut summary = BucketSummary {
             watermark_ms: state.buckets.get_watermark_ms(
                 route.bucket,

@@ -66,6 +66,44 @@ fn changes_during_the_copy_arrive_and_the_old_copy_is_deleted() {
 }
 
 #[test]
+fn staged_move_switches_without_its_source_which_sends_the_backlog_at_the_cut() {
+    let mut test = TestNetwork::new(3);
+    let [_, sender, _, _, to] = test.get_wallets();
+    advance_to_ready(&mut test);
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 5 });
+    test.submit(&signed).unwrap();
+    assert!(test.relay(2, 0));
+    assert_eq!(test.get_executor(0).get_header().epoch, Epoch(1));
+    // The marker overtakes `Ready`.
+    assert!(test.relay(0, 1) && test.relay(1, 2));
+    assert_eq!(test.submit_to(2, &signed).unwrap().step, Step::Replay);
+    assert_eq!(test.get_balance(sender), INITIAL_BALANCE - 5);
+    test.wait_for_snapshots();
+    test.verify_history();
+}
+
+#[test]
+fn slow_or_busy_move_switches_only_once_its_backlog_is_sent() {
+    for (request_count, copy_ms) in [(1, 11_000), (1000, 3000)] {
+        let mut test = TestNetwork::new(3);
+        let [_, sender, _, _, to] = test.get_wallets();
+        let requests = (0..request_count).map(|_| test.sign(sender, Operation::Transfer { to, amount: 1 }));
+        let items = requests.map(Item::Request).collect();
+        test.commit(1, items);
+        test.now_ms += 500;
+        test.commit(1, vec![Item::Tick]);
+        test.drain();
+        advance_to_ready(&mut test);
+        test.now_ms += copy_ms;
+        assert!(test.relay(2, 0));
+        assert_eq!(test.get_executor(0).get_header().epoch, Epoch(0));
+        test.drain();
+        assert_eq!(test.find_active_shard(BUCKET), Some(2));
+        test.verify_history();
+    }
+}
+
+#[test]
 fn cut_falls_between_two_items_of_one_commit() {
     let mut test = TestNetwork::new(3);
     let [_, sender, _, _, to] = test.get_wallets();
@@ -203,7 +241,7 @@ fn ready_waits_for_a_quorum_and_then_for_the_grace_period() {
     ));
 
     test.now_ms = deadline_ms;
-    assert_eq!(test.commit(2, vec![Item::Tick])[0].sent.len(), 1);
+    assert_eq!(test.commit(2, vec![Item::Tick])[0].sent.len(), 2);
     assert!(matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { is_required: true, .. }]));
     test.verify_history();
 }
@@ -219,7 +257,8 @@ fn grace_period_grows_with_the_time_of_the_copy() {
         test.commit_from(2, [0, 1, 2].map(attest).to_vec());
         let deadline_ms = test.now_ms + expected_ms;
         assert_eq!(test.get_executor(2).get_tick_deadline_ms(), Some(deadline_ms));
-        assert_eq!(test.commit_from(2, vec![attest(3)])[0].sent.len(), 1);
+        test.commit_from(2, vec![attest(3)]);
+        assert!(matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { is_required: true, .. }]));
         test.verify_history();
     }
 }

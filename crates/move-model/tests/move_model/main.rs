@@ -16,6 +16,7 @@ fn create_model(
         max_credit_count,
         has_request: true,
         first_residue_move: None,
+        has_early_switch: false,
         weakening: None,
     }
 }
@@ -31,6 +32,7 @@ fn assert_broken(weakening: Weakening, max_plan_count: u8, property: &'static st
     let needs_residue = matches!(weakening, Weakening::UnsealedResidue | Weakening::NoRangeForwarding);
     let model = MoveModel {
         weakening: Some(weakening),
+        has_early_switch: weakening == Weakening::NoBacklogAtCut,
         first_residue_move: needs_residue.then_some(0),
         ..create_model(1, max_plan_count, 1, 1)
     };
@@ -124,4 +126,18 @@ fn handoff_must_declare_a_residue_sealed() {
 #[test]
 fn sealed_range_of_a_residue_needs_forwarding() {
     assert_broken(Weakening::NoRangeForwarding, 2, COMPLETION);
+}
+
+/// Covers a marker that overtakes `Ready`, and a second `CaughtUp` that arrives during the next move.
+#[test]
+fn two_plans_with_early_switches_keep_every_property() {
+    for (first_owner, first_residue_move) in [(0, None), (1, None), (1, Some(0))] {
+        let model = create_model(first_owner, 2, 1, 1);
+        assert_correct(MoveModel { has_early_switch: true, first_residue_move, ..model });
+    }
+}
+
+#[test]
+fn early_switch_needs_the_backlog_at_the_cut() {
+    assert_broken(Weakening::NoBacklogAtCut, 1, CURRENT_STATE);
 }

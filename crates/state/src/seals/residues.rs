@@ -30,7 +30,7 @@ enum ResiduePhase {
 struct Residue {
     bucket: BucketId,
     end_ms: u64,
-    /// The size of all unsealed records of the bucket at the move's snapshot.
+    /// An estimate.
     size_bytes: u64,
     phase: ResiduePhase,
 }
@@ -58,14 +58,13 @@ impl Residues {
 
 impl Seals {
     /// Freezes the records of the active `bucket` below `end_ms`, and excludes them from the export that starts now.
-    pub fn create_residue(&mut self, id: BucketId, bucket: &Bucket, end_ms: u64) {
+    pub fn create_residue(&mut self, id: BucketId, bucket: &Bucket, end_ms: u64, size_bytes: u64) {
         if end_ms <= self.get_bounds(bucket.partition).sealed_before_ms {
             return;
         }
         let bounds = self.bounds.entry(bucket.partition).or_default();
         bounds.frozen_before_ms = bounds.frozen_before_ms.max(end_ms);
         self.max_frozen_before_ms = self.max_frozen_before_ms.max(end_ms);
-        let size_bytes = bucket.summary.record_bytes.iter().sum();
         let residue = Residue { bucket: id, end_ms, size_bytes, phase: ResiduePhase::Exported };
         self.residues.by_partition.insert(bucket.partition, residue);
     }
