@@ -57,15 +57,42 @@ A confirmation releases 3 s of blocks at once, and compressing those on the prot
 with a lock of its own instead, which also takes their checksum off that thread. Records carry a flag, so the migration to disk version 3 rewrites only the identity.
 A genesis store of version 2 is left alone, because validators that are not upgraded yet may share it.
 
+## Implied digests, padding and compaction
+
+A digest is 32 incompressible bytes in each receipt, record and entry, and for a transfer or a purchase it is a function of the fields beside it. A first receipt and the records of
+a transfer now carry those fields, and the reader hashes them. A stored block replaces each digest by its exclusive-or with the implied one. That is its own inverse for any input, and
+leaves the rest to LZ4, so it needs no format of its own.
+
+The old and the new build ran at the same time, for 50 s on 2 shards of 10 at 7,500 requests/s, with 2 withholding and the history check passing. The bytes are each thread's `wchar`.
+The new build also had other changes to the ledger. The machine was at load 80, and in a second pair so starved that rounds took three times as long.
+
+| Change | Bytes per request before | After | The starved pair | Cost |
+|---|---|---|---|---|
+| Records of transfers: values of 19 bytes and up, instead of 51 and 35 | 1,320 in flushes | 1,050 | 1,590 and 1,100 | A hash per replay |
+| Masked digests in local blocks | 800 | 620 | 900 and 630 | 3 µs per request, on the compressor |
+| First receipts of 63 bytes instead of 94, and padding | 2,710 in the log | 2,730 | 2,520 and 2,400 | A hash per receipt |
+| LZ4 in compactions; `measure_store 7500 900`, per transfer and replica | 204 | 183 | | None seen: reads took 23 µs in both |
+
+`wchar` counts the padding, half a page per sync, but not the page that each sync no longer rewrites. By count, that page is 360 bytes per request. Other programs shared the device, so its
+counter was of no use. Volumes shrink with the records, but these runs had no seal. With 16 shards almost every request has a receipt, and few blocks have both of its entries.
+Scaled to that, the changes save an estimated 1.2 kB of 7.9. **The target of 4.5 kB is not met.**
+
+| Tried | Result |
+|---|---|
+| Masked digests in the shared archive | Dropped. Every read-back must undo the masks, which took 5 µs per request to save about 85 bytes. |
+| No sync of its own for a decision | 2.28 syncs per block against 2.34, which is within the noise. We had taken decisions for the 0.7 above two, but a decision comes in the same turn as the vote. It stays, because a commit that is executed during the vote's sync would otherwise start another. |
+
+**Each sync also writes the inode.** On ext4 without a journal, a profile shows `fdatasync` waiting for the inode's block even when a write changed only the modification time. That is a third of the
+sync's I/Os, 1% of all CPU time and an estimated 350 bytes per request. `O_DIRECT` had as many context switches. Flushing the device through another file would avoid it, but would be durable only on some file systems.
+
 ## Not built
 
 | Option | Estimated gain, bytes | Why not |
 |---|---|---|
-| Padding each sync to a page boundary | 270 | The first guess was the whole 530, but the padding wastes half a page on average. The log would grow 10% faster, so more syncs would extend a file. |
-| `O_DIRECT` with 512-byte sectors | 460 | Reads of batches would go to the device; see [write-ahead-log.md](write-ahead-log.md). |
+| `O_DIRECT` with 512-byte sectors | 130 | The device's physical sectors are 4 KiB, and reads of batches would go to it; see [write-ahead-log.md](write-ahead-log.md). |
 | LZ4 for batches | 220 to 430 | A record's position is needed at once, so it would run on the protocol thread, before the vote. |
 | Short references to earlier digests in votes and proposals | 220 | Records are read by position, and their predecessors may be released. |
 | Zstandard for blocks | 90 | A C library, for 6 points of the ratio |
 
-All of these together would leave about 5.4 kB. Signatures, keys, ids and digests are incompressible, and batches, flushes and volumes alone take 4.45 kB in ten copies.
+All of these together would leave about 6 kB. Signatures, keys and ids are incompressible. With 16 shards, the certificates of 15 bundles per round add an estimated 600 bytes to the batches.
 The target needs fewer copies or fewer bytes in the protocol: erasure-coded batches and volumes, or records that stay out of the flushes until they are sealed. Each changes what a recovery relies on.

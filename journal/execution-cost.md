@@ -71,6 +71,19 @@ the prefaulted heap and its huge pages are tuned to mimalloc.
 **A wrong guess:** that clearing new pages is a tenth of the on-sale. With 512 MiB prefaulted it was under 1% of the samples. At full scale 200 MiB are. A validator with few accounts grew to 223 MB
 in 70 s, and to 342 MB after a stall. It does matter on one committee at 80,000/s, where the heap passes its prefaulted 512 MiB: 12% of the samples of the first 14 s, of which 2.7% were the flush's sort keys.
 
+## In validators
+
+The gains of the benchmark mostly do not survive there. The first and the last build ran at the same time on 2 shards of 10 at 7,500 requests/s. The last also had new rules for sales, which
+read and write more rows, and the masks of stored blocks, which cost 3 µs.
+
+| | Before | After |
+|---|---|---|
+| µs per request, two pairs of runs | 299, 362 | 303, 355 |
+| Execution's share of the samples | 11.0% | 9.9% |
+| The share of writing flush tables | 3.4% | 3.1% |
+
+**The total did not move beyond the noise.** In that profile no function of execution is above 0.8%, and the trees of rows together have 1.5%.
+
 ## What is left
 
 On one committee, execution was 27% of the protocol thread after the first two changes, and a quarter of that is hashing. That thread also copies each certified block twice.
