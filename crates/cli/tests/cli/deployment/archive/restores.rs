@@ -141,8 +141,17 @@ fn network_without_any_disk_is_restored_twice_and_pays_each_resent_request_once(
         let destination = generation % 2;
         fixture.run_under_load(|fixture| {
             fixture.deployment.run_command(&format!("plan submit 0 2 --to {destination} --network h1"));
-            let segment_count = fixture.list_segments(0).len();
-            wait_until("more is archived", || fixture.list_segments(0).len() > segment_count);
+            let read_height =
+                |shard| fixture.client.read_shard(ShardId(shard), Query::Header).wait().unwrap().height;
+            let moved_heights = [0, 1].map(read_height);
+            wait_until("that move is archived, with its dependencies", || {
+                let statuses = fixture.list_statuses();
+                statuses
+                    .iter()
+                    .step_by(4)
+                    .zip(moved_heights)
+                    .all(|(status, height)| status.archived_height > height)
+            });
             fixture
                 .deployment
                 .run_command(&format!("plan submit 4 6 --to {destination} --no-wait --network h1"));
