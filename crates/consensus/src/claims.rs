@@ -13,11 +13,18 @@ pub(crate) struct Claims {
     claims: Vec<Progress>,
     /// The (f+1)-th highest claimed round, which an honest peer has reached.
     committee_round: Round,
+    /// The peers whose newest message about their round was below their claim.
+    retracting: ValidatorSet,
 }
 
 impl Claims {
     pub fn new(size: CommitteeSize) -> Self {
-        Self { size, claims: vec![Progress::default(); size.0], committee_round: Round(0) }
+        Self {
+            size,
+            claims: vec![Progress::default(); size.0],
+            committee_round: Round(0),
+            retracting: ValidatorSet::default(),
+        }
     }
 
     pub fn get_committee_round(&self) -> Round {
@@ -30,18 +37,27 @@ impl Claims {
 
     pub fn observe_round(&mut self, peer: ValidatorIndex, round: Round) {
         let claimed = &mut self.claims[peer.index()].round;
-        *claimed = round.max(*claimed);
+        if round >= *claimed {
+            *claimed = round;
+            self.retracting.remove(peer);
+        }
         if round > self.committee_round {
             self.update_committee_round();
         }
     }
 
-    /// A much lower round replaces the earlier claim. Otherwise the false claim of a peer that was repaired since would
-    /// count for good, and with those of f other peers it would keep this validator catching up.
+    /// A much lower round replaces the earlier claim, and so does the second lower one in a row: a proposal may have
+    /// overtaken the first. Otherwise the false claim of a peer that was repaired since would count for good, and with
+    /// those of f other peers it would keep this validator from proposing.
     pub fn observe_progress(&mut self, peer: ValidatorIndex, progress: Progress) {
         let claim = &mut self.claims[peer.index()];
-        let is_retracted = progress.round < claim.round.saturating_sub(MAX_LAG_ROUNDS);
-        let round = if is_retracted { progress.round } else { claim.round.max(progress.round) };
+        let may_be_overtaken = progress.round < claim.round && claim.round <= progress.round + MAX_LAG_ROUNDS;
+        let round = if may_be_overtaken && self.retracting.insert(peer) {
+            claim.round
+        } else {
+            self.retracting.remove(peer);
+            progress.round
+        };
         *claim = Progress { round, ..progress };
         self.update_committee_round();
     }

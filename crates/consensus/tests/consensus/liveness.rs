@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use mojave_consensus::{GC_DEPTH, Message, Timing};
+use mojave_consensus::{GC_DEPTH, Message, Progress, Timing};
 use mojave_types::Round;
 use mojave_types::storage::Log;
 
@@ -222,4 +222,22 @@ fn outage_of_an_hour_does_not_lengthen_timeouts() {
     cluster.heal_network();
     cluster.links.drop_probability = 0.2;
     cluster.assert_progress(&ALL, 10 * SECOND);
+}
+
+/// Validator 0 has made a false claim and was repaired since. Validator 1 repeats the claim and stops.
+#[test]
+fn rounds_continue_after_a_repaired_and_a_faulty_peer_have_claimed_a_slightly_higher_round() {
+    for lead_round_count in 1..8 {
+        let mut cluster = Cluster::create(4, 1);
+        cluster.assert_progress(&[0, 1, 2, 3], 5 * SECOND);
+        cluster.wait_until(10 * SECOND, Cluster::is_idle);
+        cluster.crash_validator(1);
+        let progress =
+            Progress { round: cluster.get_status(2).round + lead_round_count, ..Progress::default() };
+        for (from, to) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+            cluster.inject_message(from, to, Message::Progress { progress, needs_reply: false }, cluster.now);
+        }
+        cluster.run_for(MILLISECOND);
+        cluster.assert_progress(&[0, 2, 3], 10 * SECOND);
+    }
 }
