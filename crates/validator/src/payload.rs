@@ -116,7 +116,16 @@ impl Payload<'_> {
         }
         builder.bytes[..size_of::<u32>()].copy_from_slice(&(builder.items.len() as u32).to_le_bytes());
         let batch = Batch::new(builder.bytes);
-        self.mempool.admission.record_proposal(batch.digest(), builder.origins, self.now);
+        let attestations = builder.items.iter().filter_map(|item| match item.item() {
+            Item::Attestation(attestation) => Some(*attestation),
+            _ => None,
+        });
+        self.mempool.admission.record_proposal(
+            batch.digest(),
+            builder.origins,
+            attestations.collect(),
+            self.now,
+        );
         self.verification.insert_own(&batch, builder.items, self.now);
         Some(batch)
     }
@@ -143,7 +152,9 @@ impl PayloadSource for Payload<'_> {
     }
 
     fn discard_batch(&mut self, digest: &Digest) {
-        self.mempool.admission.discard_batch(digest);
+        for attestation in self.mempool.admission.discard_batch(digest) {
+            self.mempool.protocol_queue.push_attestation(attestation);
+        }
     }
 
     fn list_item_times(&self, batch: &Batch) -> Vec<ItemTime> {
@@ -180,5 +191,42 @@ impl PayloadSource for Payload<'_> {
         }
         self.mempool.protocol_queue.restore_items(items);
         batches
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_execution::{CacheConfig, genesis};
+    use mojave_storage::memory::MemoryDisk;
+    use mojave_types::{Attestation, MoveId, ShardId, decode};
+
+    use super::*;
+    use crate::test_support::{START, create_config, create_rng};
+
+    #[test]
+    fn attestation_of_a_discarded_batch_is_proposed_again_until_it_is_committed() {
+        let config = create_config();
+        let store = MemoryDisk::new(genesis::plan_rows(&config.network, ShardId(0))).open().store;
+        let mut payload = Payload {
+            mempool: &mut Mempool::new(config.clone(), create_rng()),
+            relay: &mut Relay::new(config.clone(), create_rng()),
+            verification: &mut Verification::new(config.clone(), create_rng()),
+            executor: &Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
+            outbox: &mut Outbox::new(&config),
+            allows_requests: true,
+            now: START,
+        };
+        let attestation = Attestation::Staged { id: MoveId(1) };
+        payload.mempool.protocol_queue.push_attestation(attestation);
+        let discarded = payload.take_batches(1, MAX_BATCH_BYTES).remove(0);
+        payload.discard_batch(&discarded.digest());
+
+        let batches = payload.take_batches(1, MAX_BATCH_BYTES);
+        let items: Vec<Item> =
+            batches.iter().flat_map(|batch| decode::<Vec<Item>>(batch.bytes()).unwrap()).collect();
+        assert_eq!(items, [Item::Attestation(attestation)]);
+        payload.mempool.admission.commit_batch(&batches[0].digest(), START);
+        payload.discard_batch(&batches[0].digest());
+        assert!(!payload.has_payload());
     }
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use mojave_crypto::Digest;
 
 use mojave_types::{
-    AccountId, ClientId, Item, Micros, OverloadCause, RateLimiters, Refusal, SignedRequest, VerifiedItem,
+    AccountId, Attestation, ClientId, Item, Micros, OverloadCause, RateLimiters, Refusal, SignedRequest,
+    VerifiedItem,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -40,6 +41,7 @@ struct ProposedBatch {
     digest: Digest,
     proposed_at: Micros,
     origins: Vec<Origin>,
+    attestations: Vec<Attestation>,
 }
 
 pub(crate) struct Admission {
@@ -260,8 +262,14 @@ impl Admission {
         if self.is_expedited_next { self.expedited.pop_front() } else { self.verified.pop_front() }
     }
 
-    pub fn record_proposal(&mut self, digest: Digest, origins: Vec<Origin>, now: Micros) {
-        self.proposed.push_back(ProposedBatch { digest, proposed_at: now, origins });
+    pub fn record_proposal(
+        &mut self,
+        digest: Digest,
+        origins: Vec<Origin>,
+        attestations: Vec<Attestation>,
+        now: Micros,
+    ) {
+        self.proposed.push_back(ProposedBatch { digest, proposed_at: now, origins, attestations });
     }
 
     fn take_batch(&mut self, digest: &Digest) -> Option<ProposedBatch> {
@@ -280,11 +288,12 @@ impl Admission {
         Some((batch.proposed_at, batch.origins))
     }
 
-    pub fn discard_batch(&mut self, digest: &Digest) {
-        self.take_batch(digest)
-            .iter()
-            .flat_map(|batch| &batch.origins)
-            .for_each(|origin| self.release(origin));
+    /// Forgets an own batch that will not be committed. Returns its attestations: unlike its other items, nobody repeats
+    /// those.
+    pub fn discard_batch(&mut self, digest: &Digest) -> Vec<Attestation> {
+        let Some(batch) = self.take_batch(digest) else { return Vec::new() };
+        batch.origins.iter().for_each(|origin| self.release(origin));
+        batch.attestations
     }
 
     /// Forgets all proposed batches, whose commits a state sync may have skipped.
