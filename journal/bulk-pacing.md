@@ -36,6 +36,9 @@ Wrong guesses:
 - A growing queue has large first differences, so it passed for jitter.
 - On a machine whose CPUs others saturated, a move ran at about the minimum rate. Below 30 MB/s only the lowest sample now counts. In the
   next run there the rate stayed near 50 MB/s, and the starved ingestion was the limit.
+- We believed that a third of the peers cannot move the fourth of nine samples. But a faulty peer dates its replies as it likes, so they count at once, while
+  honest samples follow an adjustment by a round trip with the queue. In a model with a link of 15 MB/s and no download window, f such peers raised the rate without limit:
+  85 s of queue after 8 s. The (f+1)-th lowest *peer* now decides, and the lowest sample only while that is below 50 ms. The same peers then reach about 300 ms.
 
 ## Measurements
 

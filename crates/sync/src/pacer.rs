@@ -15,17 +15,17 @@ const INITIAL_BYTES_PER_S: u64 = 12_000_000;
 const MIN_BYTES_PER_S: u64 = 4_000_000;
 /// Up to this rate the lowest sample counts. A full link delays every probe, and a CPU that others keep busy only some.
 const LOW_BYTES_PER_S: u64 = 30_000_000;
+/// A faulty peer can supply that sample, so it counts only while the delay of f+1 peers is below this.
+const MAX_CPU_DELAY: Micros = 50_000;
 const BURST_MS: u64 = 3;
 /// A smaller transfer ends before a measurement could affect it.
 const MIN_PROBED_BYTES: u64 = 1 << 20;
 /// A transfer has ended after this long without traffic.
 const IDLE_TIMEOUT: Micros = 500_000;
 const PROBE_INTERVAL: Micros = 10_000;
-/// After this long the newest sample counts. If there is none, the probes are in a queue, or were lost in it.
+/// After this long fewer samples suffice. Without those of f+1 peers, the probes are in a queue, or were lost in it.
 const ADJUSTMENT_TIMEOUT: Micros = 700_000;
 const SAMPLES_PER_ADJUSTMENT: usize = 9;
-/// The rank of the sample that counts. A third of the peers can neither raise nor lower it beyond honest samples.
-const DECIDING_SAMPLE_INDEX: usize = 3;
 const TARGET_DELAY: Micros = 4_000;
 /// A decrease is meant to drain the measured queue in this time.
 const DRAIN_TIME: Micros = 200_000;
@@ -60,6 +60,8 @@ struct Path {
     /// The probes without a reply. A peer gets one sample for each.
     open_probe_count: u64,
     sampled_at: Micros,
+    /// Of the probes that were sent since the last adjustment.
+    lowest_delay: Option<Micros>,
 }
 
 impl Path {
@@ -88,6 +90,7 @@ pub struct Pacer {
     max_bytes_per_s: u64,
     limiters: [RateLimiter; 2],
     paths: Vec<(ValidatorId, Path)>,
+    max_faulty: usize,
     probe_count: usize,
     next_probe_at: Micros,
     /// The size of the current transfer so far, and the time of its last chunk.
@@ -96,7 +99,7 @@ pub struct Pacer {
     /// Only probes that were sent after this time show the effect of the current rate.
     adjusted_at: Micros,
     bytes_since_adjustment: u64,
-    delay_samples: Vec<Micros>,
+    samples_since_adjustment: usize,
     previous_delay: Micros,
     /// The rate returns to this once a large decrease has drained the queue. It is 0 until the first decrease of a transfer.
     safe_bytes_per_s: u64,
@@ -112,13 +115,14 @@ impl Pacer {
             max_bytes_per_s,
             limiters: [RateLimiter::new(bytes_per_s, bytes_per_s * BURST_MS / 1000); 2],
             paths: config.list_peers(config.id.shard).map(|peer| (peer, Path::default())).collect(),
+            max_faulty: config.network.committee_size.max_faulty(),
             probe_count: 0,
             next_probe_at: 0,
             transfer_bytes: 0,
             spent_at: 0,
             adjusted_at: Micros::MAX,
             bytes_since_adjustment: 0,
-            delay_samples: Vec::new(),
+            samples_since_adjustment: 0,
             previous_delay: 0,
             safe_bytes_per_s: 0,
             remaining_slow_increase_count: 0,
@@ -136,8 +140,8 @@ impl Pacer {
 
     pub fn spend_bytes(&mut self, direction: Direction, size_bytes: usize, now: Micros, outbox: &mut Outbox) {
         if now.saturating_sub(self.spent_at) > IDLE_TIMEOUT {
-            (self.transfer_bytes, self.bytes_since_adjustment, self.adjusted_at) = (0, 0, now);
-            self.delay_samples.clear();
+            self.transfer_bytes = 0;
+            self.start_measurement(now);
             (self.safe_bytes_per_s, self.remaining_slow_increase_count, self.previous_delay) = (0, 0, 0);
             self.set_rate(INITIAL_BYTES_PER_S);
             // These probes precede the transfer, so they measure the base round trips.
@@ -152,10 +156,11 @@ impl Pacer {
     pub fn poll(&mut self, now: Micros, outbox: &mut Outbox) {
         if self.transfer_bytes >= MIN_PROBED_BYTES && now.saturating_sub(self.spent_at) <= IDLE_TIMEOUT {
             if now.saturating_sub(self.adjusted_at) > ADJUSTMENT_TIMEOUT {
-                if self.delay_samples.is_empty() {
+                let delay = self.select_delay(now);
+                if delay.is_none() {
                     self.previous_delay = 0;
                 }
-                self.adjust_rate(self.delay_samples.last().copied().unwrap_or(ADJUSTMENT_TIMEOUT), now);
+                self.adjust_rate(delay.unwrap_or(ADJUSTMENT_TIMEOUT), now);
             }
             if self.next_probe_at <= now {
                 self.send_probe(now, outbox);
@@ -185,12 +190,33 @@ impl Pacer {
         }
         path.sampled_at = now;
         let delay = path.measure_queueing_delay(now.saturating_sub(sent_at).min(MAX_ROUND_TRIP), now);
-        self.delay_samples.extend((sent_at >= self.adjusted_at).then_some(delay));
-        if self.delay_samples.len() == SAMPLES_PER_ADJUSTMENT {
-            let index = if self.bytes_per_s > LOW_BYTES_PER_S { DECIDING_SAMPLE_INDEX } else { 0 };
-            let delay = *self.delay_samples.select_nth_unstable(index).1;
+        if sent_at < self.adjusted_at {
+            return;
+        }
+        path.lowest_delay = Some(path.lowest_delay.map_or(delay, |lowest| lowest.min(delay)));
+        self.samples_since_adjustment += 1;
+        if self.samples_since_adjustment >= SAMPLES_PER_ADJUSTMENT
+            && let Some(delay) = self.select_delay(now)
+        {
             self.adjust_rate(delay, now);
         }
+    }
+
+    /// Returns the delay of the (f+1)-th fastest peer. It ranks peers and not samples, because those of a faulty peer
+    /// count at once, while an honest one's follow an adjustment by a round trip with the queue.
+    fn select_delay(&self, now: Micros) -> Option<Micros> {
+        let mut delays: Vec<_> = self.paths.iter().filter_map(|(_, path)| path.lowest_delay).collect();
+        delays.sort_unstable();
+        // While fewer than f+1 peers are up, the slowest of them counts.
+        let is_up = |path: &Path| path.sample_count > 0 && now.saturating_sub(path.sampled_at) < BASE_PERIOD;
+        let up_count = self.paths.iter().filter(|(_, path)| is_up(path)).count();
+        let delay = *delays.get(self.max_faulty.min(up_count.saturating_sub(1)))?;
+        Some(if self.bytes_per_s <= LOW_BYTES_PER_S && delay < MAX_CPU_DELAY { delays[0] } else { delay })
+    }
+
+    fn start_measurement(&mut self, now: Micros) {
+        (self.adjusted_at, self.bytes_since_adjustment, self.samples_since_adjustment) = (now, 0, 0);
+        self.paths.iter_mut().for_each(|(_, path)| path.lowest_delay = None);
     }
 
     fn adjust_rate(&mut self, delay: Micros, now: Micros) {
@@ -221,8 +247,7 @@ impl Pacer {
         }
         self.set_rate(rate);
         tracing::debug!(delay, used_bytes_per_s, self.bytes_per_s, "adjusted the rate of bulk traffic");
-        (self.adjusted_at, self.bytes_since_adjustment) = (now, 0);
-        self.delay_samples.clear();
+        self.start_measurement(now);
     }
 
     fn set_rate(&mut self, bytes_per_s: u64) {
@@ -230,3 +255,6 @@ impl Pacer {
         self.limiters.iter_mut().for_each(|limiter| limiter.set_rate(self.bytes_per_s));
     }
 }
+
+#[cfg(test)]
+mod tests;
