@@ -23,12 +23,12 @@ type Fetch = (ValidatorIndex, ValidatorIndex, Subject);
 pub struct FetchMonitor {
     /// Of a correct author.
     newest_round: Round,
-    /// The round of each proposed vertex and what it consists of, by its digest.
-    contents: BTreeMap<Digest, (Round, Vec<Subject>)>,
-    /// The correct voters of each vertex.
-    voters: BTreeMap<Digest, ValidatorSet>,
-    /// Of the vertex with each subject that a correct author has linked last: its round, and its correct voters by then.
-    holders: BTreeMap<Subject, (Round, ValidatorSet)>,
+    /// What each proposed vertex consists of, by its digest.
+    contents: BTreeMap<Digest, Vec<Subject>>,
+    /// The round of each correct validator's newest vote for a vertex with the subject.
+    vote_rounds: BTreeMap<(ValidatorIndex, Subject), Round>,
+    /// The subjects of the vertices that a correct author has linked. A request often precedes the link.
+    certified: BTreeSet<Subject>,
     open: BTreeMap<Fetch, Micros>,
     /// A repetition has a low weight, so only the first reply is due.
     answered: BTreeSet<Fetch>,
@@ -39,7 +39,7 @@ impl FetchMonitor {
     pub fn observe_vertex(&mut self, vertex: &Vertex) {
         let batches = vertex.batches.iter().copied().map(Subject::Batch);
         let subjects = batches.chain([Subject::Vertex(vertex.id)]).collect();
-        self.contents.insert(vertex.compute_reference().digest, (vertex.id.round, subjects));
+        self.contents.insert(vertex.compute_reference().digest, subjects);
     }
 
     /// Notes a message of the correct validator `from` for `to`, which the network delivers to `reached`.
@@ -53,7 +53,8 @@ impl FetchMonitor {
         match message {
             Message::Votes(votes) => {
                 for reference in &votes.references {
-                    self.voters.entry(reference.digest).or_default().insert(from);
+                    let subjects = self.contents.get(&reference.digest).into_iter().flatten();
+                    self.vote_rounds.extend(subjects.map(|subject| ((from, *subject), reference.id.round)));
                 }
             }
             Message::Proposal(proposal) => {
@@ -61,10 +62,7 @@ impl FetchMonitor {
                 self.newest_round = self.newest_round.max(id.round);
                 let weak_digests = weak_links.iter().map(|link| &link.digest);
                 for digest in parents.iter().map(|(_, digest)| digest).chain(weak_digests) {
-                    let voters = self.voters.get(digest).copied().unwrap_or_default();
-                    if let Some((round, subjects)) = self.contents.get(digest) {
-                        self.holders.extend(subjects.iter().map(|subject| (*subject, (*round, voters))));
-                    }
+                    self.certified.extend(self.contents.get(digest).into_iter().flatten());
                 }
             }
             Message::FetchBatches { digests, is_bulk: false } => {
@@ -90,12 +88,12 @@ impl FetchMonitor {
         subject: Subject,
         now: Micros,
     ) {
-        // The log of an older round may be released before the request arrives.
-        let recent =
-            self.holders.get(&subject).filter(|(round, _)| *round + GC_DEPTH / 2 >= self.newest_round);
-        let Some((_, holders)) = recent else { return };
-        for server in ValidatorSet(servers.0 & holders.0).iter() {
-            if !self.answered.contains(&(requester, server, subject)) {
+        for server in servers.iter() {
+            // The log of an older round may be released before the request arrives.
+            let is_recent = |round: &Round| *round + GC_DEPTH / 2 >= self.newest_round;
+            if self.vote_rounds.get(&(server, subject)).is_some_and(is_recent)
+                && !self.answered.contains(&(requester, server, subject))
+            {
                 self.open.entry((requester, server, subject)).or_insert(now);
             }
         }
@@ -108,16 +106,16 @@ impl FetchMonitor {
         }
     }
 
-    /// Forgets the open requests and the holders, because an outage may lose a request or outlast the retained log.
+    /// Forgets the open requests and the votes, because an outage may lose a request or outlast the retained log.
     pub fn suspend(&mut self) {
         self.open.clear();
-        self.holders.clear();
+        self.vote_rounds.clear();
     }
 
     /// Fails if a request of `requester` is overdue.
     pub fn check_replies(&self, requester: ValidatorId, now: Micros) -> Result<(), String> {
-        let is_overdue = |((index, ..), sent_at): &(&Fetch, &Micros)| {
-            *index == requester.index && now - **sent_at > MAX_REPLY_TIME
+        let is_overdue = |((index, _, subject), sent_at): &(&Fetch, &Micros)| {
+            *index == requester.index && now - **sent_at > MAX_REPLY_TIME && self.certified.contains(subject)
         };
         self.open.iter().find(is_overdue).map_or(Ok(()), |((_, server, subject), _)| {
             Err(format!(
