@@ -13,6 +13,7 @@ use crate::sampling::{CounterRange, choose_one, draw_size};
 
 /// The most items that a batch may have.
 const MAX_ITEM_COUNT: usize = 4096;
+const MAX_REPEAT_COUNT: usize = 32;
 const MAX_BURST_MESSAGE_COUNT: usize = 32;
 
 /// The rounds in which a member proposes.
@@ -96,11 +97,14 @@ pub struct Authoring {
     pub has_pending_payload: bool,
     pub abstains: bool,
     pub delay_step_count: u64,
+    /// How often the proposal is retransmitted, about once per round.
+    pub repeat_count: u64,
     /// The number of correct validators that receive the vertex. The others receive a conflicting one or none.
     pub recipient_count: usize,
     pub equivocates: bool,
-    /// Other correct validators receive neither the vertex nor its batches.
+    /// Other correct validators do not receive the vertex.
     pub audience: Audience,
+    pub batch_audience: Audience,
     pub payload: Payload,
 }
 
@@ -227,9 +231,11 @@ impl Authoring {
             has_pending_payload: false,
             abstains: false,
             delay_step_count: 0,
+            repeat_count: 0,
             recipient_count: size.0,
             equivocates: false,
             audience: Audience::All,
+            batch_audience: Audience::All,
             payload: Payload::draw(is_composed, coalition.uses_max_sizes, rng),
         };
         let mut includes = |other| behavior == other || behavior == Behavior::Collude && rng.random_bool(0.5);
@@ -261,8 +267,11 @@ impl Authoring {
     fn draw_targeted(coalition: &Coalition, size: CommitteeSize, rng: &mut ChaCha8Rng) -> Self {
         let mut authoring = Self::draw(Behavior::ComposeBatches, coalition, size, rng);
         authoring.schedule = Schedule::Periodic { active_count: 1, period: 1 };
-        authoring.audience = choose_one(&[Audience::All, Audience::Victim, Audience::AllButVictim], rng);
+        let audiences = [Audience::All, Audience::Victim, Audience::AllButVictim];
+        authoring.audience = choose_one(&audiences, rng);
+        authoring.batch_audience = choose_one(&[authoring.audience, choose_one(&audiences, rng)], rng);
         authoring.links = choose_one(&[Links::AllCertified, Links::Invented { lead: 0 }], rng);
+        authoring.repeat_count = choose_one(&[0, draw_size(MAX_REPEAT_COUNT, rng) as u64], rng);
         let mixed = Delivery::Mixed { weights: [(); 3].map(|()| choose_one(&[1, 4, 16], rng)) };
         authoring.payload.delivery = choose_one(&[Delivery::Fresh, Delivery::Repeated, mixed, mixed], rng);
         authoring.payload.content = choose_one(&[Content::Undecodable, Content::Ticks], rng);

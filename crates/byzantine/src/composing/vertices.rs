@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::batches::BatchComposer;
+use super::delivery::Audience;
 use super::observations::{Observations, push_bounded};
 use super::tactics::{Authoring, Delivery, Links, Payload, Schedule, Tactics};
 use crate::context::Context;
@@ -18,6 +19,7 @@ use crate::context::Context;
 /// The limit on the number of weak links, and on their age in rounds.
 const MAX_WEAK_LINKS: usize = 32;
 const MAX_SENT_DIGESTS: usize = 256;
+const REPEAT_INTERVAL_STEP_COUNT: u64 = 16;
 
 #[derive(Default)]
 pub struct VertexComposer {
@@ -38,10 +40,8 @@ pub fn compute_sequence(round: Round) -> u64 {
     round.0 << 20
 }
 
-fn restrict_recipients(to: ValidatorSet, authoring: &Authoring, context: &Context) -> ValidatorSet {
-    ValidatorSet(
-        to.0 & (context.list_audience(context.id.shard, authoring.audience).0 | context.get_members().0),
-    )
+fn restrict_recipients(to: ValidatorSet, audience: Audience, context: &Context) -> ValidatorSet {
+    ValidatorSet(to.0 & (context.list_audience(context.id.shard, audience).0 | context.get_members().0))
 }
 
 impl VertexComposer {
@@ -163,7 +163,7 @@ impl VertexComposer {
                 })
                 .collect();
         let digests: Vec<_> = batches.iter().map(Batch::digest).cycle().take(payload.batch_count).collect();
-        let recipients = restrict_recipients(recipients, authoring, context);
+        let recipients = restrict_recipients(recipients, authoring.batch_audience, context);
         for batch in batches {
             push_bounded(&mut self.sent_digests, batch.digest(), MAX_SENT_DIGESTS);
             context.send_faulty(
@@ -219,9 +219,12 @@ impl VertexComposer {
             [(recipients, vertex)].into_iter().chain(authoring.equivocates.then_some((others, conflicting)))
         {
             let proposal = Arc::new(context.signer.sign_vertex(vertex, compute_sequence(round)));
-            let to = restrict_recipients(to, authoring, context);
-            let delay = authoring.delay_step_count * context.coalition.step_interval;
-            context.send_faulty(id.shard, to, PeerMessage::Consensus(Message::Proposal(proposal)), delay);
+            let to = restrict_recipients(to, authoring.audience, context);
+            for index in 0..=authoring.repeat_count {
+                let step_count = authoring.delay_step_count + index * REPEAT_INTERVAL_STEP_COUNT;
+                let message = PeerMessage::Consensus(Message::Proposal(proposal.clone()));
+                context.send_faulty(id.shard, to, message, step_count * context.coalition.step_interval);
+            }
         }
     }
 }
