@@ -20,6 +20,8 @@ const ORDINARY_BUSY_FACTOR: usize = 3;
 const MIN_CONGESTED_WINDOW_COUNT: usize = 4;
 /// Nor is a seller with fewer than this part of them a cause.
 const SELLER_SHARE_DIVISOR: usize = 16;
+/// With this many, all its sellers are. Rejected orders add nothing to the channel, so its backlog does not bound them.
+const MAX_COMMITTED_COUNT: usize = 1 << 15;
 
 /// A rank, or a credential or a connection within it. The ranks have equal shares, so one with few requests does not
 /// wait, whichever the bots have. The senders within a rank have equal rates within a factor of two.
@@ -92,7 +94,8 @@ impl Lane {
         let max_age = self.window.get_base_latency().unwrap_or(0).saturating_add(congestion_delay);
         self.committed.len() >= MIN_CONGESTED_WINDOW_COUNT * self.initial_size
             && self.committed.front().is_some_and(|oldest| now.saturating_sub(oldest.admitted_at) > max_age)
-            && self.seller_counts.get_count(&seller) > self.committed.len() / SELLER_SHARE_DIVISOR
+            && (self.seller_counts.get_count(&seller) > self.committed.len() / SELLER_SHARE_DIVISOR
+                || self.committed.len() >= MAX_COMMITTED_COUNT)
     }
 
     /// Returns the dropped requests. The queue holds what half a commit frees, since a client resends a request that
@@ -152,5 +155,30 @@ impl Lane {
                 self.window.adjust_size(latency, demand);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::ShardId;
+
+    use super::*;
+
+    /// Execution rejects the orders, so they add nothing to the channel's backlog, and each names another seller.
+    #[test]
+    fn orders_behind_a_segment_that_is_never_acknowledged_are_bounded() {
+        let mut lane = Lane::new(256, 3);
+        for number in 0..100_000_u64 {
+            let (seller, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
+            if !lane.is_seller_congested(seller, 200_000, now) {
+                let slot = Slot { seller: Some((ShardId(1), seller)), is_light: false };
+                lane.occupy_slot(slot);
+                lane.record_commit(slot, now);
+                lane.follow_channel(1, 0, now);
+            }
+        }
+        assert!(lane.committed.len() <= MAX_COMMITTED_COUNT, "{} orders are kept", lane.committed.len());
+        lane.follow_channel(1, 1, 100_000_000);
+        assert!(!lane.is_seller_congested(AccountId([0; 16]), 200_000, 100_000_000));
     }
 }
