@@ -114,3 +114,36 @@ Wrong guesses:
 - Floods found nothing in the archive while they began at height 0, and ended by their CPU budget before there were old blocks.
 - Exempting leases from the bound on the retained log had switched it off for every coalition. The simulator now scales the
   allowance for leases down, as it does the caches.
+
+## Withheld services, and invariants on single requests
+
+Two of those five faults were still missed. Tracing the near misses showed three general gaps:
+
+| Gap | Change |
+|---|---|
+| A laggard is needed for a quorum only if all three kinds of messages that certify a block are withheld, and each kind had its own draw | Votes, certification, verdicts and relay are each withheld as a whole |
+| In 39 of 45 traced recoveries the search for a snapshot ended with its first replies, before or after the second outage | The second outage holds each kind of message from its first use |
+| A refused fetch is usually repaired by another peer, long before a commit gap of 3 s | A correct voter must answer each first fetch within 1 s, and a search must end within 9 s |
+
+Values also became cycles per recipient, with stale messages and an extreme or an offset for each counter.
+
+The old behavior was put back into the code of the day: the `discovery.rs` of `0128b03`, and its reply budget of 16 MB/s per peer that drops requests, with
+fetches from any peer. The directed test of the reply budget fails on that, with a gap of 3,950 ms. Seeds were selected by behavior, disturbance and committee size,
+and not by their tactics.
+
+| Fault | Invariant | Seeds | Found in |
+|---|---|---|---|
+| Alternating offers | Search | 15779, 37764 | 2 of the 554 seeds below 43,000 with an early outage and 4 validators. The trace of the first shows the alternation, and it passes with the fix. |
+| The reply budget drops real fetches | Fetch | 404, 514, 1094 and six more | 9 of the 202 seeds below 5,000 with `vary_delivery` and 4 validators. Those three pass with the fix. |
+
+In all nine the refused request was for a vertex, and the budgets that we traced had not been used up by uncertified batches. The route of the directed test, by refetched batches, used up a correct
+validator's budget in one traced seed, but no fetch of a certified batch met it. The first row predates the independent recipients of batches, and the other three faults were not run again.
+
+The search was not blind. Both faults and their tests were known, and the weights were revised twice with them in view. Only seed 37764 comes from a range that was
+run after the last revision for its fault. Two findings in 43,000 seeds is weak: one run of 20,000 may miss it.
+
+Wrong guesses:
+
+- The fetch invariant first failed 31 of 390 seeds on the old behavior and none on the new, which looked like success. But it also counted batches whose log was
+  long released, and missed a fetch that precedes the first link.
+- Most dropped requests in the traces were those of the faulty validator itself.

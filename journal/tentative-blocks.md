@@ -88,7 +88,12 @@ include f+1 honest ones. So a signature that is sent with such a link proves as 
 - **The simulator's invariant changed.** It said that honest validators never sign two headers at one height. It now says so of final signatures and of any header with f+1
   honest signatures of either kind, which is the condition for a certificate.
 - **The pause after a rollback first shrank by one per confirmed commit.** 32 of those undid each doubling, which allowed 10,417 rollbacks per million commits. It now halves per
-  4,096 commits, which allows at most 250. Each replays up to a snapshot interval, during which f silent validators stop certification. That time has not been measured under load.
+  4,096 commits, which allows at most 250. Each replays up to a snapshot interval, during which f silent validators stop certification.
+- **Faulty validators can force rollbacks, but few.** In a simulated committee of ten that had no faulty signatures, a faulty leader equivocated every 25 rounds, and the others' votes
+  certified its vertex on one victim at the end of the grace period. Over vote delays of 50 to 140 ms, 3 of 101 attempts caused a rollback, and at best 1 of 7. The others fetch the
+  certificate from the victim before they abstain. The longest time without a block was 460 ms in the runs with a rollback, and 508 ms in the others. With four validators, a rollback after 13.5 s at
+  5,000 transfers/s delayed the next transfer to 292 ms of simulated time; that snapshot's age was not checked. The pause is per validator, so seven victims allow one rollback per 585 commits
+  in the long run. We rejected a pause that any refuted signature starts on all validators, because one faulty validator could then keep it on for free.
 - **Seeds rarely roll back, so we forced it.** With every seventh tentative commit refuted and no pause, seeds 0 to 399 passed with 35,037 rollbacks.
   They do not look at memory per batch or at unknown versions: a review found that the batches of an undecided commit were never evicted, and that the relay panicked on such a version.
 
