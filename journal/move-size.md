@@ -74,3 +74,8 @@ a new query and an exception to the test for useless plans. Unbounded, a free `I
 **The planner's extra moves came from its destinations.** `aged-on-sale.toml` had caused 510 moves, which we had put down to cheap moves. Once the model's shards had queues and stalls, it gave 112 to 426 moves for 128 hot buckets.
 A plan on the first report saw half of the shards before the rise of all traffic, or one just after a stall, and gave those everything. The hot buckets then cooled down for 30 s, so each repair moved ordinary ones, a dozen per plan.
 With destinations judged by their earlier averages, the same runs have 107 to 131 moves. A saturated source reports less than it is offered, so it still needs a second plan about 3 s later.
+
+## Left open
+
+In a local run on saturated CPUs (3 shards of 10, 9,000 requests/s, 2 withholding), wiped validators were ready after 34 s, of which the download took 12 to 14 s. The pacer was probably at its minimum rate, since it
+cannot tell a starved CPU from a full link. The catch-up of a large bucket is still limited only per commit.
