@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::Stream;
-use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
 use mojave_types::{Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
@@ -18,6 +17,9 @@ use crate::error::{ApiError, Code};
 use crate::overview::Topology;
 use crate::services::Services;
 use crate::text::decode_hex;
+
+/// A batch lets other connections have its thread after admitting this many requests.
+const REQUESTS_PER_TURN: usize = 16;
 
 /// `saved`: committed and irreversible on the sender's shard. `allocated`: the seller's shard has certified the
 /// seats of a purchase, and only their delivery remains; the status is then `saved` with `seats`, unless the final outcome
@@ -200,10 +202,16 @@ pub fn submit_requests(
         requests.len() as u64,
     );
     let batch_size = requests.len();
-    let calls = requests.into_iter().enumerate().map(|(index, text)| {
+    let requests = stream::iter(requests).enumerate().then(async |(index, text): (usize, String)| {
+        if index % REQUESTS_PER_TURN == REQUESTS_PER_TURN - 1 {
+            tokio::task::yield_now().await;
+        }
+        (index, text)
+    });
+    let calls = requests.map(move |(index, text)| {
         let admitted = decode_request(&text).and_then(|signed| {
             let route = batch.topology.find_route(&signed.request);
-            Ok((services.admission.request_permit(caller, &signed, route, batch_size)?, signed))
+            Ok((batch.admission.request_permit(caller, &signed, route, batch_size)?, signed))
         });
         let batch = batch.clone();
         async move {
@@ -218,5 +226,5 @@ pub fn submit_requests(
             (index, resolution)
         }
     });
-    calls.collect::<FuturesUnordered<_>>()
+    Box::pin(calls.buffer_unordered(batch_size))
 }
