@@ -22,7 +22,7 @@ use self::slot_queue::{MAX_QUEUED_COUNT, SlotQueue};
 use self::sold_out::{PrimaryOrder, SoldOutEvents};
 use self::suspects::Suspects;
 pub use self::window::Completion;
-use self::window::{MIN_SIZE, WindowSize};
+use self::window::{INITIAL_ORDER_SIZE, INITIAL_SIZE, MIN_SIZE, WindowSize};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code};
 
@@ -39,7 +39,6 @@ enum RequestKind {
 
 type WindowId = (Route, RequestKind);
 
-#[derive(Default)]
 struct Window {
     size: WindowSize,
     used_count: usize,
@@ -47,6 +46,11 @@ struct Window {
 }
 
 impl Window {
+    fn new(kind: RequestKind) -> Self {
+        let slot_count = if kind == RequestKind::OneWay { INITIAL_SIZE } else { INITIAL_ORDER_SIZE };
+        Self { size: WindowSize::new(slot_count), used_count: 0, queue: SlotQueue::default() }
+    }
+
     fn grant_slots(&mut self, slot_count: usize, ranks: &SenderRanks) {
         while self.used_count < slot_count
             && let Some(grant) = self.queue.pop_request(ranks)
@@ -138,7 +142,7 @@ impl Admission {
         };
         let (window, mut limit_factor) = ((!rank.is_light()).then_some((route, kind)), 1);
         let grant = window.and_then(|id| {
-            let window = state.windows.entry(id).or_default();
+            let window = state.windows.entry(id).or_insert_with(|| Window::new(kind));
             if window.used_count < kind.get_slot_count(&window.size) {
                 window.used_count += 1;
                 limit_factor = window.size.limit_factor;

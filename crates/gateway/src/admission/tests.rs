@@ -4,7 +4,6 @@ use futures_util::FutureExt;
 use mojave_crypto::{PublicKey, Signature};
 use mojave_types::{AccountId, EventId, Operation, RejectCode, Request, RequestId, RequestKey, SeatChoice};
 
-use super::window::{INITIAL_SIZE, MIN_SIZE};
 use super::*;
 
 const ROUTE: Route = (ShardId(0), ShardId(1));
@@ -181,7 +180,7 @@ fn abandoned_requests_leave_no_state() {
 
 #[test]
 fn ledger_that_is_slow_for_another_reason_does_not_keep_the_window_small() {
-    let mut size = WindowSize::default();
+    let mut size = WindowSize::new(INITIAL_SIZE);
     let mut complete_at_latency = |latency_in_limits: f64, count| {
         for _ in 0..count {
             let completion = match latency_in_limits / f64::from(size.limit_factor) {

@@ -2,6 +2,8 @@
 
 /// Two full batches, so that an idle gateway delays none.
 pub const INITIAL_SIZE: usize = 2048;
+/// An order costs three hops, and a flood of them should not hold up the ledger until the first results are late.
+pub const INITIAL_ORDER_SIZE: usize = 256;
 pub const MIN_SIZE: usize = 64;
 const MAX_LIMIT_FACTOR: u32 = 32;
 
@@ -26,13 +28,11 @@ pub struct WindowSize {
     streak: (Completion, usize),
 }
 
-impl Default for WindowSize {
-    fn default() -> Self {
-        Self { slot_count: INITIAL_SIZE, limit_factor: 1, streak: Default::default() }
-    }
-}
-
 impl WindowSize {
+    pub fn new(slot_count: usize) -> Self {
+        Self { slot_count, limit_factor: 1, streak: Default::default() }
+    }
+
     pub fn record_completion(&mut self, completion: Completion, has_queue: bool) {
         let is_shrinking = completion == Completion::Late && self.slot_count > MIN_SIZE;
         match completion {
