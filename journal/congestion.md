@@ -77,6 +77,24 @@ an eligible set of that size. Ten runs of the uplink scenario (five seeds, two l
 
 We kept the smaller limit, because an ignored set also gives turns to withholders, and that cost was not measured. The test passes with no margin.
 
+## Streaming on a full link
+
+A change in how signatures draw random numbers made the uplink test fail again. Over 14 seeds, 3 ran fewer than 10 rounds in seconds 24 to 26, so it had
+been passing by luck. Copies of segments were again most of the bytes after the outage, and we tried four ways to hold them back:
+
+| Change | Seeds that fail, of 14 |
+|---|---|
+| One or two backups per sender and vertex | 3, 2 |
+| A byte limit on backups and repairs that doubles per vertex | 2, 2 |
+| Second proposals wait for decided rounds instead of own vertices | 2 |
+| That, with the byte limit | 1 |
+| Those, and no copies from an author whose vertices are late, and later repairs | 3 |
+| **None of them, but no batch is streamed while a round is overdue** | 2, and 0 after receipts shrank by a third |
+
+**The copies were a symptom.** During the outage each validator streamed six batches to nine peers, which is 13 s of its link, ahead of the votes that would end
+the round. Three links stayed full long after the others, and the segments in them were then really missing. With the last change most seeds recover 2 to 6 s earlier.
+Adding the other changes to it made most seeds recover sooner still but one fail, so they were dropped.
+
 ## Fetches
 
 A validator that catches up through a slow downlink has a weaker form of the problem. A reply with rounds is 570 kB, and

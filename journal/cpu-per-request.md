@@ -58,9 +58,28 @@ The microbenchmark varied by 30% between runs, and gains below about 5% would no
 Without the flag in `.cargo/config.toml`, which `cargo install --git` drops, making a coin share takes about 120 instead of 80 µs, and verifying three 180
 instead of 125. That is 1% of a round. Ed25519 with IFMA does not depend on the flag.
 
-## Not tried
+## A second round
 
-- **Late verdicts may feed an overload.** A small batch waits 50 ms for them, and then six more validators verify it. In the first overloaded pair of runs, the compute threads
-  had 6.7% of the machine, against 1.5% for `0128b03`. Count the batches that are verified without designation before changing the timeout.
-- **An own multi-scalar multiplication** with one window per lane would, by a count of field multiplications, save a third of Ed25519 in batches of 120.
-- **Tables for committee keys.** About 70 of the 185 signatures of a round are by validators.
+The peak mix at 60,000/s for 40 s, on 40 machines of 4 cores with 2 of 10 withholding, one run each. CPU is the mean of 7 machines with 4 validators each.
+Each row adds to the one above.
+
+| Change | Cores | Purchase p50 / p99, ms | Worst-window p99 |
+|---|---|---|---|
+| `0900911` | 0.95 | 425 / 535 | 521 |
+| [Our own batch verification](signature-verification.md), deferred late votes and the verdict timeout, measured only together, and with a profiler on 4 machines | 0.82 | 426 / 548 | 532 |
+| Peers' batches are verified during the vote's sync | 0.83 | 418 / 525 | 503 |
+| The tentative block is executed during the proposal's sync | 0.81 | 418 / 515 | 503 |
+
+- **Work during the sync had lost before** ([tentative-blocks.md](tentative-blocks.md#results)). It wins now that verification takes less time than a sync. It saves about a tenth of the packets.
+- **Late verdicts fed an overload.** With 160 validators on 8 vCPUs at a round trip of 200 ms, verification without designation took 8.8% of the samples, beside 7.7% with it.
+  The 50 ms timeout was below one delay there. It now follows the commit time. We did not measure that change by itself.
+- **A withholder's late vertex cost every validator a ballot**: a sync and nine writes. Waiting for the next round's ballot delays no commit, since a weak link comes two rounds
+  later either way. Validators still cast 1.5 ballots per round on these machines, mostly for vertices that are a few milliseconds late.
+
+What remains is flat. On separate machines, sockets and the datagram layer take about a third of a validator's time: 350 packets and 45 turns per round. Execution takes 13%, and
+signatures 14%. Memory matters on virtual machines: when 160 validators grew by 1 GB/s, a third of all samples were page faults.
+
+| Considered | Why not |
+|---|---|
+| Executing a round before its vertices are certified | It would save 3 ms per hop, but an eligible withholder could force a rollback on half of the committee |
+| Fewer rounds on a shared machine | It would save an estimated 60 µs per request for 100 ms of p99 |

@@ -141,3 +141,9 @@ In the model of `crates/client/tests/client/overload.rs`, a shard of 2,000 reque
 Our first version had 57,534 refusals in the second row, and still timed out: with the target lifted, the probes added 1,600 calls/s to the
 answers' releases. A slow answer now postpones them in any case, which is also why there are fewer refusals than before.
 `overload.toml` was not repeated.
+
+## A backlog whose bucket has moved
+
+On 40 machines, a sale at 180,000/s overloaded one shard for 13 s, until its buckets had moved. The requests of those seconds then took up to 37 s, and
+finished only when the load ended. Their queue was paced by answers of the old shard, or of orders to it, and no such answers came any more. In the client's
+model they timed out. Queued calls now follow the move, and the model's longest latency is under 9 s for an overload of 5 s.

@@ -1,0 +1,54 @@
+# Our own batch verification
+
+## Problem
+
+In a profile of the on-sale (4 shards of 10 on 8 vCPUs with AVX-512 IFMA), curve arithmetic was 31% of the validators' CPU time:
+
+| Work | Share | Per validator and round |
+|---|---|---|
+| Requests and bundles | 16.8% | One batch of about 28, and one of about 90 |
+| Proposals, ballots and block signatures | 6.7% | Three batches of 5 to 7 |
+| The coin | 7.0% | Verifying 7 shares was 4.7% |
+
+The library took 11.6 µs per signature there, and 170 µs for a batch of 7. It builds 10 kB of tables per signature, and its fixed cost suits thousands.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tables for committee keys | Rejected on paper. A look-up misses the cache, 160 keys need 8 MB, and it does nothing for requests. |
+| A coin in every fifth round only | Rejected on paper. It saves 5.6%, but an asynchronous scheduler could delay commits five times as long, and an upgrading laggard may need a coin that nobody sent. |
+| Coin shares on demand | Rejected on paper, for a new message on the path of every catch-up |
+| Unverified ballots, since the connection authenticates them | Rejected. A validator could link a vertex whose certificate it cannot show. |
+| **One sum of multiples for Ed25519 and Ristretto, on the field code of batch signing** | Built |
+
+We prefer a library for cryptography. This code only decides whether a sum is the identity, handles no secret, and is tested against ed25519-zebra and
+curve25519-dalek on edge cases. Single signatures, signing by validators and every CPU without IFMA still use the libraries.
+
+## Results
+
+`cargo run --release -p mojave-crypto --example verification_cost`: medians of 101 runs with a cold L2 cache, in µs, on a busy machine.
+
+| Signatures | commonware | One point per lane | **One digit per lane** |
+|---|---|---|---|
+| 3 | 52 | 60 | 33 |
+| 7 | 76 | 76 | 46 |
+| 28 | 195 | 208 | 131 |
+| 100 | 632 | 603 | 373 |
+| 1,024 | 4,813 | 5,622 | 3,638 |
+
+Verifying 7 coin shares fell from about 220 to 128 µs. In the profile, the share of curve arithmetic fell from 31% to 18%.
+
+**The first version gained nothing.** We had estimated 2.4 µs per signature from instruction counts, and measured 5.5.
+
+- Selecting one of 8 multiples per lane took 160 masked loads, as long as the addition itself. With the multiples of one point in the lanes, it takes 20 permutations,
+  and the accumulators shrink from 82 to 10 kB.
+- The compiler turned our shifts and additions for the factor 19 back into a 64-bit multiplication, which it emulated with five instructions. AVX-512DQ has one.
+- Four of an addition's products need no carries, because sums follow them.
+
+## Left
+
+- Per 8 signatures, additions take 11 µs, square roots 6 and scalars 4. Two interleaved roots would save about 2.
+- Without IFMA a signature still costs 14 to 25 µs. Such a machine with 32 vCPUs ran the on-sale at a worst-window p99 of 5.2 s and 426 µs per request, and
+  one committee at about 100,000 transfers/s. Four AVX2 lanes would, by a count of multiplications, save only a quarter.
+- The 252 doublings of each sum use all lanes for one useful result. They are half of a batch of 7.
