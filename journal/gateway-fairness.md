@@ -52,8 +52,21 @@ At 20,000 transfers/s from one account, in three alternating runs of `measure_ga
 30 to 35 µs to 43 to 45 µs. The profile is flat: two more client threads, and a future and two timers per request. The added p50
 was 5 to 8 ms before and 3 to 9 ms after.
 
+## Thousands of bots
+
+Each of 2,000 bots had four requests that skipped the window. Now only an account's first recent one does, and the queue has the [ranks](bots.md) as its outer classes.
+`measure_bot.py` on current validators, one run each unless there are two figures:
+
+| Version | Load average | p99 beside sold-out orders | Beside duplicates |
+|---|---|---|---|
+| Ranks, and windows in the validators | 43 to 64 | 1.3 to 2.4 s, in three runs | 1.2, 2.3 s |
+| A batch yields its thread every 16 requests | 25 to 29 | 1.16 s | 1.08 s |
+| The window of orders starts at 256 instead of 2,048 | 21 | 0.66, 0.74 s | 0.49 s |
+
+The slow transfers were all in the flood's first second. We blamed the gateway's threads first, and the gain of the second row may be only the lower load.
+
 ## Open
 
-The worst transfers are those of a flood's first seconds, while the initial window of 2,048 drains. A smaller one would slow
-the first batches of every honest bulk sender. A bot that spreads over many accounts still gets four requests for each, and one
-that holds all 8,192 connections in calls keeps new connections waiting.
+With `bots.toml` scaled to 1,000 fans/s and 30,000 bots/s through one gateway, at load averages of 87 to 115, three runs had nothing unresolved and a p99 of 1.0 to 1.4 s.
+In each, the slowest request took 8 to 11 s. Moving the bots' first requests to their current rank did not remove that. A returning fan may be waiting in the
+busy client's send queue, behind the bots' early requests of the same rank; that was not traced.

@@ -44,3 +44,15 @@ Two changes repaired that:
 
 In six runs, the final code gave 2,600 to 3,200/s from threads, which misses the aim of 4,000/s, 5,800 to 7,800/s with asyncio,
 and 6,400 to 10,100/s in Node.js, where one run was below the aim of 8,000/s. A quiet machine was not available.
+
+## The cost is the change of core
+
+With warm caches, signing takes 25 µs and verifying 16. From 1,000 threads a request took 260 to 490 µs, and more when more cores were idle. Pinned to one core it took
+141 to 196 µs, at 4,100 to 6,400/s. We tried twice to keep a single thread running, by waking the next one only just before a thread blocks again:
+
+| Fallback for threads that make no further call | CPU per request | Context switches | The chain, run alternately |
+|---|---|---|---|
+| The chain, after 2 ms without a call | 482 and 560 µs | 3.7 and 3.9 | 486 and 549 µs; 3.7 |
+| Wake twice as many while the process is idle | 552 and 585 µs | 3.3 and 3.5 | 465 µs; 3.6 |
+
+Neither gained anything, so neither was kept. A library should not set its caller's CPU affinity, so the documentation recommends it instead.
