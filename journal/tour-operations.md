@@ -63,6 +63,7 @@ The limit is now 2,048, so a stadium takes 40 requests.
 | Escrow outside the balance, or in a keyless account | Statements and the audit no longer sum balances to the supply, or each sale needs another receipt. An expired hold would need an entry. |
 | **Reserved inside the balance** | Chosen |
 | The fee is paid at the sale | The escrow lacks the fee, so the last 2.5% of the refunds fail. It is paid at the release instead. |
+| A release does not wait for recalls | Our first rule. A recall that was bound to fail carried the whole escrow to another shard, and a release meanwhile paid no fee. The sale now counts its recalls in transit. |
 | A revocation frees its part of the escrow | The issuer could empty the escrow by revoking everything. It stays until the release. |
 | Every shard refunds its own holders on a cancellation | It needs an index of tickets by event, which every ordinary purchase would write. |
 | **One recall per ticket, driven from the indexer** | Chosen. A wrong holder only returns the money, and holders can still claim from the escrow themselves. |

@@ -33,10 +33,14 @@ pub fn check_backlog(
     channels: &Channels,
     ownership: &Ownership,
     protocol: &ProtocolConfig,
+    fee_account: AccountId,
     operation: &Operation,
 ) -> Result<(), Refusal> {
     let is_blocked = match operation.get_counterparty() {
         Some(account) => is_congested(channels, ownership, account),
+        None if matches!(operation, Operation::ReleaseEscrow { .. }) => {
+            is_congested(channels, ownership, fee_account)
+        }
         // A round trip without a counterparty visits every shard.
         None => protocol.has_global_cancellation && operation.is_round_trip() && channels.is_any_congested(),
     };

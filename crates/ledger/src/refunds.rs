@@ -49,6 +49,7 @@ pub fn start_recall<S: LedgerState>(
     let escrowed = managed.sale.escrow.min(refund);
     sender.check_funds(state, environment, (refund - escrowed).saturating_add(premium))?;
     managed.change_escrow(state, sender.handle, -to_change(escrowed));
+    managed.sale.pending_recall_count += 1;
     managed.save(state);
     Ok(ReceiptBody::Recall { ticket, refund, premium, escrowed })
 }
@@ -68,13 +69,16 @@ pub fn take_recalled_ticket(
     Ok(Seat { number: ticket.seat, terms })
 }
 
-fn load_recalling_sale(
+/// Returns the sale with one pending recall less. `save` must follow.
+fn take_pending_recall(
     state: &mut impl LedgerState,
     environment: &Environment<'_>,
     event: EventId,
 ) -> ManagedSale {
-    ManagedSale::load(state, environment, event)
-        .expect("a recall starts at its event, which is never deleted")
+    let mut managed = ManagedSale::load(state, environment, event)
+        .expect("a recall starts at its event, which is never deleted");
+    managed.sale.pending_recall_count -= 1;
+    managed
 }
 
 /// Makes the seat unsold again, or void if the event is cancelled.
@@ -84,7 +88,7 @@ pub fn finish_recall(
     event: EventId,
     seat: Seat,
 ) {
-    let mut managed = load_recalling_sale(state, environment, event);
+    let mut managed = take_pending_recall(state, environment, event);
     if managed.row.is_cancelled {
         add_ticket(state, event.issuer, event, seat, TicketState::Void);
         managed.sale.void_count += 1;
@@ -95,7 +99,7 @@ pub fn finish_recall(
     managed.save(state);
 }
 
-/// Reserves the money of a failed recall again, unless the escrow was released meanwhile.
+/// Reserves the money of a failed recall again.
 pub fn restore_escrow<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
@@ -103,11 +107,9 @@ pub fn restore_escrow<S: LedgerState>(
     event: EventId,
     escrowed: Amount,
 ) {
-    let mut managed = load_recalling_sale(state, environment, event);
-    if managed.sale.rules.escrow_until_ms.is_some() {
-        managed.change_escrow(state, issuer, to_change(escrowed));
-        managed.save(state);
-    }
+    let mut managed = take_pending_recall(state, environment, event);
+    managed.change_escrow(state, issuer, to_change(escrowed));
+    managed.save(state);
 }
 
 /// Returns the fee that is due.
@@ -120,7 +122,8 @@ pub fn release_escrow<S: LedgerState>(
     let mut managed = ManagedSale::load(state, environment, event)?;
     let ManagedSale { ref row, sale, .. } = managed;
     let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
-    let owes_refunds = row.is_cancelled && sale.unsold_count + sale.void_count < row.count_seats();
+    let owes_refunds = sale.pending_recall_count > 0
+        || row.is_cancelled && sale.unsold_count + sale.void_count < row.count_seats();
     require(environment.ledger_time_ms >= until_ms && !owes_refunds, RejectCode::EscrowLocked)?;
     managed.change_escrow(state, issuer, -to_change(sale.escrow));
     managed.sale.rules.escrow_until_ms = None;

@@ -108,6 +108,8 @@ pub struct SaleRow {
     pub unsold_count: u64,
     /// The tickets that became void since this row exists.
     pub void_count: u64,
+    /// The recalls that have not returned to the issuer. A failed one brings its part of the escrow back.
+    pub pending_recall_count: u64,
 }
 
 /// Identifies a row of a managed sale, or the reserves or the quotas of an account. Its encoding is part of the stored key, and has

@@ -231,6 +231,7 @@ impl Bucket<'_> {
                 let escrowed = self
                     .debit_refund(ticket.event, refund, premium, conditions)
                     .ok_or(RejectCode::InsufficientFunds)?;
+                self.sales.entry(ticket.event).or_default().pending_recall_count += 1;
                 Ok(Effect::emit(holder, ReceiptBody::Recall { ticket, refund, premium, escrowed }))
             }
             Operation::ReleaseEscrow { event_number } => {

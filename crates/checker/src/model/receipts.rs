@@ -116,11 +116,13 @@ impl Bucket<'_> {
             }
             ReceiptBody::Recalled { event, seat } => {
                 self.accept_recalled_seat(event, seat);
+                self.sales.entry(event).or_default().pending_recall_count -= 1;
                 Effect::settle()
             }
             ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
                 self.credit(account, amount);
                 self.add_escrow(event, escrowed);
+                self.sales.entry(event).or_default().pending_recall_count -= 1;
                 Effect::reject(code)
             }
         }

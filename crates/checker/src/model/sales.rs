@@ -15,6 +15,8 @@ use super::{Bucket, Conditions, Effect, require};
 pub struct SaleState {
     pub rules: SaleRules,
     pub escrow: Amount,
+    /// The recalls that were sent, less those that have come back.
+    pub pending_recall_count: i64,
     pub admitted_accounts: BTreeSet<AccountId>,
     bought_counts: BTreeMap<AccountId, u32>,
 }
@@ -207,7 +209,7 @@ impl Bucket<'_> {
         let genesis = self.genesis.document;
         let (event, sale) = self.find_sale(id, conditions.account_time_ms)?;
         let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
-        require(until_ms <= conditions.time_ms, RejectCode::EscrowLocked)?;
+        require(until_ms <= conditions.time_ms && sale.pending_recall_count == 0, RejectCode::EscrowLocked)?;
         require(
             !event.is_cancelled || event.count_sold_seats() == void_count as u64,
             RejectCode::EscrowLocked,

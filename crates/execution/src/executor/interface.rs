@@ -129,7 +129,8 @@ impl Executor {
             return Err(Refusal::Malformed);
         }
         self.check_route(signed.request.key.account.bucket())?;
-        routing::check_backlog(&self.channels, &self.ownership, self.protocol, &signed.request.operation)
+        let (fee_account, operation) = (self.network.genesis.fee_account, &signed.request.operation);
+        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, operation)
     }
 
     /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.

@@ -52,6 +52,7 @@ impl HopExecutor<'_> {
             self.ledger.channels,
             self.ledger.ownership,
             self.environment.protocol,
+            self.environment.genesis.fee_account,
             &request.operation,
         )?;
         self.records.reserve_record(self.ledger.state, bucket, key)?;

@@ -146,3 +146,46 @@ fn revoked_seat_is_sold_again_and_the_fee_is_paid_at_the_release() {
     assert_eq!(sale.set_rules(rules), Rejected(InvalidArgument));
     sale.test.verify_history();
 }
+
+#[test]
+fn recall_in_transit_does_not_avoid_the_fee_on_an_escrow() {
+    let mut sale = start_escrowed_sale();
+    let ([fan], issuer) = (sale.test.get_wallets(), sale.event.issuer);
+    let fee_account = sale.test.network.genesis.fee_account;
+    let [ticket, _] = [0, 1].map(|seat| sale.test.buy_ticket(fan, seat));
+    let (fee_balance, release) =
+        (sale.test.get_balance(fee_account), Operation::ReleaseEscrow { event_number: 0 });
+    sale.test.now_ms = ESCROW_UNTIL_MS;
+    // The recall takes the whole escrow to another shard, and returns because that is above the face price.
+    let requests = [build_recall(ticket, fan, 10_000), release.clone()]
+        .map(|operation| sale.test.sign(issuer, operation));
+    requests.iter().for_each(|signed| drop(sale.test.submit(signed).unwrap()));
+    sale.test.drain();
+    let statuses = requests.map(|signed| sale.test.get_final_entry(signed.request.key).status);
+    let last_status = sale.run_as_issuer(release);
+    assert_eq!(sale.test.get_balance(fee_account), fee_balance + 250);
+    assert_eq!((statuses, last_status), ([Rejected(InvalidArgument), Rejected(EscrowLocked)], Settled));
+    sale.test.verify_history();
+}
+
+#[test]
+fn release_of_an_escrow_is_refused_while_the_channel_to_the_fee_account_is_full() {
+    let parameters = Parameters { fee_bps: 250, max_channel_backlog_bytes: 70, ..Parameters::default() };
+    let mut genesis = Genesis { parameters, ..build_test_genesis(2, 2) };
+    genesis.accounts[0].id = genesis.registrar.with_bucket(BucketId(0));
+    (genesis.registrar, genesis.fee_account) = (genesis.accounts[0].id, genesis.accounts[0].id);
+    let mut test = TestNetwork::from_genesis(genesis);
+    let ([fan], issuer) = (test.get_wallets(), test.get_genesis_event().issuer);
+    let rules = SaleRules { escrow_until_ms: Some(START_TIME_MS), ..SaleRules::default() };
+    assert_eq!(test.run(issuer, Operation::SetSaleRules { event_number: 0, rules }), Settled);
+    test.buy_ticket(fan, 0);
+
+    let transfer = test.sign(issuer, Operation::Transfer { to: fan, amount: 1 });
+    test.submit(&transfer).unwrap();
+    let release = test.sign(issuer, Operation::ReleaseEscrow { event_number: 0 });
+    assert!(matches!(test.get_executor(1).check_admission(&release), Err(Refusal::Overloaded { .. })));
+    assert!(matches!(test.submit(&release), Err(Refusal::Overloaded { .. })));
+    test.drain();
+    assert_eq!(test.settle(&release).status, Settled);
+    test.verify_history();
+}
