@@ -101,6 +101,10 @@ impl SendQueue {
         (self.draining_until, self.drained_count) = (now.saturating_add(self.drain_time), 0);
     }
 
+    pub fn remove_call(&mut self, call: CallId) {
+        self.calls.remove(&call);
+    }
+
     /// Returns whether the backlog has had its `drain_time`, and would need more than as long again.
     fn is_yielding(&self, now: Micros) -> bool {
         now >= self.draining_until && self.calls.len() > self.drained_count

@@ -56,6 +56,12 @@ impl SendQueues {
             .push(call, started_at, now);
     }
 
+    pub fn remove_call(&mut self, class: SendClass, call: CallId) {
+        if let Some(queue) = self.queues.get_mut(&class) {
+            queue.remove_call(call);
+        }
+    }
+
     /// Returns whether a submission may be sent without waiting in a queue.
     pub fn try_bypass(&mut self, class: SendClass, started_at: Micros, now: Micros) -> bool {
         self.target.record_submission(started_at, now);

@@ -17,6 +17,8 @@ struct Load {
     start_times: BTreeMap<CallId, Micros>,
     /// Whether each request has an account of its own.
     has_new_senders: bool,
+    /// Whether every second sender is in bucket 4 instead of bucket 0.
+    has_two_buckets: bool,
 }
 
 /// When a request was submitted, relative to the first, and its latency unless it timed out.
@@ -27,7 +29,8 @@ impl Load {
         for _ in 0..duration / TURN_INTERVAL {
             for _ in 0..rate_per_s * TURN_INTERVAL / SECOND {
                 let number = if self.has_new_senders { self.start_times.len() as u128 } else { 0 };
-                let sender = AccountId((number << 64).to_be_bytes()).with_bucket(BucketId(0));
+                let bucket = if self.has_two_buckets && self.start_times.len() % 2 == 1 { 4 } else { 0 };
+                let sender = AccountId((number << 64).to_be_bytes()).with_bucket(BucketId(bucket));
                 let request = world.sign_transfer(sender, build_account(2, 2));
                 self.start_times.insert(world.core.submit(request, world.now).unwrap(), world.now);
             }
@@ -116,4 +119,15 @@ fn backlog_follows_its_bucket_to_another_shard() {
     load.run_phase(&mut world, 6000, 10 * SECOND);
     let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..15);
     assert!(max_latency < 9 * SECOND, "{max_latency} us");
+}
+
+#[test]
+fn backlog_that_stays_is_not_slowed_by_calls_that_moved() {
+    let (mut world, mut load) =
+        (create_world(60 * SECOND), Load { has_two_buckets: true, ..Load::default() });
+    load.run_phase(&mut world, 30_000, 2 * SECOND);
+    world.move_bucket(0, 1);
+    // The old shard alone would need 30 s for all calls.
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..2);
+    assert!(max_latency < 35 * SECOND, "{max_latency} us");
 }

@@ -332,6 +332,9 @@ impl Submission {
         let leg = &mut self.legs[Role::Sender as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
         if leg.state == LegState::Queued && (shard, class) != (leg.current.validator.shard, self.class) {
+            // Its release from the old queue would cost credit that no answer repays.
+            let old_queues = &mut context.shards[leg.current.validator.shard.index()].send_queues;
+            old_queues.remove_call(self.class, self.call);
             self.class = class;
             self.enqueue(shard, context);
         }
