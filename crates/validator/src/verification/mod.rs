@@ -302,14 +302,15 @@ impl Verification {
     /// Verifying at once would make a busy committee busier: each late verdict would add 2f verifiers. While this
     /// validator's own jobs are queued, those of the designated verifiers probably are too.
     fn get_verdict_timeout(&self, batch: &Batch) -> Micros {
-        let timeout = self.config.tuning.verdict_timeout.max(self.commit_time.get_verdict_timeout());
-        if !self.is_large(estimate_work(batch)) {
-            self.commit_time.get_verdict_timeout()
+        let factor = if !self.is_large(estimate_work(batch)) {
+            0
         } else if self.early_batches.iter().any(|batches| batches.job_bytes > 0) {
-            timeout.saturating_mul(BUSY_TIMEOUT_FACTOR)
+            BUSY_TIMEOUT_FACTOR
         } else {
-            timeout
-        }
+            1
+        };
+        // The commit time includes this wait, so a multiple of it above 1 would grow with each timeout.
+        self.config.tuning.verdict_timeout.saturating_mul(factor).max(self.commit_time.get_verdict_timeout())
     }
 
     /// Replaces `pinned_batches`. Those of a commit that was not decided can then be evicted again.

@@ -243,3 +243,17 @@ fn batches_of_tentative_commits_that_are_never_decided_are_evicted() {
     let slot_count = test.verification.slots.len();
     assert!(slot_count <= 257, "{slot_count} batches are retained, expected 256 early ones and one commit");
 }
+
+#[test]
+fn waiting_for_withheld_verdicts_does_not_raise_the_verdict_timeout() {
+    let mut test = Test::new();
+    let batch = test.create_batch(0, 300, 0);
+    test.verification.early_batches[0].job_bytes = 1;
+    let expected = test.verification.get_verdict_timeout(&batch);
+    for _ in 0..100 {
+        // The next commit is pulled, and thus timed, only after the wait.
+        let timeout = test.verification.get_verdict_timeout(&batch);
+        test.verification.commit_time.record(timeout);
+    }
+    assert_eq!(test.verification.get_verdict_timeout(&batch), expected);
+}
