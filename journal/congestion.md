@@ -92,7 +92,7 @@ been passing by luck. Copies of segments were again most of the bytes after the 
 | **None of them, but no batch is streamed while a round is overdue** | 2, and 0 after receipts shrank by a third |
 
 **The copies were a symptom.** During the outage each validator streamed six batches to nine peers, which is 13 s of its link, ahead of the votes that would end
-the round. Three links stayed full long after the others, and the segments in them were then really missing. With the last change most seeds recover 2 to 6 s earlier.
+the round. Three links stayed full long after the others, and the segments in them were then really missing. With the last change most seeds recover about 2 s earlier.
 Adding the other changes to it made most seeds recover sooner still but one fail, so they were dropped.
 
 ## Fetches

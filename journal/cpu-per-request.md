@@ -74,7 +74,7 @@ Each row adds to the one above.
 - **Late verdicts fed an overload.** With 160 validators on 8 vCPUs at a round trip of 200 ms, verification without designation took 8.8% of the samples, beside 7.7% with it.
   The 50 ms timeout was below one delay there. It now follows the commit time. We did not measure that change by itself.
 - **A withholder's late vertex cost every validator a ballot**: a sync and nine writes. Waiting for the next round's ballot delays no commit, since a weak link comes two rounds
-  later either way. Validators still cast 1.5 ballots per round on these machines, mostly for vertices that are a few milliseconds late.
+  later either way. Validators still cast 1.5 ballots per round on these machines.
 
 What remains is flat. On separate machines, sockets and the datagram layer take about a third of a validator's time: 350 packets and 45 turns per round. Execution takes 13%, and
 signatures 14%. Memory matters on virtual machines: when 160 validators grew by 1 GB/s, a third of all samples were page faults.
