@@ -33,12 +33,12 @@ groups:
         annotations:
           summary: The archiver or its store has failed, so the disk grows.
       - alert: MojaveArchiveRepaired
-        expr: increase(mojave_archiver_repaired_blocks_total[5m]) > 0
+        expr: 'increase({__name__=~"mojave_(archiver)_repaired_blocks_total"}[5m]) > 0'
         labels: { severity: warning }
         annotations:
           summary: The store has lost blocks that validators still had. Run `mojave archive verify`, since it may have lost older ones.
       - alert: MojaveArchiveGap
-        expr: mojave_archiver_gaps_total > 0
+        expr: '{__name__=~"mojave_(archiver)_gaps_total"} > 0'
         labels: { severity: critical }
         annotations:
           summary: No validator has had a block that the archive lacks. A restore cannot pass it. Restart the archiver to clear this.

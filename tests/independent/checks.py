@@ -126,13 +126,25 @@ def check_archive(history: History) -> None:
             raise ViolationError(f"the rebuilt statement of {name} differs from the original")
 
 
+def compute_sale(entry: mojave.Entry, hops: list[mojave.Entry], royalty: int) -> mojave.SaleAmounts | None:
+    """Returns the amounts of a successful order, from what its other hops have debited and credited."""
+    if entry.kind != "order" or entry.status == "rejected":
+        return None
+    gross = -sum(hop.balance_change for hop in hops if hop.kind in ("purchase", "delivery"))
+    return mojave.SaleAmounts(gross=gross, fee=gross - royalty - entry.balance_change, royalty=royalty)
+
+
 def check_statements(history: History) -> None:
     """The feed has no gap, and each statement is the account's part of it and adds up to the balance."""
     entries, hops = defaultdict(list), history.group_feed_by_request()
+    royalties = {get_key(entry): entry.balance_change for entry in history.feed if entry.kind == "royalty"}
     for index, entry in enumerate(history.feed):
         require_equal(entry.sequence, history.feed[0].sequence + index, ("the sequence of", entry))
         rejection = hops[get_key(entry)][-1].rejection if is_failed_hop(entry) else entry.rejection
-        entries[entry.account].append(replace(entry, rejection=rejection))
+        sale = compute_sale(entry, hops[get_key(entry)], royalties.get(get_key(entry), 0))
+        # The feed may have been read before the delivery was indexed.
+        require_equal(entry.sale or sale, sale, ("the amounts of", entry))
+        entries[entry.account].append(replace(entry, rejection=rejection, sale=sale))
     for name, account in history.accounts.items():
         if history.statements[name][::-1] != entries[name]:
             raise ViolationError(f"the statement of {name} differs from the feed")

@@ -64,8 +64,9 @@ fn checkouts_pass_while_expiry_races_confirmation_across_a_move() {
     write_workload(directory.path(), 6, &[]);
     append_to_workload(directory.path(), "[[moves]]\nat_s = 2\npromoter = 'a'\n");
     let path = directory.path().join("workload.toml");
+    // A confirmation takes at least 100 ms, so some are late even on an idle machine.
     let text = (std::fs::read_to_string(&path).unwrap())
-        .replace("tickets = 5000", "tickets = 600, hold_ms = 400, max_tickets_per_account = 4")
+        .replace("tickets = 5000", "tickets = 600, hold_ms = 160, max_tickets_per_account = 4")
         .replace("purchase = 55", "checkout = 300, purchase = 20");
     std::fs::write(path, text).unwrap();
     let report = run_bench(directory.path(), "workload.toml").to_string();
