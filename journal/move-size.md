@@ -79,3 +79,15 @@ With destinations judged by their earlier averages, the same runs have 107 to 13
 
 In a local run on saturated CPUs (3 shards of 10, 9,000 requests/s, 2 withholding), wiped validators were ready after 34 s, of which the download took 12 to 14 s. The pacer was probably at its minimum rate, since it
 cannot tell a starved CPU from a full link. The catch-up of a large bucket is still limited only per commit.
+
+## On separate machines
+
+40 machines of 4 cores, a 50 ms round trip and 0.5% loss. Worst-window p99 in ms, one run each. Every check passed with nothing unresolved, except in the first row.
+
+| Build | On-sale at 300,000/s | A sale at 180,000/s on an aged shard | Its first plan |
+|---|---|---|---|
+| `cd30b5b` | 9,300 | Requests time out | About 50 s |
+| Small copies and relayed chunks | 1,115, with 6 generators that were often late | 35,190 | 6.7 to 13 s |
+| The early switch, fewer relays, and [a backlog that follows its bucket](overload.md#a-backlog-whose-bucket-has-moved) | 1,252, on other machines | 6,909 | 5.1 to 8.5 s |
+
+The last row's three changes were measured only together. Ordering the control shard's channel first on a saturated source is the next thing to try.

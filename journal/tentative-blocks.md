@@ -127,5 +127,8 @@ Alternating runs of `on-sale.toml` on the same 40 machines, with an archiver. Ev
 Its median was lower, 384 against 447 ms. Another run, which shared the machine with tests for 100 s, had 4,103 ms.
 `one-committee-peak` settled at best 248,000/s before and 209,000/s after, in one run each. Both kept a p99 under 1 s up to 169,000/s.
 
-An aged shard fails as it did before. With 80,000 payments/s for 200 s and then a sale at 180,000/s, both commits timed out more than 1% of the requests of all six windows.
+After the changes in [cpu-per-request.md](cpu-per-request.md#a-second-round), `b07b5ed` had 558, 506 and 514 ms, alternating with 754, 704 and 714 for `0128b03`. Both used 0.72 to 0.74 cores per
+machine, as the mean of all 40 in the first two pairs.
+
+At `cd30b5b`, an aged shard failed as it did before. With 80,000 payments/s for 200 s and then a sale at 180,000/s, both commits timed out more than 1% of the requests of all six windows.
 During the payments their p99 was about 1,000 and 360 ms. Sealing by size instead of by age would shrink what a move must carry.
