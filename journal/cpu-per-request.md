@@ -2,8 +2,9 @@
 
 ## Problem
 
-The target for the on-sale on one machine is 200 µs of validator CPU time per request and a worst-window p99 of 750 ms. **Neither is met**, and
-[tentative blocks](tentative-blocks.md), the early relay and [datagram streams](datagram-streams.md) moved the first further away.
+The target for the on-sale on one machine is 200 µs of validator CPU time per request and a worst-window p99 of 750 ms. **The first is not met.**
+[Tentative blocks](tentative-blocks.md), the early relay and [datagram streams](datagram-streams.md) raised it from 346 to 410 µs, at which one run had a window of 12.6 s.
+With [a second round](#a-second-round) of work and the [changes to execution](execution-cost.md), two runs had 321 and 286 µs, at 593 and 509 ms.
 
 Three alternating runs of 30 s of the peak mix at 60,000 requests/s, with the promoter's accounts hashed over the shards. The machine had 32 vCPUs and, judging by the
 routines that libc chose, no AVX-512. Every check passed with nothing unresolved.
