@@ -147,3 +147,11 @@ answers' releases. A slow answer now postpones them in any case, which is also w
 On 40 machines, a sale at 180,000/s overloaded one shard for 13 s, until its buckets had moved. The requests of those seconds then took up to 37 s, and
 finished only when the load ended. Their queue was paced by answers of the old shard, or of orders to it, and no such answers came any more. In the client's
 model they timed out. Queued calls now follow the move, and the model's longest latency is under 9 s for an overload of 5 s.
+
+## A hot account beside the throttle
+
+`hot-account.toml` on 8 vCPUs, which it nearly saturates. `0128b03` had a worst-window p99 of 1.7 s in one run. `b07b5ed` had 16.6 s on the machine's first run.
+Two more runs had 12.9 s without the planner and 5.8 s with it, as the worst p99 of an interval of 5 s, with 97,000 and 43,000 refusals as `overloaded`. Nothing was unresolved.
+
+The last run was slow only where the account's debits begin. That fits the [window for busy senders](../docs/fairness.md#windows), which lasts until 6 s after the last occasional
+user. The other two were also slow during the credits, which that does not explain. No run was made without the throttle, so the cause is not confirmed.
