@@ -99,7 +99,7 @@ class FaultInjector:
         self._wait_for_progress()
         names = self._pick_one_per_committee()
         self._cluster.kill_processes(names)
-        self._cluster.require_command("protocol", "activate", "3", "--timeout", str(HANG_TIMEOUT_S))
+        self._cluster.require_command("protocol", "activate", "4", "--timeout", str(HANG_TIMEOUT_S))
         self._wait_for_progress()
         self._recorder.enable_payouts()
         self._cluster.start_processes(names)

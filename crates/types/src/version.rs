@@ -37,6 +37,7 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// The highest version that this release supports. New networks start with it.
     pub const LATEST: Self = Self(PROTOCOL_CONFIGS.len() as u16);
 
@@ -128,7 +129,7 @@ pub struct ProtocolConfig {
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
-const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[PROTOCOL_1, PROTOCOL_2, PROTOCOL_3];
+const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4];
 
 const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V1,
@@ -203,6 +204,8 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     omits_implied_digests: true,
     ..PROTOCOL_2
 };
+
+const PROTOCOL_4: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V4, ..PROTOCOL_3 };
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
