@@ -11,7 +11,7 @@ use super::context::Context;
 /// The cache holds two generations of at most this many certificates.
 const GENERATION_SIZE: usize = 4096;
 
-/// The network id and the header hash.
+/// The generation id and the header hash. Clients that know different restores accept different certificates.
 type CacheKey = (Digest, Digest);
 
 #[derive(Default)]
@@ -56,9 +56,9 @@ pub fn verify_certificates(
     context: &mut Context,
 ) -> Vec<Option<Arc<Certificate>>> {
     let Context { network, config, rng, counters, .. } = context;
-    let cache = &config.certificates;
+    let (cache, generation_id) = (&config.certificates, network.compute_generation_id());
     let keys: Vec<CacheKey> =
-        certificates.iter().map(|certificate| (network.id, certificate.header.compute_hash())).collect();
+        certificates.iter().map(|certificate| (generation_id, certificate.header.compute_hash())).collect();
     let mut accept = |key: CacheKey, certificate: &Certificate| {
         counters.verified_certificates += 1;
         let certificate = Arc::new(certificate.clone());

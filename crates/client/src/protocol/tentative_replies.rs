@@ -52,7 +52,7 @@ impl TentativeReplies {
         kept.retain(|(other, _)| *other != hash);
         kept.truncate(MAX_KEPT_REPLIES - 1);
         kept.push_front((hash, reply));
-        let cached = context.config.certificates.get(&(context.network.id, hash));
+        let cached = context.config.certificates.get(&(context.network.compute_generation_id(), hash));
         let certificate =
             cached.map(|cached| (*cached).clone()).or_else(|| self.assemble(from, hash, context));
         let Some(certificate) = certificate else { return Vec::new() };
@@ -76,7 +76,7 @@ impl TentativeReplies {
     /// Verifies and caches a certificate if 2f+1 members of the committee of `member` have signed the header with `hash`.
     fn assemble(&mut self, member: ValidatorId, hash: Digest, context: &mut Context) -> Option<Certificate> {
         let network = context.network.clone();
-        let (size, committee) = (network.committee_size, network.get_committee(member.shard)?);
+        let size = network.committee_size;
         let get_id = |index: ValidatorIndex| ValidatorId { index, ..member };
         let replies: Vec<_> = size
             .members()
@@ -84,26 +84,26 @@ impl TentativeReplies {
             .filter_map(|index| Some((index, self.find(get_id(index), hash)?)))
             .collect();
         let replies = replies.get(..size.quorum())?;
-        let mut verifier = BatchVerifier::default();
-        for (index, reply) in replies {
-            let public_key = &committee.validators[index.index()].public_key;
-            verifier.push(public_key, &network.block_domain, hash, &reply.signature);
-        }
-        let invalid = verifier.find_invalid(&mut context.rng).into_iter().map(|offset| replies[offset].0);
-        let invalid: ValidatorSet = invalid.collect();
         let certificate = Certificate {
             header: replies.first()?.1.header.clone(),
             descendants: Vec::new(),
             signers: replies.iter().map(|(index, _)| *index).collect(),
             signatures: replies.iter().map(|(_, reply)| reply.signature).collect(),
         };
+        let mut verifier = BatchVerifier::default();
+        certificate.prepare_verification(&network, &mut verifier).ok()?;
+        let invalid = verifier.find_invalid(&mut context.rng).into_iter().map(|offset| replies[offset].0);
+        let invalid: ValidatorSet = invalid.collect();
         for validator in invalid.iter().map(get_id) {
             self.remove(validator, hash);
             context.report_invalid_reply(validator);
         }
         invalid.is_empty().then(|| {
             context.counters.verified_certificates += 1;
-            context.config.certificates.insert((network.id, hash), certificate.clone().into());
+            context
+                .config
+                .certificates
+                .insert((network.compute_generation_id(), hash), certificate.clone().into());
             certificate
         })
     }
