@@ -42,8 +42,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let network = match arguments.exchange {
         Some(path) => {
             let network = assemble_genesis(&file, &placement, &ExchangeDirectory::new(path, &file.name))?;
-            check_existing_genesis(&directory, &network)?;
-            network
+            merge_existing_genesis(&directory, network)?
         }
         None => write_test_keys(&file, &placement, &directory, arguments.host.as_deref())?,
     };
@@ -61,19 +60,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Addresses may be replaced, since they are not part of the network id. Anything else would orphan the data.
-fn check_existing_genesis(directory: &HostDirectory, network: &Network) -> Result<()> {
+/// Returns `network` with the restores of the genesis in `directory`. Addresses may be replaced, since they are not part of
+/// the network id. Anything else would orphan the data.
+fn merge_existing_genesis(directory: &HostDirectory, mut network: Network) -> Result<Network> {
     let path = directory.get_genesis_path();
     if path.exists() {
-        let existing_id = load_network(&path)?.id;
+        let existing = load_network(&path)?;
+        let existing_id = existing.id;
         ensure!(
             existing_id == network.id,
             "{} belongs to network {existing_id}, not {}; use another directory",
             path.display(),
             network.id
         );
+        network.genesis.restores = existing.genesis.restores.clone();
     }
-    Ok(())
+    Ok(network)
 }
 
 fn write_test_keys(
@@ -84,7 +86,7 @@ fn write_test_keys(
 ) -> Result<Network> {
     let host_index = host.map(|name| file.find_host(name)).transpose()?;
     let test_network = derive_test_network(file, placement)?;
-    check_existing_genesis(directory, &test_network.network)?;
+    let network = merge_existing_genesis(directory, test_network.network)?;
     let validators = placement.committees.iter().flatten().zip(test_network.validator_keys.iter().flatten());
     for (assignment, keys) in validators {
         let path = directory.get_key_path(assignment.id);
@@ -100,5 +102,5 @@ fn write_test_keys(
             KeyFile { account, secret_key }.save(path)?;
         }
     }
-    Ok(test_network.network)
+    Ok(network)
 }

@@ -234,6 +234,25 @@ fn test_network_needs_no_copied_file_and_a_replaced_host_rejoins() {
 }
 
 #[test]
+fn repeated_genesis_command_keeps_the_restores() {
+    let deployment = Deployment::new();
+    deployment.write_hosts_file("");
+    let (command, path) = (
+        "genesis --hosts hosts.toml --test-network --directory h1",
+        deployment.root.path().join("h1/genesis.json"),
+    );
+    deployment.run_command(command);
+    let mut genesis = load_network(&path).unwrap().genesis.clone();
+    let heights = vec![mojave_types::Height(5); genesis.committees.len()];
+    genesis.restores.push(mojave_types::Restore { heights, ledger_time_ms: genesis.created_at_ms });
+    let expected = genesis.clone();
+    genesis.committees[0].validators[0].address = "127.0.0.1:1".into();
+    mojave_node::save_genesis(&path, &genesis).unwrap();
+    deployment.run_command(command);
+    assert_eq!(load_network(&path).unwrap().genesis, expected);
+}
+
+#[test]
 fn validators_keep_running_when_their_log_cannot_be_written() {
     let _lock = lock_machine();
     let deployment = Deployment::new();
