@@ -42,7 +42,7 @@ impl From<FormatVersion> for u16 {
 pub(crate) fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
     let write = || -> Result<()> {
         let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-        std::fs::create_dir_all(directory)?;
+        mojave_storage::create_directory(directory)?;
         let permissions = Permissions::from_mode(if access == Access::Private { 0o600 } else { 0o644 });
         let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
         file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;

@@ -24,8 +24,8 @@ impl Marker {
         &self.0
     }
 
-    pub fn exists(&self) -> bool {
-        self.0.exists()
+    pub fn exists(&self) -> Result<bool> {
+        Ok(mojave_storage::is_present(&self.0)?)
     }
 
     /// The marker exists even if there is no space for `explanation`.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use mojave_storage::{DataDirectory, StorageError};
+use mojave_storage::{DataDirectory, StorageError, is_present};
 use mojave_types::{Network, ShardId, ValidatorId};
 
 /// Writes the initial state of `shard` to `path`, on all cores. Data directories link its files.
@@ -17,7 +17,7 @@ pub fn build_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) 
 
 /// Builds the genesis store unless `path` exists. An interrupted build leaves nothing at `path`.
 pub fn build_missing_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
-    if path.exists() { Ok(()) } else { repair_genesis_store(network, shard, path) }
+    if is_present(path)? { Ok(()) } else { repair_genesis_store(network, shard, path) }
 }
 
 /// Reads the whole genesis store, and builds it again if it is missing or damaged.
@@ -30,7 +30,7 @@ pub fn repair_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path)
         file.lock().map(|()| file)
     };
     let _lock = lock_file().with_context(|| format!("cannot lock {}", lock_path.display()))?;
-    if path.exists() {
+    if is_present(path)? {
         match mojave_storage::verify_genesis_store(path, network.compute_generation_id(), shard) {
             Err(error @ StorageError::UnusableGenesisStore { .. }) => tracing::warn!(%error),
             result => return Ok(result?),
@@ -102,7 +102,7 @@ pub fn initialize_missing_data_directory(
     data_directory: &Path,
     genesis_store: &Path,
 ) -> Result<()> {
-    if data_directory.exists() {
+    if is_present(data_directory)? {
         return Ok(());
     }
     let partial_path = data_directory.with_added_extension("partial");
@@ -113,6 +113,6 @@ pub fn initialize_missing_data_directory(
 
 /// Deletes `path` if it exists.
 pub fn remove_directory(path: &Path) -> Result<()> {
-    let result = if path.exists() { std::fs::remove_dir_all(path) } else { Ok(()) };
+    let result = if is_present(path)? { std::fs::remove_dir_all(path) } else { Ok(()) };
     result.with_context(|| format!("cannot delete {}", path.display()))
 }

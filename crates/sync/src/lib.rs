@@ -40,3 +40,4 @@ pub use restored::build_flush_row;
 pub use sections::SectionSet;
 pub use service::SyncService;
 pub use store::{CheckpointId, RowStore, StateStore, find_first_key};
+pub use writes::is_unfinished_replacement;

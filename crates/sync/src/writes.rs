@@ -116,6 +116,13 @@ pub fn open_replacement(store: &dyn StateStore, base: Height, height: Height) ->
     replacement
 }
 
+/// Returns whether `store` has some rows of a snapshot that was never installed in it, and so is the state of no height.
+pub fn is_unfinished_replacement(store: &dyn StateReader) -> bool {
+    store.get(TARGET_HEIGHT_KEY).is_some_and(|target| {
+        read_flush_record(store).is_none_or(|record| record.scope.height.0.to_be_bytes()[..] < target[..])
+    })
+}
+
 /// Makes `replacement`, whose `changed` sections are complete, the store. It fills in the history and the dropped
 /// partitions of `record`. Staged buckets stay, because their moves may still be in progress.
 pub fn install_replacement(

@@ -186,8 +186,10 @@ pub trait BlockReader: Send + Sync {
 
 /// Certified blocks by height, kept for indexers and auditors. Heights may have gaps after a state sync.
 pub trait BlockArchive {
-    /// Buffers an encoded block without blocking. A `height` that is not above the newest one is ignored.
+    /// Stores an encoded block without blocking. It is written at once, and durable soon. A `height` that is not above the newest one is ignored.
     fn append(&mut self, height: Height, ledger_time_ms: u64, parts: &[&[u8]]);
+    /// Returns the height of the newest block, or 0.
+    fn get_newest_height(&self) -> Height;
     /// Returns a reader that sees all earlier and later appends.
     fn get_reader(&self) -> Arc<dyn BlockReader>;
     /// Returns a blocking function, for a background thread, that makes all earlier appends durable and deletes

@@ -59,7 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return initialize_validators(&network, &directory, &validators);
     }
     ensure!(
-        !Marker::for_initialization(&directory.0).exists(),
+        !Marker::for_initialization(&directory.0).exists()?,
         "the initialization of {} was interrupted; run it again with --initialize",
         directory.0.display()
     );
@@ -80,7 +80,7 @@ fn initialize_validators(
     let marker = Marker::for_initialization(&directory.0);
     for path in validators.iter().map(|id| directory.get_data_directory(*id)) {
         ensure!(
-            marker.exists() || !path.exists(),
+            marker.exists()? || !path.try_exists()?,
             "{} exists; --initialize is for a first start only",
             path.display()
         );

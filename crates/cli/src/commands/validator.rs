@@ -156,7 +156,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let settings = arguments.settings;
     settings.initialize_logging();
     let marker = Marker::for_divergence(&arguments.data_directory);
-    if marker.exists() {
+    if marker.exists()? {
         exit_if_halted(StopReason::Halted(format!(
             "{} records an earlier halt; move the data directory away to recover from the other validators",
             marker.get_path().display()

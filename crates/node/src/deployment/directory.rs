@@ -38,12 +38,11 @@ impl HostDirectory {
     pub fn list_validators(&self) -> Result<Vec<ValidatorId>> {
         let directory = self.0.join("validators");
         let entries = std::fs::read_dir(&directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-        let mut validators: Vec<_> = entries
-            .with_context(|| format!("cannot list {}", directory.display()))?
-            .iter()
-            .filter_map(|entry| parse_validator_id(entry.file_name().to_str()?))
-            .filter(|id| self.get_key_path(*id).exists())
-            .collect();
+        let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+        let mut validators = Vec::new();
+        for id in entries.iter().filter_map(|entry| parse_validator_id(entry.file_name().to_str()?)) {
+            validators.extend(mojave_storage::is_present(&self.get_key_path(id))?.then_some(id));
+        }
         ensure!(!validators.is_empty(), "{} has no SHARD-INDEX/validator.key", directory.display());
         validators.sort();
         Ok(validators)

@@ -26,3 +26,18 @@ fn validators_that_start_together_share_one_complete_genesis_store() {
         }
     });
 }
+
+#[test]
+fn a_path_that_cannot_be_inspected_is_not_taken_for_a_missing_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("loop");
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(mojave_node::remove_directory(&path.join("data")).is_err());
+    assert!(mojave_node::Marker::for_divergence(&path).exists().is_err());
+
+    let validator_directory = directory.path().join("validators/0-1");
+    std::fs::create_dir_all(&validator_directory).unwrap();
+    std::fs::write(validator_directory.join("validator.key"), "").unwrap();
+    std::os::unix::fs::symlink(&path, directory.path().join("validators/0-0")).unwrap();
+    assert!(mojave_node::deployment::HostDirectory(directory.path().to_owned()).list_validators().is_err());
+}

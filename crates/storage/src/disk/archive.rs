@@ -1,5 +1,5 @@
 //! The block archive on disk: one record per block, and the position of each in memory. A thread of its own
-//! compresses the blocks.
+//! compresses the blocks, and writes each one at once, since no replay can recompute its certificate.
 //!
 //! A segment that predates the process is indexed by one read of its file, when it is first needed. Damage here never
 //! affects the ledger, so a damaged block is reported and then treated as missing.
@@ -57,9 +57,8 @@ impl DiskArchive {
         let records = match open_records() {
             Err(error @ StorageError::Damaged { .. }) => {
                 tracing::warn!(%error, "starting a new block archive");
-                if directory.exists() {
-                    let backup_path = directory.with_extension("damaged");
-                    files::remove_path(&backup_path)?;
+                if files::is_present(directory)? {
+                    let backup_path = files::find_unused_path(&directory.with_extension("damaged"))?;
                     files::rename_durably(directory, &backup_path)?;
                 }
                 RecordSequence::create(directory)?;
@@ -70,19 +69,23 @@ impl DiskArchive {
         let starts = records.list_segment_starts();
         let state = Mutex::new(State { records, index: BlockIndex::default() });
         let shared = Arc::new(SharedState { state, queue: BlockQueue::default() });
-        let mut newest_segment = None;
-        for start in starts {
-            let prefix = shared.read_at(start, |location| location.read(PREFIX_BYTES)).flatten();
-            if let Some(first) = prefix.and_then(|prefix| decode_prefix(start, &prefix)) {
+        let mut newest_height = None;
+        for start in starts.into_iter().rev() {
+            let record = newest_height.and_then(|_| shared.read_at(start, RecordLocation::read).flatten());
+            if let Some(first) = record.and_then(|record| decode_prefix(start, &record)) {
                 shared.lock().index.insert_unscanned(first);
-                newest_segment = Some(first);
+            } else {
+                let (blocks, last_height) = shared.scan_segment(start);
+                shared.lock().index.insert_scanned(blocks);
+                newest_height = newest_height.or(last_height);
             }
         }
-        let newest_height = newest_segment.and_then(|first| shared.scan_segment(first));
         let consumer = shared.clone();
         let compressor = thread::Builder::new()
             .name("archive-compressor".to_owned())
-            .spawn(move || consumer.queue.consume_blocks(|block| consumer.store_block(block)))
+            .spawn(move || {
+                consumer.queue.consume_blocks(|block| consumer.store_block(block), || consumer.sync_blocks())
+            })
             .context("start the compressor of", directory)?;
         Ok(Self { shared, newest_height, compressor: Some(compressor) })
     }
@@ -100,6 +103,12 @@ impl SharedState {
         // The block has at most `MAX_BLOCK_BYTES`, so its record is within the limit.
         let position = state.records.append(&[&prefix, &body]).or_stop();
         state.index.push(IndexedBlock { height, ledger_time_ms, position });
+        state.records.submit_pending();
+    }
+
+    fn sync_blocks(&self) {
+        let wait_for_sync = self.lock().records.prepare_sync();
+        wait_for_sync();
     }
 
     /// Returns `None` if the record at `position` is damaged, or is released before `read` ends.
@@ -114,8 +123,8 @@ impl SharedState {
         None
     }
 
-    /// Indexes the segment that starts with the block `first`, and returns its newest height.
-    fn scan_segment(&self, first: IndexedBlock) -> Option<Height> {
+    /// Returns the blocks of the segment at `start`, and its newest height.
+    fn scan_segment(&self, start: u64) -> (BlockIndex, Option<Height>) {
         let (mut blocks, mut newest_height) = (BlockIndex::default(), None);
         let mut push_block = |position, payload: &[u8]| {
             let block = decode_prefix(position, payload);
@@ -124,9 +133,8 @@ impl SharedState {
                 blocks.push(block);
             }
         };
-        self.read_at(first.position, |location| location.scan(&mut push_block));
-        self.lock().index.complete_scan(first, blocks);
-        newest_height
+        self.read_at(start, |location| location.scan(&mut push_block));
+        (blocks, newest_height)
     }
 
     /// Returns the height and position of the first block at or above `height`.
@@ -135,9 +143,12 @@ impl SharedState {
             let lookup = self.lock().index.find_block(height);
             match lookup {
                 Lookup::Found(height, position) => return Some((height, position)),
-                Lookup::Unscanned(first) => self.scan_segment(first),
+                Lookup::Unscanned(first) => {
+                    let (blocks, _) = self.scan_segment(first.position);
+                    self.lock().index.complete_scan(first, blocks);
+                }
                 Lookup::Missing => return None,
-            };
+            }
         }
     }
 }
@@ -149,7 +160,7 @@ impl BlockReader for SharedState {
             return Some(block.bytes.clone());
         }
         let (_, position) = self.find_block(height).filter(|block| block.0 == height)?;
-        block_record::decode_block(self.read_at(position, |location| location.read(usize::MAX))??)
+        block_record::decode_block(self.read_at(position, RecordLocation::read)??)
     }
 
     fn find_next_height(&self, height: Height) -> Option<Height> {
@@ -172,21 +183,25 @@ impl BlockArchive for DiskArchive {
         self.newest_height = Some(height);
     }
 
+    fn get_newest_height(&self) -> Height {
+        self.newest_height.unwrap_or_default()
+    }
+
     fn get_reader(&self) -> Arc<dyn BlockReader> {
         self.shared.clone()
     }
 
     fn prepare_sync(&mut self, oldest_time_ms: u64) -> Box<dyn FnOnce() + Send> {
-        let (shared, newest_height) = (self.shared.clone(), self.newest_height.unwrap_or(Height(0)));
+        let (shared, newest_height) = (self.shared.clone(), self.get_newest_height());
         Box::new(move || {
             shared.queue.wait_until_stored(newest_height);
             let mut state = shared.lock();
             if let Some(position) = state.index.remove_expired(oldest_time_ms) {
                 state.records.release_before(position);
             }
-            let wait_for_sync = state.records.prepare_sync();
+            let wait_for_sync = state.records.prepare_saved_sync();
             drop(state);
-            wait_for_sync();
+            wait_for_sync().or_stop();
         })
     }
 }

@@ -45,9 +45,14 @@ impl BlockIndex {
     pub fn complete_scan(&mut self, first: IndexedBlock, blocks: Self) {
         if self.groups.get(&first.height).is_some_and(|group| group.offsets.is_empty()) {
             self.groups.remove(&first.height);
-            // `BTreeMap::append` would rebuild the whole index.
-            self.groups.extend(blocks.groups);
+            self.insert_scanned(blocks);
         }
+    }
+
+    /// Adds the `blocks` of a segment.
+    pub fn insert_scanned(&mut self, blocks: Self) {
+        // `BTreeMap::append` would rebuild the whole index.
+        self.groups.extend(blocks.groups);
     }
 
     /// Adds a `block` above all others.

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use mojave_types::Height;
 
@@ -10,6 +11,9 @@ use super::error::UNPOISONED;
 
 /// A push blocks while this much waits, because memory would otherwise have no bound.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+
+/// The longest time from storing a block to the start of its sync. The blocks of that time share the sync.
+const MAX_SYNC_DELAY: Duration = Duration::from_millis(200);
 
 pub struct QueuedBlock {
     pub height: Height,
@@ -56,14 +60,27 @@ impl BlockQueue {
         state.blocks.get(state.blocks.partition_point(|block| block.height < height)).cloned()
     }
 
-    /// Passes each block to `store_block` and then removes it, until the queue is closed and empty.
-    pub fn consume_blocks(&self, store_block: impl Fn(&QueuedBlock)) {
+    /// Passes each block to `store_block` and then removes it, until the queue is closed and empty. It calls `sync_blocks`
+    /// after `MAX_SYNC_DELAY`, and at the end.
+    pub fn consume_blocks(&self, store_block: impl Fn(&QueuedBlock), sync_blocks: impl Fn()) {
+        let mut sync_due_at: Option<Instant> = None;
         loop {
+            if sync_due_at.take_if(|due_at| *due_at <= Instant::now()).is_some() {
+                sync_blocks();
+            }
+            let timeout = sync_due_at.map_or(Duration::MAX, |due_at| due_at.duration_since(Instant::now()));
             let is_idle = |state: &mut State| state.blocks.is_empty() && !state.is_closed;
-            let oldest =
-                self.has_work.wait_while(self.lock(), is_idle).expect(UNPOISONED).blocks.front().cloned();
-            let Some(block) = oldest else { return };
+            let (state, _) =
+                self.has_work.wait_timeout_while(self.lock(), timeout, is_idle).expect(UNPOISONED);
+            let (oldest, is_closed) = (state.blocks.front().cloned(), state.is_closed);
+            drop(state);
+            let block = match oldest {
+                Some(block) => block,
+                None if is_closed => return sync_blocks(),
+                None => continue,
+            };
             store_block(&block);
+            sync_due_at.get_or_insert_with(|| Instant::now() + MAX_SYNC_DELAY);
             let mut state = self.lock();
             state.blocks.pop_front();
             state.size_bytes -= block.bytes.len();

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_sync::StateStore;
-use mojave_types::storage::{DiskCondition, Log};
+use mojave_types::storage::{BlockArchive, DiskCondition, Log};
 use mojave_types::volume::SharedVolumeStore;
 use mojave_types::{DISK_VERSION, ValidatorId};
 
+use super::damaged_copies::{self, DamagedCopies};
 use super::error::{Context, Result, StorageError};
 use super::records::RecordSequence;
 use super::store::{DiskStore, GenesisStore};
@@ -18,6 +19,8 @@ use super::volumes::DiskVolumes;
 use super::{DiskArchive, DiskLog, files};
 
 const IDENTITY_NAME: &str = "identity";
+/// Exists while `log` and `state` are being created, and then becomes the identity.
+const PENDING_IDENTITY_NAME: &str = "identity-pending";
 const LOCK_NAME: &str = "lock";
 const LOG_NAME: &str = "log";
 const STATE_NAME: &str = "state";
@@ -31,6 +34,7 @@ pub struct DataDirectory {
     pub store: Arc<dyn StateStore>,
     pub archive: DiskArchive,
     pub volumes: SharedVolumeStore,
+    pub damaged_copies: Option<DamagedCopies>,
 }
 
 /// The first-start record. It is written last, so a directory that has it is complete.
@@ -57,7 +61,7 @@ pub fn initialize(
 ) -> Result<()> {
     let path = data_directory.as_ref();
     let _lock = lock_directory(path)?;
-    if path.join(IDENTITY_NAME).exists() || path.join(LOG_NAME).exists() {
+    if files::is_present(&path.join(IDENTITY_NAME))? || files::is_present(&path.join(LOG_NAME))? {
         return Err(StorageError::AlreadyInitialized(path.to_owned()));
     }
     let genesis_tables = GenesisStore::open(genesis_store.as_ref(), network_id, id.shard)?.list_tables();
@@ -154,19 +158,24 @@ fn open_intact(
     let volumes = Arc::new(DiskVolumes::open(&path.join(VOLUMES_NAME))?);
     let is_lost = identity.was_reset && log.get_end().0 == 0;
     let condition = if is_lost { DiskCondition::Lost } else { DiskCondition::Intact };
-    Ok(DataDirectory { condition, log, store, archive, volumes })
+    let damaged_copies = DamagedCopies::find(path, archive.get_newest_height())?;
+    Ok(DataDirectory { condition, log, store, archive, volumes, damaged_copies })
 }
 
 /// Keeps the block archive and the volumes: they can be verified, and state sync would not restore them.
 fn reset_directory(path: &Path, genesis_tables: &[PathBuf], identity: &Identity) -> Result<()> {
-    files::remove_path(&path.join(IDENTITY_NAME))?;
-    files::sync_directory(path)?;
+    let pending_path = path.join(PENDING_IDENTITY_NAME);
+    if !files::is_present(&pending_path)? {
+        damaged_copies::move_aside(path, &[IDENTITY_NAME, LOG_NAME, STATE_NAME])?;
+    }
+    files::write_value(&pending_path, identity)?;
+    // An interrupted reset has created whatever is here.
     files::remove_path(&path.join(LOG_NAME))?;
     files::remove_path(&path.join(STATE_NAME))?;
     DiskStore::create(&path.join(STATE_NAME), genesis_tables)?;
     RecordSequence::create(&path.join(LOG_NAME))?;
-    if !path.join(ARCHIVE_NAME).exists() {
+    if !files::is_present(&path.join(ARCHIVE_NAME))? {
         RecordSequence::create(&path.join(ARCHIVE_NAME))?;
     }
-    files::write_value(&path.join(IDENTITY_NAME), identity)
+    files::rename_durably(&pending_path, &path.join(IDENTITY_NAME))
 }

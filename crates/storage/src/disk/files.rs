@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{DISK_VERSION, decode, encode};
@@ -17,10 +17,45 @@ pub fn sync_parent(path: &Path) -> Result<()> {
     sync_directory(path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new(".")))
 }
 
+/// Returns false only if the file system reports that `path` does not exist. A symbolic link without a target is an
+/// error, also in a parent, because it may lead to a disk that is not mounted.
+pub fn is_present(path: &Path) -> Result<bool> {
+    let is_not_found = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+    match fs::metadata(path) {
+        Ok(_) => Ok(true),
+        Err(error) if !is_not_found(&error) => Err(error).context("inspect", path),
+        Err(error) => match fs::symlink_metadata(path) {
+            Err(error) if is_not_found(&error) => path.parent().map(is_present).transpose().map(|_| false),
+            _ => Err(error).context("follow", path),
+        },
+    }
+}
+
+/// Reports a missing `path` as damage.
+pub fn require_path(path: &Path) -> Result<()> {
+    is_present(path)?.then_some(()).ok_or_else(|| StorageError::damaged(path, "it is missing"))
+}
+
+/// Returns the first of `STEM-1`, `STEM-2` and so on that does not exist.
+pub fn find_unused_path(stem: &Path) -> Result<PathBuf> {
+    let mut number = 1;
+    loop {
+        let mut path = stem.as_os_str().to_owned();
+        path.push(format!("-{number}"));
+        if !is_present(path.as_ref())? {
+            return Ok(path.into());
+        }
+        number += 1;
+    }
+}
+
+/// Creates `path` and its missing parents, each of them durably.
 pub fn create_directory(path: &Path) -> Result<()> {
-    if path.is_dir() {
+    if path.as_os_str().is_empty() || is_present(path)? {
         return Ok(());
     }
+    path.parent().map_or(Ok(()), create_directory)?;
+    // Unlike `create_dir`, it succeeds if another process has just created the directory.
     fs::create_dir_all(path).context("create directory", path)?;
     sync_parent(path)
 }
@@ -32,7 +67,9 @@ pub fn rename_durably(from: &Path, to: &Path) -> Result<()> {
 
 /// Removes a file or a directory tree, if it exists. The removal may not survive a power failure.
 pub fn remove_path(path: &Path) -> Result<()> {
-    let result = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    let result = fs::symlink_metadata(path).and_then(|metadata| {
+        if metadata.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+    });
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.context("remove", path),
@@ -91,14 +128,8 @@ pub fn write_value(path: &Path, value: &(impl BorshSerialize + ?Sized)) -> Resul
 
 /// Returns the version and the encoded value of a file of [`write_value`]. A missing file counts as damaged.
 pub fn read_sealed(path: &Path) -> Result<(u16, Vec<u8>)> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            Err(StorageError::damaged(path, "it is missing"))
-        }
-        result => {
-            unseal_body(&result.context("read", path)?, path).map(|(version, body)| (version, body.to_vec()))
-        }
-    }
+    require_path(path)?;
+    unseal_body(&fs::read(path).context("read", path)?, path).map(|(version, body)| (version, body.to_vec()))
 }
 
 /// Reads a file of [`write_value`], for a type whose encoding is the same in all versions.

@@ -58,7 +58,7 @@ impl Log for DiskLog {
     }
 
     fn read(&self, position: LogPosition) -> Option<Vec<u8>> {
-        self.records.locate(position.0)?.read(usize::MAX).or_stop()
+        self.records.locate(position.0)?.read().or_stop()
     }
 
     fn prepare_read(&self, position: LogPosition) -> Job<Option<Vec<u8>>> {

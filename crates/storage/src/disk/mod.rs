@@ -4,6 +4,7 @@ mod archive;
 mod block_index;
 mod block_queue;
 mod block_record;
+mod damaged_copies;
 mod directory;
 mod error;
 mod files;
@@ -14,8 +15,10 @@ mod system;
 mod volumes;
 
 pub use archive::DiskArchive;
+pub use damaged_copies::DamagedCopies;
 pub use directory::{DataDirectory, initialize, open};
 pub use error::{EXIT_CODE_IO_ERROR, Result, StorageError};
+pub use files::{create_directory, is_present};
 pub use log::DiskLog;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use records::fuzz_recovery::LOG_RECOVERY;

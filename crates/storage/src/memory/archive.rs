@@ -48,6 +48,10 @@ impl BlockArchive for MemoryArchive {
         }
     }
 
+    fn get_newest_height(&self) -> Height {
+        self.0.lock().get_newest_height().unwrap_or_default()
+    }
+
     fn get_reader(&self) -> Arc<dyn BlockReader> {
         Arc::new(self.0.share())
     }

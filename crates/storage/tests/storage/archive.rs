@@ -141,3 +141,71 @@ fn a_reader_on_another_thread_gets_whole_blocks_or_none_while_segments_are_recyc
     });
     assert_eq!(reader.read(Height(3000)), Some(create_block(Height(3000))));
 }
+
+#[test]
+fn damage_anywhere_in_a_segment_costs_at_most_one_block() {
+    // The offsets are in the segment's header, in the header and the payload of its first record, and in those of its
+    // second one, which starts at 40,064 unless the first block is compressed.
+    for (segment_index, offset) in [1, 2]
+        .into_iter()
+        .flat_map(|index| [20, 33, 49, 1000, 40_065, 40_082, 60_000].map(|offset| (index, offset)))
+    {
+        let fixture = Fixture::new();
+        let heights = || (1..1200).step_by(2).map(Height);
+        let mut archive = fixture.open().archive;
+        heights().for_each(|height| archive.append(height, height.0, &[&create_block(height)]));
+        archive.prepare_sync(0)();
+        drop(archive);
+        let paths = fixture.list_files("data/archive", "segment");
+        assert_eq!(paths.len(), 3);
+        flip_bit(&paths[segment_index], offset);
+        for _ in 0..2 {
+            let archive = fixture.open().archive;
+            let missing_count =
+                heights().filter(|height| archive.read(*height) != Some(create_block(*height))).count();
+            assert!(missing_count <= 1, "{missing_count} are missing: segment {segment_index}, {offset}");
+            assert_eq!(list_heights(&archive).len(), 600 - missing_count);
+        }
+    }
+}
+
+#[test]
+fn every_unreadable_archive_is_kept() {
+    let fixture = Fixture::new();
+    for _ in 0..2 {
+        flip_bit(&fixture.list_files("data/archive", "segment")[0], 20);
+        assert_eq!(fixture.open().condition, DiskCondition::Intact);
+    }
+    let paths = std::fs::read_dir(fixture.get_path("data")).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(paths.filter(|path| path.file_stem().unwrap() == "archive").count(), 3);
+}
+
+#[test]
+fn a_torn_tail_is_truncated_so_that_a_replay_stores_its_blocks_again() {
+    let fixture = Fixture::new();
+    let append_all = |archive: &mut dyn BlockArchive| {
+        [1, 3, 5].map(Height).map(|height| archive.append(height, height.0, &[&create_block(height)]))
+    };
+    let mut archive = fixture.open().archive;
+    append_all(&mut archive);
+    archive.prepare_sync(0)();
+    drop(archive);
+    // Only half of the last block has reached the disk.
+    let path = fixture.list_files("data/archive", "segment").remove(0);
+    crate::fixture::truncate_file(&path, 5 * RANDOM_BYTES as u64 / 2);
+    let mut archive = fixture.open().archive;
+    assert_eq!(list_heights(&archive), [1, 3].map(Height));
+    append_all(&mut archive);
+    assert_eq!(archive.read(Height(5)), Some(create_block(Height(5))));
+}
+
+#[test]
+fn a_block_reaches_its_file_without_a_flush() {
+    let fixture = Fixture::new();
+    let mut archive = fixture.open().archive;
+    archive.append(Height(1), 1, &[b"the newest certificate"]);
+    let path = fixture.list_files("data/archive", "segment").remove(0);
+    crate::fixture::wait_until(|| {
+        String::from_utf8_lossy(&std::fs::read(&path).unwrap()).contains("the newest certificate")
+    });
+}

@@ -228,3 +228,39 @@ fn loss_or_truncation_of_any_one_of_many_tables_is_found_at_the_start() {
         assert_eq!(fixture.open().condition, DiskCondition::Lost, "table {table_index}");
     }
 }
+
+#[test]
+fn short_scans_do_not_read_a_large_row_of_every_table_each_time() {
+    let count_read_bytes = || -> u64 {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    const TABLE_COUNT: u8 = 20;
+    const ROW_BYTES: usize = 400_000;
+    let fixture = Fixture::new();
+    let store = fixture.open().store;
+    for value in 0..TABLE_COUNT {
+        // An ingestion caches the first and the last block, so other rows must surround the large one.
+        let rows = (0..300).map(|number| (create_key(Partition(0), 1, number), 40));
+        let last_rows =
+            [(0, ROW_BYTES), (1, 40)].map(|(number, size)| (create_key(Partition::SHARD, 1, number), size));
+        let rows = rows.chain(last_rows).map(|(key, size_bytes)| (key, Some(vec![value; size_bytes])));
+        store.ingest(vec![Box::new(Changes(rows.collect()))]);
+    }
+    let initial_bytes = count_read_bytes();
+    assert!((2..2002).all(|partition| count_rows(&*store, Partition(partition)) == 0));
+    let read_count = (count_read_bytes() - initial_bytes) / (u64::from(TABLE_COUNT) * ROW_BYTES as u64);
+    assert!(read_count < 100, "2,000 scans have read each large row {read_count} times");
+}
+
+#[test]
+fn a_store_can_be_replaced_under_the_id_that_created_it() {
+    let fixture = Fixture::new();
+    for row_count in 1..4 {
+        let store = fixture.open().store;
+        store.open_replacement(&Digest([1; 32])).ingest(vec![create_run(&[STAGED], 1, 0..row_count, 1)]);
+        assert_eq!(count_rows(&*store, STAGED), row_count - 1);
+        store.commit_replacement();
+        assert_eq!(count_rows(&*store, STAGED), row_count);
+    }
+}

@@ -86,7 +86,7 @@ impl NetworkDirectory {
         let root = self.get_root().display();
         fs::create_dir_all(self.get_root()).with_context(|| format!("cannot create {root}"))?;
         let (_lock, marker) = (self.lock()?, Marker::for_initialization(self.get_root()));
-        let is_interrupted = marker.exists() && !self.paths.get_genesis_path().exists();
+        let is_interrupted = marker.exists()? && !self.paths.get_genesis_path().try_exists()?;
         ensure!(
             is_interrupted || fs::read_dir(self.get_root())?.next().is_none(),
             "{root} is not empty; delete it or choose another"

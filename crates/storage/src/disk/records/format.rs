@@ -133,6 +133,13 @@ impl Salt {
         header.matches_payload(payload).then_some((header, payload))
     }
 
+    /// Returns the offset and the header of each valid record in `bytes`, which start at `start`, whatever precedes it.
+    pub fn search_records(self, start: u64, bytes: &[u8]) -> impl Iterator<Item = (usize, RecordHeader)> {
+        (0..bytes.len()).step_by(RECORD_ALIGNMENT).filter_map(move |offset| {
+            self.decode_record(start + offset as u64, &bytes[offset..]).map(|(header, _)| (offset, header))
+        })
+    }
+
     /// Visits the consecutive valid records of `bytes`, which start at `start`, and returns their size.
     pub fn visit_records(self, start: u64, bytes: &[u8], visit: &mut dyn FnMut(u64, &[u8])) -> usize {
         let mut offset = 0;

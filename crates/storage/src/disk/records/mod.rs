@@ -24,6 +24,9 @@ const WRITE_BEHIND_BYTES: usize = 256 << 10;
 /// An append blocks while the disk is this far behind, because memory would otherwise have no bound.
 const MAX_UNWRITTEN_BYTES: u64 = 256 << 20;
 
+/// The file of [`RecordSequence::prepare_saved_sync`].
+const DURABLE_END_NAME: &str = "durable-end";
+
 pub struct Profile {
     pub thread_name: &'static str,
     /// A segment ends at the first write after this size.
@@ -33,7 +36,7 @@ pub struct Profile {
     pub prewrites_zeros: bool,
     /// Whether a sync of more than a page ends at a page boundary, so that the next one does not write that page again.
     pub pads_syncs: bool,
-    /// Whether opening verifies every record, or only finds the end of the last segment.
+    /// Whether opening verifies every record, or only finds the end of the last segment and skips its damaged records.
     pub rejects_damage: bool,
 }
 
@@ -165,7 +168,19 @@ impl RecordSequence {
         move || drop(shared.wait_until(|_| shared.get_durable_end() >= end))
     }
 
-    fn submit_pending(&mut self) {
+    /// Like [`Self::prepare_sync`], and the function also saves the durable end in a file. Without that, recovery takes
+    /// damage to the last sync for a torn write, and truncates the valid records after it.
+    pub fn prepare_saved_sync(&mut self) -> impl FnOnce() -> Result<()> + Send + use<> {
+        let (path, end) = (self.directory.join(DURABLE_END_NAME), self.get_end());
+        let wait_for_sync = self.prepare_sync();
+        move || {
+            wait_for_sync();
+            files::write_value(&path, &end)
+        }
+    }
+
+    /// Passes all appended records to the writer, after whose write they survive the end of the process.
+    pub fn submit_pending(&mut self) {
         let next_buffer = Buffer { start: self.get_end(), bytes: Vec::with_capacity(WRITE_BEHIND_BYTES / 2) };
         let buffer = std::mem::replace(&mut self.pending, next_buffer);
         self.pending_segment_start =

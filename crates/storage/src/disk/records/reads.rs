@@ -47,7 +47,7 @@ impl RecordSequence {
     /// Returns a blocking function that reads the payload at `position`, unless that is released before it ends.
     pub fn prepare_read(&self, position: u64) -> impl FnOnce() -> Result<Option<Vec<u8>>> + Send + use<> {
         let (location, shared) = (self.locate(position), self.shared.clone());
-        move || match location.map_or(Ok(None), |location| location.read(usize::MAX)) {
+        move || match location.map_or(Ok(None), |location| location.read()) {
             Err(_) if position < shared.lock().segment_starts[0] => Ok(None),
             result => result,
         }
@@ -55,37 +55,36 @@ impl RecordSequence {
 }
 
 impl RecordLocation {
-    /// Returns the payload. One above `max_bytes` is truncated, and its checksum is then not verified.
-    pub fn read(&self, max_bytes: usize) -> Result<Option<Vec<u8>>> {
+    /// Returns the payload.
+    pub fn read(&self) -> Result<Option<Vec<u8>>> {
         let (directory, start) = match &self.source {
             Source::Memory(buffer) => {
                 let bytes = buffer.bytes.get((self.position - buffer.start) as usize..).unwrap_or_default();
                 let header = self.salt.decode_header(self.position, bytes);
-                let size_bytes = header.map(|header| header.payload_bytes.min(max_bytes));
+                let size_bytes = header.map(|header| header.payload_bytes);
                 return Ok(size_bytes.map(|size_bytes| bytes[RECORD_HEADER_BYTES..][..size_bytes].to_vec()));
             }
             Source::Segment { directory, start } => (directory, *start),
         };
         let path = get_segment_path(directory, start);
-        match File::open(&path).and_then(|file| self.read_file(&file, start, max_bytes)) {
+        match File::open(&path).and_then(|file| self.read_file(&file, start)) {
             Ok(Some(payload)) => Ok(Some(payload)),
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error).context("read", &path),
             _ => Err(recovery::report_invalid_record(directory, start, self.position)),
         }
     }
 
-    fn read_file(&self, file: &File, start: u64, max_bytes: usize) -> io::Result<Option<Vec<u8>>> {
+    fn read_file(&self, file: &File, start: u64) -> io::Result<Option<Vec<u8>>> {
         let offset = SEGMENT_HEADER_BYTES + self.position - start;
         let mut header = [0; RECORD_HEADER_BYTES];
         file.read_exact_at(&mut header, offset)?;
         let Some(header) = self.salt.decode_header(self.position, &header) else { return Ok(None) };
-        let mut payload = vec![0; header.payload_bytes.min(max_bytes)];
+        let mut payload = vec![0; header.payload_bytes];
         file.read_exact_at(&mut payload, offset + RECORD_HEADER_BYTES as u64)?;
-        Ok((header.payload_bytes > max_bytes || header.matches_payload(&payload)).then_some(payload))
+        Ok(header.matches_payload(&payload).then_some(payload))
     }
 
-    /// Visits this record and the later ones of its segment or buffer, up to the first invalid header. It reads the
-    /// file at once, and verifies no payload, so that a damaged one does not hide the records after it.
+    /// Visits this record and the later ones of its segment or buffer, except for damaged ones. It reads the file at once.
     pub fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<()> {
         let file_bytes;
         let (bytes, offset) = match &self.source {
@@ -97,11 +96,13 @@ impl RecordLocation {
             }
         };
         let (mut position, mut bytes) = (self.position, bytes.get(offset as usize..).unwrap_or_default());
-        while let Some(header) = self.salt.decode_header(position, bytes)
-            && let Some((record, remainder)) = bytes.split_at_checked(header.get_record_bytes())
-        {
-            visit(position, &record[RECORD_HEADER_BYTES..][..header.payload_bytes]);
-            (position, bytes) = (position + record.len() as u64, remainder);
+        while let Some((offset, _)) = self.salt.search_records(position, bytes).next() {
+            if let (Source::Segment { directory, start }, 1..) = (&self.source, offset) {
+                let error = recovery::report_invalid_record(directory, *start, position);
+                tracing::warn!(%error, "skipping an archived block");
+            }
+            let end = offset + self.salt.visit_records(position + offset as u64, &bytes[offset..], visit);
+            (position, bytes) = (position + end as u64, &bytes[end..]);
         }
         Ok(())
     }

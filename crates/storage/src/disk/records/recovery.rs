@@ -4,11 +4,11 @@ use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::Profile;
 use super::format::{
-    RECORD_ALIGNMENT, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, SegmentHeader, get_segment_path,
-    parse_segment_name,
+    SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, SegmentHeader, get_segment_path, parse_segment_name,
 };
+use super::writer::create_segment;
+use super::{DURABLE_END_NAME, Profile};
 use crate::disk::error::{Context, Result, StorageError};
 use crate::disk::files;
 
@@ -56,17 +56,34 @@ pub fn report_invalid_record(directory: &Path, segment_start: u64, position: u64
 /// Unsynced writes reach the disk in any order, so a valid record after an invalid one proves damage only if
 /// it was written after the invalid one had become durable.
 fn is_proven_durable(salt: Salt, invalid_position: u64, tail: &[u8]) -> bool {
-    (0..tail.len()).step_by(RECORD_ALIGNMENT).any(|offset| {
-        let position = invalid_position + offset as u64;
-        salt.decode_record(position, &tail[offset..])
-            .is_some_and(|(header, _)| header.get_durable_end(position) > invalid_position)
-    })
+    salt.search_records(invalid_position, tail)
+        .any(|(offset, header)| header.get_durable_end(invalid_position + offset as u64) > invalid_position)
+}
+
+/// Returns `None` instead of damage.
+fn tolerate_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::Damaged { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Rewrites a damaged header of the last segment, if an earlier segment has the salt.
+fn repair_last_header(directory: &Path, last_start: u64, segment_starts: &[u64]) -> Result<()> {
+    for &start in segment_starts.iter().rev() {
+        let Some((salt, _)) = tolerate_damage(read_segment(directory, start))? else { continue };
+        if start != last_start {
+            let path = get_segment_path(directory, last_start);
+            tracing::warn!(path = %path.display(), "repairing the header of a segment");
+            create_segment(directory, last_start, salt, Some(path))?;
+        }
+        break;
+    }
+    Ok(())
 }
 
 pub fn recover(directory: &Path, profile: &Profile) -> Result<Recovered> {
-    if !directory.is_dir() {
-        return Err(StorageError::damaged(directory, "it is missing"));
-    }
+    files::require_path(directory)?;
     let names = files::list_names(directory)?;
     for name in names.iter().filter(|name| name.ends_with(SPARE_EXTENSION)) {
         files::remove_path(&directory.join(name))?;
@@ -74,14 +91,30 @@ pub fn recover(directory: &Path, profile: &Profile) -> Result<Recovered> {
     let segment_starts: Vec<u64> = names.iter().filter_map(|name| parse_segment_name(name)).collect();
     let &last_start =
         segment_starts.last().ok_or_else(|| StorageError::damaged(directory, "it has no segment"))?;
+    if !profile.rejects_damage {
+        repair_last_header(directory, last_start, &segment_starts)?;
+    }
     let (salt, bytes) = read_segment(directory, last_start)?;
-    let mut last_position = last_start;
-    let valid_bytes = salt.visit_records(last_start, &bytes, &mut |position, _| last_position = position);
-    let end = last_start + valid_bytes as u64;
-    if profile.rejects_damage {
-        if is_proven_durable(salt, end, &bytes[valid_bytes..]) {
-            return Err(report_invalid_record(directory, last_start, end));
+    let saved_end: u64 = tolerate_damage(files::read_value(&directory.join(DURABLE_END_NAME)))?.unwrap_or(0);
+    let (mut last_position, mut end) = (last_start, last_start);
+    loop {
+        let get_tail = |position: u64| &bytes[(position - last_start) as usize..];
+        end += salt.visit_records(end, get_tail(end), &mut |position, _| last_position = position) as u64;
+        if end >= saved_end && !is_proven_durable(salt, end, get_tail(end)) {
+            break;
         }
+        let error = report_invalid_record(directory, last_start, end);
+        if profile.rejects_damage {
+            return Err(error);
+        }
+        let Some((offset, _)) = salt.search_records(end, get_tail(end)).next() else {
+            tracing::warn!(%error, "the newest archived blocks are damaged");
+            break;
+        };
+        end += offset as u64;
+    }
+    let valid_bytes = (end - last_start) as usize;
+    if profile.rejects_damage {
         // A segment is synced before its successor is created.
         for pair in segment_starts.windows(2) {
             visit_segment(directory, salt, pair[0], pair[1], &mut |_, _| {})?;

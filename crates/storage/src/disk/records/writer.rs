@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
-use super::Profile;
 use super::format::{MAGIC, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, SegmentHeader, get_segment_path};
+use super::{Profile, WRITE_BEHIND_BYTES};
 use crate::disk::error::{Context, OrStop, Result, UNPOISONED};
 use crate::disk::{files, system};
 
@@ -173,7 +173,7 @@ impl Writer {
         self.shared.signal_progress(state);
         if is_sync_requested {
             self.sync_segment()?;
-        } else {
+        } else if buffers.iter().any(|buffer| buffer.bytes.len() >= WRITE_BEHIND_BYTES) {
             system::start_writeback(&self.segment.file);
         }
         overdue_start.map_or(Ok(()), |start| self.retire_segment(start))

@@ -25,7 +25,8 @@ const INCOMING_NAME: &str = "incoming";
 const ONLY_TABLE_NAME: &str = "rows";
 const READER_NAME: &str = "reader";
 /// One in this many point reads fills the block cache. That reloads filters and indexes after a restart or an
-/// eviction, and keeps out most data blocks, whose rows the executor caches.
+/// eviction, and keeps out most data blocks, whose rows the executor caches. One in as many scans fills it with the
+/// blocks at its start. A seek reads a block of every table, and the last block of a flush has the large shard row.
 const CACHE_FILL_INTERVAL: u64 = 32;
 
 fn create_read_options(fills_cache: bool) -> ReadOptions {
@@ -43,6 +44,7 @@ pub struct Database {
     pub flush_urgency: Arc<Urgency>,
     expiry: SharedExpiry,
     next_table_number: AtomicU64,
+    scan_count: AtomicU64,
     failure: Failure,
 }
 
@@ -66,17 +68,58 @@ fn verify_table_sizes(database: &DB, path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// RocksDB reports some missing files as I/O errors or invalid arguments, and others as corruption.
-fn check_opened_database(result: std::result::Result<DB, rocksdb::Error>, path: &Path) -> Result<DB> {
+/// RocksDB reports a missing MANIFEST as an I/O error.
+fn classify_open_error(result: std::result::Result<DB, rocksdb::Error>, path: &Path) -> Result<DB> {
     match result {
-        Err(error) if ["No such file", "does not exist"].iter().any(|text| error.as_ref().contains(text)) => {
+        Err(error) if error.as_ref().starts_with("IO error: No such file") => {
             Err(StorageError::damaged(path, error))
         }
-        result => {
-            let database = result.context("open", path)?;
-            verify_table_sizes(&database, path).map(|()| database)
+        result => result.context("open", path),
+    }
+}
+
+fn check_opened_database(result: std::result::Result<DB, rocksdb::Error>, path: &Path) -> Result<DB> {
+    let database = classify_open_error(result, path)?;
+    verify_table_sizes(&database, path).map(|()| database)
+}
+
+/// Fails unless a database is at `path`. RocksDB's own check takes several errors for absence.
+fn require_database(path: &Path) -> Result<()> {
+    files::require_path(&path.join("CURRENT"))
+}
+
+/// If the write or the sync of an ingestion's MANIFEST record fails, RocksDB unlinks the tables, although the record may
+/// be complete. This links them again from `incoming`. RocksDB numbers tables in the order in which they are passed, and
+/// compares the unique id of each with the MANIFEST, so it would refuse a wrong one.
+fn relink_incoming_tables(path: &Path) -> Result<()> {
+    let directory = path.join(INCOMING_NAME);
+    let mut names = if files::is_present(&directory)? { files::list_names(&directory)? } else { Vec::new() };
+    if names.is_empty() {
+        return Ok(());
+    }
+    let parse_number = |name: &str| name.trim_start_matches('/').trim_end_matches(".sst").parse::<u64>().ok();
+    names.sort_by_key(|name| parse_number(name));
+    let mut candidates = Vec::new();
+    for candidate_path in names.iter().map(|name| directory.join(name)) {
+        let metadata = fs::metadata(&candidate_path).context("read the size of", &candidate_path)?;
+        candidates.push((metadata.len(), candidate_path));
+    }
+    let mut options = options::create_checkpoint_options();
+    options.set_paranoid_checks(false);
+    let database = classify_open_error(DB::open_for_read_only(&options, path, false), path)?;
+    let mut tables = database.live_files().context("list the tables of", path)?;
+    tables.sort_by_key(|table| parse_number(&table.name));
+    for table in tables {
+        let table_path = path.join(table.name.trim_start_matches('/'));
+        if !files::is_present(&table_path)?
+            && let Some(index) =
+                candidates.iter().position(|(size_bytes, _)| *size_bytes == table.size as u64)
+        {
+            tracing::warn!(path = %table_path.display(), "recovering the table of a failed ingestion");
+            files::rename_durably(&candidates.remove(index).1, &table_path)?;
         }
     }
+    Ok(())
 }
 
 impl Database {
@@ -89,6 +132,7 @@ impl Database {
             flush_urgency: Arc::default(),
             expiry,
             next_table_number: AtomicU64::new(0),
+            scan_count: AtomicU64::new(0),
             failure,
         }
     }
@@ -99,19 +143,24 @@ impl Database {
         options.create_if_missing(may_create);
         if may_create {
             files::create_directory(path)?;
+        } else {
+            require_database(path)?;
+            relink_incoming_tables(path)?;
         }
-        let database = check_opened_database(DB::open(&options, path), path)?;
+        // Opening writes a MANIFEST, for which an unfinished table may have left no space.
         files::remove_path(&path.join(INCOMING_NAME))?;
+        let database = check_opened_database(DB::open(&options, path), path)?;
         files::create_directory(&path.join(INCOMING_NAME))?;
         Ok(Self::new(database, expiry, failure))
     }
 
     pub fn open_checkpoint(path: &Path, failure: Failure) -> Result<Self> {
-        if path.join(ONLY_TABLE_NAME).exists() {
+        if files::is_present(&path.join(ONLY_TABLE_NAME))? {
             files::remove_path(&path.join(READER_NAME))?;
             let database = Self::open(&path.join(READER_NAME), true, failure)?;
             return database.link_tables(&[path.join(ONLY_TABLE_NAME)]).map(|()| database);
         }
+        require_database(path)?;
         let result = DB::open_for_read_only(&options::create_checkpoint_options(), path, false);
         Ok(Self::new(check_opened_database(result, path)?, SharedExpiry::default(), failure))
     }
@@ -137,6 +186,8 @@ impl Database {
         if paths.is_empty() {
             return Ok(());
         }
+        // After a failure, these links are the only ones.
+        files::sync_directory(&self.get_path().join(INCOMING_NAME))?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.database
@@ -249,12 +300,19 @@ impl StateReader for Database {
         if start >= end {
             return true;
         }
-        let mut options = create_read_options(false);
-        options.set_iterate_upper_bound(end);
-        // RocksDB takes zero for no limit.
-        options.set_max_skippable_internal_keys(max_skipped_count.max(1));
-        let mut iterator = self.database.raw_iterator_opt(options);
-        iterator.seek(start);
+        let seek_start = |fills_cache, max_skipped_count: u64| {
+            let mut options = create_read_options(fills_cache);
+            options.set_iterate_upper_bound(end);
+            // RocksDB takes zero for no limit.
+            options.set_max_skippable_internal_keys(max_skipped_count.max(1));
+            let mut iterator = self.database.raw_iterator_opt(options);
+            iterator.seek(start);
+            iterator
+        };
+        if self.scan_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(CACHE_FILL_INTERVAL) {
+            seek_start(true, 1);
+        }
+        let mut iterator = seek_start(false, max_skipped_count);
         while let Some((key, value)) = iterator.item()
             && visit(key, value)
         {

@@ -18,7 +18,7 @@ use self::database::Database;
 pub use self::genesis::{GenesisStore, verify_genesis_store, write_genesis_store};
 use self::options::Expiry;
 use self::readers::{CheckpointReader, OpenCheckpoints};
-use super::error::{Failure, Result, StorageError, UNPOISONED};
+use super::error::{Context, Failure, Result, StorageError, UNPOISONED};
 use super::files;
 
 /// The file that names the current database.
@@ -36,7 +36,7 @@ fn close_database(database: Arc<Database>) {
 
 /// RocksDB does not open a database without its file `CURRENT`, so a partial removal is never taken for a database.
 fn remove_database(path: &Path) -> Result<()> {
-    if path.is_dir() {
+    if files::is_present(path)? && std::fs::metadata(path).context("inspect", path)?.is_dir() {
         files::remove_path(&path.join("CURRENT"))?;
     }
     files::remove_path(path)
@@ -64,6 +64,10 @@ impl DiskStore {
         let failure = Failure { identity_path: Some(identity_path) };
         let name: String = files::read_value(&path.join(CURRENT_NAME))?;
         let current = Database::open(&path.join(DATABASES_NAME).join(name), false, failure.clone())?;
+        // RocksDB takes a truncated MANIFEST for a crash, and opens an earlier state.
+        if mojave_sync::is_unfinished_replacement(&current) {
+            return Err(StorageError::damaged(current.get_path(), "it lacks the end of its state sync"));
+        }
         let store = Self {
             path: path.to_owned(),
             current: RwLock::new(Arc::new(current)),
@@ -114,7 +118,6 @@ impl DiskStore {
     }
 
     fn open_replacement_database(&self, path: &Path) -> Result<Database> {
-        assert!(path != self.get_current().get_path(), "a store cannot be replaced by its own snapshot");
         self.remove_other_databases(Some(path))?;
         match Database::open(path, false, self.failure.clone()) {
             // It does not exist, or a crash interrupted its removal.
@@ -208,8 +211,12 @@ impl StateStore for DiskStore {
     }
 
     fn open_replacement(&self, id: &Digest) -> Arc<dyn RowStore> {
-        let path = self.path.join(DATABASES_NAME).join(id.to_string());
         let mut replacement = self.lock_replacement();
+        let mut path = self.path.join(DATABASES_NAME).join(id.to_string());
+        // A truncated MANIFEST can return the current database to the state from which it was copied.
+        if path == self.get_current().get_path() {
+            path.set_extension("next");
+        }
         if let Some(previous) = replacement.take_if(|previous| previous.get_path() != path) {
             close_database(previous);
         }
