@@ -111,6 +111,20 @@ impl TryFrom<u64> for PageLimit {
     }
 }
 
+/// A ledger time, in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, Deserialize, ToSchema)]
+#[serde(try_from = "u64")]
+pub struct LedgerTimeMs(pub u64);
+
+/// The schema of a `u64` has the format `int64`, which is signed.
+impl TryFrom<u64> for LedgerTimeMs {
+    type Error = String;
+
+    fn try_from(time_ms: u64) -> Result<Self, String> {
+        require_range(time_ms, 0, i64::MAX as u64).map(Self)
+    }
+}
+
 pub fn require_range(value: u64, minimum: u64, maximum: u64) -> Result<u64, String> {
     let is_valid = (minimum..=maximum).contains(&value);
     is_valid.then_some(value).ok_or_else(|| format!("must be {minimum} to {maximum}, got {value}"))

@@ -11,15 +11,15 @@ use super::tickets::EventId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
-use crate::text::{AccountId, Decimal};
+use crate::text::{AccountId, Decimal, LedgerTimeMs};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct TimeRangeQuery {
     /// The earliest ledger time to include.
-    pub since_ms: Option<u64>,
+    pub since_ms: Option<LedgerTimeMs>,
     /// The latest ledger time to include.
-    pub until_ms: Option<u64>,
+    pub until_ms: Option<LedgerTimeMs>,
 }
 
 /// Follow an account's entries
@@ -55,8 +55,7 @@ pub async fn list_event_changes(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct BalanceQuery {
-    /// A ledger time.
-    time_ms: u64,
+    time_ms: LedgerTimeMs,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -85,6 +84,6 @@ pub async fn get_past_balance(
             format!("the index is behind the shard of account {id}"),
         ));
     }
-    let balance = services.query_index(move |index| index.find_balance(id, time_ms)).await?;
+    let balance = services.query_index(move |index| index.find_balance(id, time_ms.0)).await?;
     Ok(Json(PastBalance { balance: balance.unwrap_or(account.balance).into() }))
 }

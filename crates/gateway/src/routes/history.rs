@@ -212,11 +212,9 @@ pub async fn get_statement(
     Query(page): Query<EntryPageQuery>,
 ) -> ApiResult<EntryPage> {
     let (cursor, limit) = page.into_parts();
-    let read_page = || {
-        services.query_index(move |index| {
-            index.list_statement(account.0, TimeRange { since_ms, until_ms }, cursor, limit)
-        })
-    };
+    let range = TimeRange { since_ms: since_ms.map(|time| time.0), until_ms: until_ms.map(|time| time.0) };
+    let read_page =
+        || services.query_index(move |index| index.list_statement(account.0, range, cursor, limit));
     let mut page = read_page().await?;
     if let Err(error) = services.require_current_index(&page.shards).await {
         if !services.wait_for_account_entries(account.0, &page.shards).await {

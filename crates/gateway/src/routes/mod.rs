@@ -28,12 +28,12 @@ use crate::error::{ApiError, Code, ErrorBody};
 use crate::guard::{Guard, guard_call};
 use crate::services::Services;
 use crate::subject::Subject;
-use crate::text::PageLimit;
+use crate::text::{LedgerTimeMs, PageLimit};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "mojave", description = "Submits signed requests to a mojave ledger and reads its state."),
-    components(schemas(ErrorBody, PageLimit, Subject)),
+    components(schemas(ErrorBody, LedgerTimeMs, PageLimit, Subject)),
     security((), ("token" = []))
 )]
 struct ApiDocument;

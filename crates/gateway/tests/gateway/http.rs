@@ -1,9 +1,10 @@
 //! Guards and errors, on a gateway whose validators never answer.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 
 use mojave_client::ClientConfig;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::fixture::Fixture;
 
@@ -157,4 +158,61 @@ fn streamed_batch_has_each_result_before_the_slowest() {
     });
     let expected = [json!(["/v1/batches", [1], "malformed"]), json!(["/v1/batches", [0], "timeout"])];
     assert_eq!(summaries.collect::<Vec<_>>(), expected);
+}
+
+/// Returns the bounds of an integer parameter, of which its format gives the default maximum.
+fn find_integer_bounds(document: &Value, parameter: &Value) -> Option<[i128; 2]> {
+    let schema = &parameter["schema"];
+    let schema = schema["$ref"].as_str().map_or(schema, |path| document.pointer(&path[1..]).unwrap());
+    (schema["type"] == "integer").then(|| {
+        let format_maximum = if schema["format"] == "int32" { i32::MAX.into() } else { i64::MAX };
+        [schema["minimum"].as_i64().unwrap(), schema["maximum"].as_i64().unwrap_or(format_maximum)]
+            .map(i128::from)
+    })
+}
+
+/// Returns a call of the route with `value` for the parameter `name`, and valid values for the other required ones.
+fn build_target(template: &str, parameters: &[Value], name: &str, value: i128) -> String {
+    let (mut path, mut pairs) = (template.to_owned(), Vec::new());
+    for parameter in parameters {
+        let other_name = parameter["name"].as_str().unwrap();
+        let text = match other_name {
+            _ if other_name == name => value.to_string(),
+            "account" | "issuer" | "request_id" => "00".repeat(16),
+            "timeout_ms" => "1".to_owned(),
+            _ if parameter["required"] == true => "1".to_owned(),
+            _ => continue,
+        };
+        if parameter["in"] == "path" {
+            path = path.replace(&format!("{{{other_name}}}"), &text);
+        } else {
+            pairs.push(format!("{other_name}={text}"));
+        }
+    }
+    format!("{path}?{}", pairs.join("&"))
+}
+
+#[test]
+fn every_integer_parameter_has_the_bounds_of_its_schema() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let (document, mut names) = (fixture.get_path("/openapi.json").body, BTreeSet::new());
+    for (template, methods) in document["paths"].as_object().unwrap() {
+        let parameters = methods["get"]["parameters"].as_array().map_or(&[][..], Vec::as_slice);
+        for parameter in parameters {
+            let Some([minimum, maximum]) = find_integer_bounds(&document, parameter) else { continue };
+            let name = parameter["name"].as_str().unwrap();
+            names.insert(name);
+            for value in [minimum - 1, minimum, maximum, maximum + 1] {
+                // A read that needs the silent validators would wait for all of it.
+                if (name, value) == ("timeout_ms", maximum) && template != "/v1/changes" {
+                    continue;
+                }
+                let target = build_target(template, parameters, name, value);
+                let is_valid = (minimum..=maximum).contains(&value);
+                assert_eq!(fixture.get_path(&target).status != 400, is_valid, "{target}");
+            }
+        }
+    }
+    let expected = ["limit", "number", "seat", "since_ms", "time_ms", "timeout_ms", "until_ms", "wait_ms"];
+    assert_eq!(names, expected.into());
 }
