@@ -105,13 +105,22 @@ impl<C: FairClass, J> FairQueue<C, J> {
     /// `max_bytes`, which may include this one. They are the newest jobs of the longest classes, in bytes per weight and
     /// within a factor of two.
     pub fn push(&mut self, class: C, job: J, size_bytes: usize, cost: u64) -> Vec<(C, J)> {
-        let (size_bytes, cost) = (size_bytes.max(1), cost.max(1));
-        if size_bytes > self.max_bytes {
-            return vec![(class, job)];
-        }
+        self.prune_idle_classes();
+        self.insert_job(class, job, size_bytes, cost)
+    }
+
+    fn prune_idle_classes(&mut self) {
         if self.node_indexes.len() >= self.pruning_threshold {
             self.prune_children(ROOT);
             self.pruning_threshold = (2 * self.node_indexes.len()).max(MIN_PRUNING_THRESHOLD);
+        }
+    }
+
+    /// Like [`Self::push`], but it frees no class.
+    fn insert_job(&mut self, class: C, job: J, size_bytes: usize, cost: u64) -> Vec<(C, J)> {
+        let (size_bytes, cost) = (size_bytes.max(1), cost.max(1));
+        if size_bytes > self.max_bytes {
+            return vec![(class, job)];
         }
         let index = self.get_or_insert_node(&class);
         self.nodes[index].jobs.push_back(QueuedJob { job, size_bytes, cost });

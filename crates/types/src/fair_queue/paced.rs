@@ -68,8 +68,10 @@ impl<C: FairClass, J> PacedQueue<C, J> {
 
     /// Like [`FairQueue::push`].
     pub fn push(&mut self, class: C, job: J, size_bytes: usize, now: Micros) -> Vec<(C, J)> {
+        // A new outermost class is idle until it has the job, and would lose its burst if it were pruned.
+        self.queue.prune_idle_classes();
         self.get_or_insert_outermost(&class, now);
-        self.queue.push(class, job, size_bytes, 0)
+        self.queue.insert_job(class, job, size_bytes, 0)
     }
 
     /// Removes a job whose class has credit.
