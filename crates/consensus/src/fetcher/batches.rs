@@ -26,21 +26,21 @@ const MAX_BATCH_REQUESTS: usize = 192;
 /// The most decisions that one poll reads from the log in order to fetch their batches.
 const MAX_PREFETCHED_DECISIONS: usize = 128;
 
-#[derive(Clone, Copy)]
 struct BatchNeed {
-    vertex: VertexId,
+    request: Request,
     /// Whether a decided block contains it.
     is_committed: bool,
 }
 
 impl BatchNeed {
-    fn is_proven(&self, store: &Store) -> bool {
-        self.is_committed || store.dag.get_certified_digest(self.vertex).is_some()
+    fn is_proven(&self, vertex: VertexId, store: &Store) -> bool {
+        self.is_committed || store.dag.get_certified_digest(vertex).is_some()
     }
 }
 
 pub(crate) struct BatchFetcher {
-    requests: BTreeMap<Digest, (Request, BatchNeed)>,
+    /// Each vertex that names a batch has its own sources and timer, so a faulty one cannot use up those of an honest one.
+    requests: BTreeMap<(Digest, VertexId), BatchNeed>,
     /// Whether the loaded decisions may have missing batches without a request.
     needs_commit_scan: bool,
     /// The missing batches of the decisions up to this round are requested, also of those that are not loaded.
@@ -53,7 +53,7 @@ impl BatchFetcher {
     }
 
     pub fn evict_before(&mut self, floor: Round) {
-        self.requests.retain(|_, (_, need)| need.is_committed || need.vertex.round >= floor);
+        self.requests.retain(|(_, vertex), need| need.is_committed || vertex.round >= floor);
     }
 
     pub fn request_commit_scan(&mut self) {
@@ -62,15 +62,15 @@ impl BatchFetcher {
 
     /// Drops the requests for decided blocks, after the cursor has moved past some of them.
     pub fn restart_commit_requests(&mut self) {
-        self.requests.retain(|_, (_, need)| !need.is_committed);
+        self.requests.retain(|_, need| !need.is_committed);
         self.prefetched_round = Round(0);
         self.needs_commit_scan = true;
     }
 
     pub fn request_batches(&mut self, node: &Node, batch_store: &BatchStore, context: &mut Context) {
         for digest in node.vertex().batches.iter().filter(|digest| !batch_store.is_logged(digest)) {
-            let need = BatchNeed { vertex: node.id(), is_committed: false };
-            self.requests.entry(*digest).or_insert((Request::start_after_delay(context), need));
+            let need = BatchNeed { request: Request::start_after_delay(context), is_committed: false };
+            self.requests.entry((*digest, node.id())).or_insert(need);
         }
     }
 
@@ -84,20 +84,29 @@ impl BatchFetcher {
         context: &mut Context,
         log: &mut dyn Log,
     ) {
-        let need = self.requests.remove(&batch.digest()).map(|(_, need)| need);
-        if let Some(BatchNeed { vertex, .. }) = need.filter(|need| need.is_proven(store)) {
-            let position = store.log_batch(&batch, log);
-            store.log_index.insert_batch(vertex.round, position);
+        let digest = batch.digest();
+        let keys = (digest, VertexId::first_of(Round(0)))..(digest, VertexId::first_of(Round(u64::MAX)));
+        let needs: Vec<_> = self.requests.extract_if(keys, |_, _| true).collect();
+        let mut proven_author = None;
+        for ((_, vertex), need) in &needs {
+            if need.is_proven(*vertex, store) {
+                let position = store.log_batch(&batch, log);
+                store.log_index.insert_batch(vertex.round, position);
+                proven_author = Some(vertex.author);
+            }
+        }
+        if let Some(author) = proven_author {
             self.needs_commit_scan = true;
             context.request_poll();
-            context.outputs.push(Output::BatchReceived { author: vertex.author, batch });
-        } else if !is_fetched {
-            intake.queue_batch(sender, batch, true, store, context);
-        } else if let Some(need) = need {
-            intake.queue_batch(need.vertex.author, batch, true, store, context);
-        } else {
-            // It may precede the fetched vertex that names it.
-            intake.queue_batch(sender, batch, false, store, context);
+            return context.outputs.push(Output::BatchReceived { author, batch });
+        }
+        // The requests have ended, so it must not be only in the queue of a faulty peer, which can displace it.
+        for ((_, vertex), _) in &needs {
+            intake.queue_batch(vertex.author, batch.clone(), true, store, context);
+        }
+        // A fetched batch may precede the fetched vertex that names it.
+        if !is_fetched || needs.is_empty() {
+            intake.queue_batch(sender, batch, !is_fetched, store, context);
         }
     }
 
@@ -112,7 +121,7 @@ impl BatchFetcher {
             return;
         }
         // Requests for undecided vertices do not count: a Byzantine author could keep the limit exhausted.
-        let mut request_count = self.requests.values().filter(|(_, need)| need.is_committed).count();
+        let mut request_count = self.requests.values().filter(|need| need.is_committed).count();
         if request_count > MAX_BATCH_REQUESTS / 2 {
             return;
         }
@@ -146,10 +155,9 @@ impl BatchFetcher {
         let mut added_count = 0;
         for &(vertex, digest) in decision.batches.iter().filter(|(_, digest)| !batch_store.is_logged(digest))
         {
-            let new_request = (Request::start_at(now), BatchNeed { vertex, is_committed: false });
-            let need = &mut self.requests.entry(digest).or_insert(new_request).1;
-            added_count += usize::from(!need.is_committed);
-            *need = BatchNeed { vertex, is_committed: true };
+            let new_need = BatchNeed { request: Request::start_at(now), is_committed: false };
+            let need = self.requests.entry((digest, vertex)).or_insert(new_need);
+            added_count += usize::from(!std::mem::replace(&mut need.is_committed, true));
         }
         added_count
     }
@@ -164,37 +172,35 @@ impl BatchFetcher {
     ) {
         let mut digests_by_peer: BTreeMap<(ValidatorIndex, bool), Vec<Digest>> = BTreeMap::new();
         let (now, mut reply_timeout) = (context.now, None);
-        self.requests.retain(|digest, (request, need)| {
-            if request.is_due(now) {
-                request.extend_timeout(
+        self.requests.retain(|&(digest, vertex), need| {
+            if need.request.is_due(now) {
+                need.request.extend_timeout(
                     *reply_timeout.get_or_insert_with(|| context.timeouts.compute_fetch_timeout(now)),
                 );
             }
-            if request.is_due(now) {
-                let is_proven = need.is_proven(store);
-                let is_needless = request.is_exhausted(context) || intake.is_queued(digest);
-                if store.batches.is_logged(digest) || !is_proven && is_needless {
+            if need.request.is_due(now) {
+                let (is_proven, request) = (need.is_proven(vertex, store), &mut need.request);
+                let sources =
+                    if is_proven { context.peers } else { list_sources(vertex, &store.dag, context.size) };
+                let is_needless = request.is_exhausted(sources, context) || intake.is_queued(&digest);
+                if store.batches.is_logged(&digest) || !is_proven && is_needless {
                     return false;
                 }
-                let is_bulk = !is_recent(need.vertex.round, claims);
+                let is_bulk = !is_recent(vertex.round, claims);
                 // A request that only grew old has met loss or silent peers, which a steeper backoff would prolong.
                 if request.timer.attempt_count == 0 {
                     request.is_bulk = is_bulk;
                 }
-                let holders = list_holders(need.vertex, &store.dag, claims);
-                let sources = if is_proven {
-                    context.peers
-                } else {
-                    list_sources(need.vertex, &store.dag, context.size)
-                };
+                let holders = list_holders(vertex, &store.dag, claims);
                 if let Some(peer) = requester.poll_peer(request, holders, sources, context) {
-                    digests_by_peer.entry((peer, is_bulk)).or_default().push(*digest);
+                    digests_by_peer.entry((peer, is_bulk)).or_default().push(digest);
                 }
             }
-            context.schedule_poll(request.timer.deadline);
+            context.schedule_poll(need.request.timer.deadline);
             true
         });
-        for ((peer, is_bulk), digests) in digests_by_peer {
+        for ((peer, is_bulk), mut digests) in digests_by_peer {
+            digests.dedup();
             requester.record_request(peer, digests.iter().copied().map(Subject::Batch), context);
             for chunk in digests.chunks(MAX_BATCHES_PER_FETCH) {
                 context.send_to(

@@ -26,7 +26,9 @@ pub(super) struct Request {
     pub timer: RetryTimer,
     /// See `Timeouts::get_backoff`.
     pub is_bulk: bool,
+    /// In the current rotation.
     asked: ValidatorSet,
+    ever_asked: ValidatorSet,
     last_asked: Option<ValidatorIndex>,
     last_asked_at: Micros,
     /// Whether `last_asked` had been asked in this rotation before.
@@ -51,9 +53,10 @@ impl Request {
         self.timer.is_due(now)
     }
 
-    /// Returns whether it has had as many attempts as one rotation takes.
-    pub fn is_exhausted(&self, context: &Context) -> bool {
+    /// Returns whether it has had one attempt per validator, and each peer among `sources` was asked.
+    pub fn is_exhausted(&self, sources: ValidatorSet, context: &Context) -> bool {
         self.timer.attempt_count as usize >= context.size.0
+            && ValidatorSet(sources.0 & context.peers.0).is_subset(self.ever_asked)
     }
 
     pub fn has_asked_all(&self, peers: ValidatorSet) -> bool {
@@ -165,6 +168,7 @@ impl Requester {
             request.repeated.insert(peer);
         }
         request.asked.insert(peer);
+        request.ever_asked.insert(peer);
         (request.last_asked, request.last_asked_at) = (Some(peer), context.now);
         Some(peer)
     }
