@@ -29,6 +29,10 @@ pub struct FetchMonitor {
     vote_rounds: BTreeMap<(ValidatorIndex, Subject), Round>,
     /// The subjects of the vertices that a correct author has linked. A request often precedes the link.
     certified: BTreeSet<Subject>,
+    /// The digests of those vertices.
+    certified_digests: BTreeSet<Digest>,
+    /// Which of an equivocating author's vertices each correct validator has voted for.
+    voted_digests: BTreeMap<(ValidatorIndex, VertexId), Digest>,
     open: BTreeMap<Fetch, Micros>,
     /// A repetition has a low weight, so only the first reply is due.
     answered: BTreeSet<Fetch>,
@@ -53,6 +57,7 @@ impl FetchMonitor {
         match message {
             Message::Votes(votes) => {
                 for reference in &votes.references {
+                    self.voted_digests.insert((from, reference.id), reference.digest);
                     let subjects = self.contents.get(&reference.digest).into_iter().flatten();
                     self.vote_rounds.extend(subjects.map(|subject| ((from, *subject), reference.id.round)));
                 }
@@ -62,6 +67,7 @@ impl FetchMonitor {
                 self.newest_round = self.newest_round.max(id.round);
                 let weak_digests = weak_links.iter().map(|link| &link.digest);
                 for digest in parents.iter().map(|(_, digest)| digest).chain(weak_digests) {
+                    self.certified_digests.insert(*digest);
                     self.certified.extend(self.contents.get(digest).into_iter().flatten());
                 }
             }
@@ -112,10 +118,21 @@ impl FetchMonitor {
         self.vote_rounds.clear();
     }
 
+    /// A voter drops its vertex once another one of the same author and round is certified.
+    fn is_owed(&self, server: ValidatorIndex, subject: Subject) -> bool {
+        match subject {
+            Subject::Vertex(id) => self
+                .voted_digests
+                .get(&(server, id))
+                .is_some_and(|digest| self.certified_digests.contains(digest)),
+            Subject::Batch(_) => self.certified.contains(&subject),
+        }
+    }
+
     /// Fails if a request of `requester` is overdue.
     pub fn check_replies(&self, requester: ValidatorId, now: Micros) -> Result<(), String> {
-        let is_overdue = |((index, _, subject), sent_at): &(&Fetch, &Micros)| {
-            *index == requester.index && now - **sent_at > MAX_REPLY_TIME && self.certified.contains(subject)
+        let is_overdue = |((index, server, subject), sent_at): &(&Fetch, &Micros)| {
+            *index == requester.index && now - **sent_at > MAX_REPLY_TIME && self.is_owed(*server, *subject)
         };
         self.open.iter().find(is_overdue).map_or(Ok(()), |((_, server, subject), _)| {
             Err(format!(
