@@ -5,7 +5,7 @@
 //! can make the ceremony fail, and the error names it; none can make it succeed with a wrong key.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use frost_core::keys::dkg::{self, round1, round2};
@@ -19,6 +19,7 @@ use mojave_types::{Committee, CommitteeSize, Network, ValidatorId, ValidatorInfo
 use serde::{Deserialize, Serialize};
 
 use super::ciphersuite::Ristretto255;
+use super::dealer::refuse_derived_keys;
 use super::exchange::{Confirmation, EncryptedShare, HexBytes, Identity, Shares, Signed};
 use super::{ExchangeDirectory, HostDirectory, HostsFile, Placement};
 use crate::files::{Access, FormatVersion, read_json, write_json};
@@ -113,6 +114,10 @@ fn encrypt_share(share: &Share, recipient: &Identity, context: &[u8]) -> Result<
     Ok(EncryptedShare { encapsulated_key, ciphertext: HexBytes(ciphertext) })
 }
 
+fn has_file(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot examine {}", path.display()))
+}
+
 /// Step 1: creates the validator's private files and publishes its identity. Existing keys are kept.
 pub fn generate_validator_keys(
     id: ValidatorId,
@@ -121,7 +126,7 @@ pub fn generate_validator_keys(
     exchange: &ExchangeDirectory,
 ) -> Result<()> {
     let (key_path, secret_path) = (directory.get_key_path(id), directory.get_ceremony_secret_path(id));
-    if !key_path.exists() {
+    if !has_file(&key_path)? {
         let (polynomial, commitment) =
             dkg::part1(get_identifier(id), size.0 as u16, size.quorum() as u16, rand_core::OsRng)?;
         let secret = CeremonySecret {
@@ -155,7 +160,7 @@ pub fn advance_ceremony(
 ) -> Result<CeremonyProgress> {
     let (key_path, secret_path) = (directory.get_key_path(id), directory.get_ceremony_secret_path(id));
     let mut key_file = KeyFile::load(&key_path)?;
-    if key_file.coin_secret.is_some() && !secret_path.exists() {
+    if key_file.coin_secret.is_some() && !has_file(&secret_path)? {
         return Ok(CeremonyProgress::Finished);
     }
     let mut secret: CeremonySecret = read_json(&secret_path, Access::Private)?;
@@ -175,13 +180,21 @@ pub fn advance_ceremony(
 
     let mut commitments = BTreeMap::new();
     for (member, identity) in roster.list_others(id) {
-        let commitment = postcard::from_bytes(&identity.body.commitment.0);
-        commitments
-            .insert(get_identifier(*member), commitment.with_context(|| format!("commitment of {member}"))?);
+        let package: round1::Package<Ristretto255> = postcard::from_bytes(&identity.body.commitment.0)
+            .with_context(|| format!("commitment of {member}"))?;
+        // FROST checks this too, but blames nobody.
+        let threshold = package.commitment().serialize()?.len();
+        ensure!(
+            threshold == size.quorum(),
+            "the commitment of validator {member} has the threshold {threshold}, expected {}; its hosts file has \
+             another validators_per_shard",
+            size.quorum()
+        );
+        commitments.insert(get_identifier(*member), package);
     }
     let (state, shares) =
         dkg::part2(secret.polynomial.clone(), &commitments).map_err(|error| roster.explain_error(error))?;
-    if !exchange.get_path::<Shares>(id).exists() {
+    if !has_file(&exchange.get_path::<Shares>(id))? {
         publish_shares(id, &key, &roster, &shares, exchange)?;
     }
     let missing_files = exchange.list_missing_files::<Shares>(&members);
@@ -278,5 +291,12 @@ pub fn assemble_genesis(
         }
         committees.push(Committee { validators });
     }
-    Ok(Network::new(file.build_genesis(committees, false)?)?)
+    let genesis = file.build_genesis(committees, false)?;
+    refuse_derived_keys(&genesis)?;
+    ensure!(
+        genesis.planner_key != genesis.operator_key,
+        "planner_key must differ from operator_key, since the planner is untrusted; both are {}",
+        genesis.planner_key
+    );
+    Ok(Network::new(genesis)?)
 }

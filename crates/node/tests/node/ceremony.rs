@@ -7,7 +7,7 @@ use mojave_crypto::Digest;
 use mojave_crypto::coin::{CoinBase, CoinVerifier};
 use mojave_node::ValidatorKeys;
 use mojave_node::deployment::*;
-use mojave_types::{Network, ShardId, ValidatorId, ValidatorIndex};
+use mojave_types::{CommitteeSize, Network, ShardId, ValidatorId, ValidatorIndex};
 use tempfile::TempDir;
 
 use crate::{assert_error_contains, build_hosts_file};
@@ -153,4 +153,55 @@ fn dealer_whose_shares_contradict_its_commitment_is_named() {
     };
     std::fs::copy(get_secret_path(&other_ceremony), get_secret_path(&ceremony)).unwrap();
     assert_error_contains(ceremony.advance_all(), "validator 0-1 published invalid ceremony data");
+}
+
+#[test]
+fn real_network_refuses_keys_that_anyone_can_derive() {
+    let mut ceremony = Ceremony::start(4);
+    (0..3).for_each(|_| ceremony.advance_all().unwrap());
+    let file = ceremony.file.clone();
+    let rehearsal = derive_test_network(&file, &Placement::compute(&file).unwrap()).unwrap();
+    for key in rehearsal.role_keys.iter().map(|(.., key)| key.public_key()) {
+        for role in ["operator_key", "planner_key", "key of account", "recovery_key of account"] {
+            ceremony.file = file.clone();
+            match role {
+                "operator_key" => ceremony.file.operator_key = Some(key),
+                "planner_key" => ceremony.file.planner_key = Some(key),
+                "key of account" => ceremony.file.accounts[0].key = key,
+                _ => ceremony.file.accounts[0].recovery_key = Some(key),
+            }
+            assert_error_contains(ceremony.assemble_network(), &format!("the {role}"));
+        }
+    }
+    ceremony.file = HostsFile { planner_key: file.operator_key, ..file.clone() };
+    assert_error_contains(ceremony.assemble_network(), "planner_key must differ from operator_key");
+    ceremony.file = file;
+    ceremony.assemble_network().unwrap();
+}
+
+#[test]
+fn member_with_another_committee_size_is_named() {
+    let ceremony = Ceremony::start(4);
+    let directory = ceremony.get_directory(2);
+    std::fs::remove_dir_all(&directory.0).unwrap();
+    generate_validator_keys(make_id(2), CommitteeSize(7), &directory, &ceremony.exchange).unwrap();
+    assert_error_contains(ceremony.advance_member(0), "validator 0-2 has the threshold 5");
+}
+
+#[test]
+fn key_file_that_cannot_be_examined_is_not_replaced() {
+    let ceremony = Ceremony::start(4);
+    let (directory, size) = (ceremony.get_directory(0), ceremony.file.get_committee_size());
+    let (key_path, secret_path) = (
+        directory.get_key_path(make_id(0)),
+        directory.get_key_path(make_id(0)).with_file_name("ceremony.key"),
+    );
+    let secret = std::fs::read(&secret_path).unwrap();
+    std::fs::remove_file(&key_path).unwrap();
+    std::os::unix::fs::symlink(&key_path, &key_path).unwrap();
+    assert_error_contains(
+        generate_validator_keys(make_id(0), size, &directory, &ceremony.exchange),
+        "cannot examine",
+    );
+    assert_eq!(std::fs::read(&secret_path).unwrap(), secret);
 }

@@ -11,9 +11,10 @@ use mojave_types::testing::derive_key;
 /// Returns a hosts file with `site_sizes[i]` hosts in site `i`.
 fn build_hosts_file(shard_count: u16, committee_size: usize, site_sizes: &[usize]) -> HostsFile {
     let (id, key) = ("01".repeat(16), derive_key("treasury").public_key());
+    let planner_key = derive_key("planner").public_key();
     let mut text = format!(
         "name = 'example'\nshards = {shard_count}\nvalidators_per_shard = {committee_size}\n\
-         planner_key = '{key}'\noperator_key = '{key}'\nregistrar = '{id}'\nfee_account = '{id}'\n\
+         planner_key = '{planner_key}'\noperator_key = '{key}'\nregistrar = '{id}'\nfee_account = '{id}'\n\
          [[accounts]]\nid = '{id}'\nkey = '{key}'\nbalance = 100\n"
     );
     for (site, host_count) in site_sizes.iter().enumerate() {
