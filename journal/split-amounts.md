@@ -13,7 +13,7 @@ column held text, or longer numbers of one length. So it paid 2 among three-digi
 | Refuse every row that could be split | It refuses `a,100,101`, and so most files with short references |
 | Refuse a reference far from the others | It refuses invoices 101, 250 and 999 |
 | A likelihood ratio from the other rows | On paper, a bad and a valid file of three rows got the same ratio, and no user could predict it |
-| **Refuse a row that no other supports, and that has one strong or two weak signs** | Chosen |
+| Refuse a row that no other supports, and that has one strong or two weak signs | Built, measured below, and replaced by the first option |
 
 Another row supports a reference if its own is within 2, or if four rows share it and no row is shorter. So sequences and cost centers pass, whatever their amounts.
 
@@ -37,7 +37,14 @@ half of them multiples of 50, and previewed it again.
 Our first weights accepted fewer split amounts (25 / 18 / 11 with random invoices), but refused 20 of the valid files of 50 rows. Two random neighbors were often consecutive by chance, and
 "below the median" held for the ordinary tail of the amounts.
 
-## What cannot be decided
+## The bug
 
-A file of one row, a row whose reference continues a sequence, and a row with one weak sign are read as written. A valid `b,6,250` after `a,5,101` is refused,
-since nothing tells it from a split amount. The error names the line and both remedies.
+**Found by** the measurement above, and by the tester of admitted bugs, whose one row `a,2,500` paid 2 with exit code 0.
+
+**Cause.** Other rows cannot prove what a row means, so every weighting pays some split amount.
+
+**Fix.** The weights are deleted. A row is refused if joining unquoted cells gives another plausible payment, and the error shows both ways to quote it.
+
+**Cost.** A valid comma-separated row such as `a,100,101` needs quotes or semicolons. The tests that expected such rows to be read now expect the refusal.
+
+**Test.** `row_with_two_readings_is_refused_whatever_the_other_rows_are`

@@ -20,11 +20,13 @@ pub struct AmountFormat {
     pub decimals: u8,
     /// Without it, further digits are an error.
     pub rounding: Option<Rounding>,
+    /// Whether the point of `1.250` is a decimal mark if `decimals` allows it. Otherwise that text is an error.
+    pub has_decimal_point: bool,
 }
 
 impl AmountFormat {
     pub fn exact(decimals: u8) -> Self {
-        Self { decimals, rounding: None }
+        Self { decimals, rounding: None, has_decimal_point: false }
     }
 
     pub fn parse(self, text: &str) -> Result<Amount> {
@@ -79,10 +81,11 @@ impl AmountFormat {
             && fraction.len() == 3
             && (1..=3).contains(&whole.len())
             && !whole.starts_with('0');
+        let has_decimal_point = (self.has_decimal_point && self.decimals >= 3) || self.rounding.is_some();
         ensure!(
-            !could_be_grouped || (text.contains('.') && (self.decimals >= 3 || self.rounding.is_some())),
-            "the amount {text:?} is ambiguous: its separator may mark thousands or decimals; save the column \
-             without thousands separators"
+            !could_be_grouped || (text.contains('.') && has_decimal_point),
+            "the amount {text:?} is ambiguous: its separator may mark thousands or decimals; write {whole}{fraction} \
+             or {text}0, for example by saving the column without thousands separators and with 4 decimal places"
         );
         Ok((digits, i64::from(exponent) - fraction.len() as i64))
     }
@@ -127,7 +130,7 @@ mod tests {
     use super::*;
 
     fn parse_amount(text: &str, decimals: u8) -> Result<Amount> {
-        AmountFormat::exact(decimals).parse(text)
+        AmountFormat { has_decimal_point: true, ..AmountFormat::exact(decimals) }.parse(text)
     }
 
     #[test]
@@ -141,8 +144,9 @@ mod tests {
             ("3.100", [310, 310, 310]),
         ];
         for (text, expected) in cases {
-            let round =
-                |rounding| AmountFormat { decimals: 2, rounding: Some(rounding) }.parse(text).unwrap();
+            let round = |rounding| {
+                AmountFormat { rounding: Some(rounding), ..AmountFormat::exact(2) }.parse(text).unwrap()
+            };
             assert_eq!([Rounding::Nearest, Rounding::Down, Rounding::Up].map(round), expected, "{text}");
         }
     }

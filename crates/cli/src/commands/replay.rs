@@ -45,9 +45,10 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
     if columns.len() != 3 || IndexSet::<&&str>::from_iter(&columns).len() != 3 {
         bail!("--columns needs three different names, SENDER,RECEIVER,AMOUNT; got {columns:?}");
     }
-    let format = AmountFormat { decimals: arguments.decimals, rounding: arguments.round };
+    let format =
+        AmountFormat { decimals: arguments.decimals, rounding: arguments.round, has_decimal_point: true };
     let mut names = IndexSet::new();
-    let columns = Columns { accounts: &columns[..2], amount: columns[2], format, is_account: &|_| true };
+    let columns = Columns { accounts: &columns[..2], amount: columns[2], format, is_known_account: None };
     let transfers = read_rows(&arguments.file, columns, |row| {
         let [sender, receiver] =
             [0, 1].map(|index| names.insert_full(row.accounts[index].to_owned()).0 as u32);

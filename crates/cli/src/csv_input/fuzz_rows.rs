@@ -26,7 +26,7 @@ fn parse_payouts(input: &[u8]) -> Option<Vec<(String, Amount)>> {
         accounts: &["to"],
         amount: "amount",
         format: AmountFormat::exact(DECIMALS),
-        is_account: &|_| true,
+        is_known_account: None,
     };
     parse_rows("file", input.to_vec(), columns, |row| Ok((row.accounts[0].to_owned(), row.amount))).ok()
 }

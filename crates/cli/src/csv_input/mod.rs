@@ -4,7 +4,6 @@
 #[cfg(any(test, feature = "fuzzing"))]
 #[allow(dead_code, reason = "`fuzz/` compiles this module")]
 pub mod fuzz_rows;
-mod outliers;
 mod quotes;
 mod structure;
 mod table;
@@ -15,11 +14,11 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use mojave_types::{Amount, MAX_PAYOUT_COUNT};
-use quotes::check_quotes;
-use structure::StructureCheck;
-use table::{Record, Table, decode_text};
+use quotes::{check_quotes, is_number};
+use structure::{StructureCheck, starts_with_amount};
+use table::{DELIMITERS, Record, Table, decode_text};
 
 use crate::amount_text::AmountFormat;
 
@@ -34,8 +33,14 @@ pub struct Columns<'a> {
     pub accounts: &'a [&'a str],
     pub amount: &'a str,
     pub format: AmountFormat,
-    /// Returns whether a line of a quoted cell that has this text in an account column may be a row.
-    pub is_account: &'a dyn Fn(&str) -> bool,
+    /// Returns whether a text names an account. Without it, every text does.
+    pub is_known_account: Option<&'a dyn Fn(&str) -> bool>,
+}
+
+impl Columns<'_> {
+    fn is_account(&self, text: &str) -> bool {
+        !text.is_empty() && self.is_known_account.is_none_or(|is_known| is_known(text))
+    }
 }
 
 pub struct Row<'a> {
@@ -72,10 +77,23 @@ pub fn read_rows<T>(
     parse_rows(&path.display().to_string(), bytes, columns, convert_row)
 }
 
+/// Returns whether a record above the header may be a payment, valid or not. Sorting a sheet together with its header
+/// moves rows there.
+fn resembles_row(table: &Table, columns: Columns, title: &Record) -> bool {
+    let (account_indexes, amount_index) = table.split_indexes();
+    let is_amount = |cell: &str| is_number(cell) || starts_with_amount(cell);
+    let is_known = |cell: &str| columns.is_known_account.is_some() && columns.is_account(cell);
+    // Its delimiter or its order of columns may differ from the header's.
+    let parts = || title.list_cells().flat_map(|cell| cell.split(DELIMITERS.map(char::from))).map(str::trim);
+    is_amount(title.get_cell(amount_index))
+        || account_indexes.iter().any(|index| is_known(title.get_cell(*index)))
+        || (parts().any(is_amount) && parts().any(is_known))
+}
+
 fn parse_rows<T>(
     file_name: &str,
     bytes: Vec<u8>,
-    columns: Columns,
+    mut columns: Columns,
     mut convert_row: impl FnMut(Row) -> Result<T>,
 ) -> Result<Vec<T>> {
     let describe_file = || format!("cannot use {file_name}");
@@ -84,9 +102,9 @@ fn parse_rows<T>(
     let text = decode_text(bytes).with_context(describe_file)?;
     let table = Table::parse(&text, &names).with_context(describe_file)?;
     check_quotes(&table, columns, &table.header).with_context(|| describe_line(&table.header))?;
-    let amount_index = table.indexes[columns.accounts.len()];
-    let check = StructureCheck::new(&table, amount_index, columns.format, MAX_ROW_COUNT)
-        .with_context(describe_file)?;
+    // Spreadsheets use other delimiters where the comma is the decimal mark.
+    columns.format.has_decimal_point &= table.delimiter == ',';
+    let check = StructureCheck::new(&table, columns, MAX_ROW_COUNT).with_context(describe_file)?;
     ensure!(check.record_count > 0, "{file_name} has no rows below its header");
 
     let mut convert_record = |record: &Record| {
@@ -101,24 +119,28 @@ fn parse_rows<T>(
         let amount = columns.format.parse(accounts.remove(columns.accounts.len()))?;
         convert_row(Row { line: record.line, accounts, amount })
     };
-    // Sorting a sheet together with its header moves rows above it.
-    if let Some(title) = table.titles.iter().find(|title| convert_record(title).is_ok()) {
-        bail!("{}: it is a valid row above the header; move it below, or delete it", describe_line(title));
-    }
-    let (mut rows, mut errors) = (Vec::with_capacity(check.record_count), Vec::new());
-    table.visit_records(|record| {
-        match convert_record(record) {
-            Ok(row) => rows.push(row),
-            Err(error) if errors.len() < MAX_LISTED_ERRORS => errors.push(format!(
+    let (mut rows, mut errors, mut invalid_count) = (Vec::with_capacity(check.record_count), Vec::new(), 0);
+    let mut report_error = |record: &Record, error: anyhow::Error| {
+        invalid_count += 1;
+        if errors.len() < MAX_LISTED_ERRORS {
+            errors.push(format!(
                 "{}: {:.MAX_ERROR_CHARACTERS$}",
                 describe_line(record),
                 format!("{error:#}")
-            )),
-            Err(_) => {}
+            ));
+        }
+    };
+    for title in table.titles.iter().filter(|title| resembles_row(&table, columns, title)) {
+        report_error(title, anyhow!("it may be a row above the header; move it below, or delete it"));
+    }
+    table.visit_records(|record| {
+        match convert_record(record) {
+            Ok(row) => rows.push(row),
+            Err(error) => report_error(record, error),
         }
         Ok(())
     })?;
-    let (row_count, invalid_count) = (check.record_count, check.record_count - rows.len());
+    let row_count = rows.len() + invalid_count;
     if invalid_count > errors.len() {
         errors.push(format!("and {} more", invalid_count - errors.len()));
     }

@@ -29,7 +29,7 @@ fn check_closing_quotes(source: &str, delimiter: char) -> Result<()> {
 }
 
 /// Also accepts signs, currency symbols, digit groups and exponents, but no date or time.
-fn is_number(text: &str) -> bool {
+pub fn is_number(text: &str) -> bool {
     let unsigned = text.trim_matches(|character: char| !character.is_alphanumeric()).replace("e-", "e");
     let digits =
         unsigned.replace(|character: char| !character.is_alphanumeric(), "").replacen(['e', 'E'], "", 1);
@@ -44,14 +44,11 @@ pub fn check_quotes(table: &Table, columns: Columns, record: &Record) -> Result<
         return Ok(());
     }
     check_closing_quotes(record.source, table.delimiter)?;
-    let (account_indexes, amount_index) =
-        (&table.indexes[..columns.accounts.len()], table.indexes[columns.accounts.len()]);
+    let (account_indexes, amount_index) = table.split_indexes();
     let is_row = |text: &&str| {
         let cells: Vec<_> = text.split(table.delimiter).map(str::trim).collect();
         let has_account = |index: &usize| {
-            cells
-                .get(*index)
-                .is_some_and(|cell| !cell.is_empty() && !cell.contains('"') && (columns.is_account)(cell))
+            cells.get(*index).is_some_and(|cell| !cell.contains('"') && columns.is_account(cell))
         };
         cells.get(amount_index).is_some_and(|cell| is_number(cell))
             && (cells.len() >= table.header.count_cells() || account_indexes.iter().all(has_account))

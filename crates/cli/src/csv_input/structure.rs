@@ -1,103 +1,87 @@
-//! Detects amounts that an unquoted comma has split into several cells.
+//! Detects values that an unquoted comma has split into several cells.
 //!
-//! Such a record has too many cells, unless its author also left out the last ones. Then only the other records can show
-//! whether the cell after the amount belongs to its column.
+//! Such a record has too many cells, unless its author also left out the last ones. Then it is valid CSV with two
+//! readings, and it is refused if they pay differently. The other records cannot prove which one is meant.
 
-use std::collections::BTreeSet;
+use anyhow::{Result, bail, ensure};
 
-use anyhow::{Result, ensure};
-
-use super::outliers::{ColumnProfile, Sample};
+use super::Columns;
 use super::table::{Record, Table};
-use crate::amount_text::{AmountFormat, GROUP_SEPARATORS};
+use crate::amount_text::GROUP_SEPARATORS;
 
-/// A column with one of these words in its name is not expected to hold bare numbers.
-const TEXT_COLUMN_WORDS: [&str; 9] =
-    ["note", "memo", "comment", "description", "remark", "reason", "purpose", "name", "currency"];
-/// Other text after an integer is more likely a note, as in `100 chairs`.
+/// Other words after an integer are a note, as in `100 chairs`, unless they have the form of a currency code.
 const CURRENCY_NAMES: &str = "aud brl cad chf cny czk dkk eur gbp hkd huf inr jpy krw mxn nok nzd pln sek sgd usd zar \
-                              dollar dollars euro euros fr ft kr kč pound pounds rs zł";
-const CURRENCY_SYMBOLS: [char; 10] = ['$', '€', '£', '¥', '₹', '₩', '₽', '₺', '円', '元'];
+                              dollar dollars euro euros fr ft kr kč pound pounds rs zł 円 元";
+/// Any quantity may have this many digits after a decimal comma.
+const MIN_FRACTION_DIGITS: usize = 2;
 
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// What a number has besides the digits of an integer.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct NumberShape {
+/// Returns whether `word` may be attached to an amount: nothing, a sign, a symbol or a currency.
+fn is_money_affix(word: &str) -> bool {
+    let letters: String = word.chars().filter(|character| character.is_alphabetic()).collect();
+    let is_code = word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase());
+    (letters.is_empty() && !word.contains(['%', '"']))
+        || is_code
+        || word.contains('$')
+        || CURRENCY_NAMES.split(' ').any(|name| name == letters.to_lowercase())
+}
+
+/// The start of a cell such as `500`, `500.00 EUR` or `500 chairs`, but not of a date.
+#[derive(Clone, Copy)]
+struct LeadingNumber<'a> {
+    digits: &'a str,
     has_fraction: bool,
-    has_unit: bool,
-    /// Such as `000`.
-    is_padded_zero: bool,
+    unit: &'a str,
 }
 
-/// Returns the leading digits and the shape of a cell such as `500`, `500.00` or `500 EUR`.
-fn parse_number(cell: &str) -> Option<(&str, NumberShape)> {
-    let is_digit = |character: char| character.is_ascii_digit();
-    let rest = cell.trim_start_matches(is_digit);
-    let digits = Some(&cell[..cell.len() - rest.len()]).filter(|digits| !digits.is_empty())?;
-    let fraction = rest.strip_prefix('.').filter(|fraction| fraction.starts_with(is_digit));
-    let unit = fraction.unwrap_or(rest).trim_start_matches(is_digit).trim_start();
-    let is_currency = || {
-        let word = unit.split([' ', '.']).next().unwrap_or_default().to_lowercase();
-        word.contains(CURRENCY_SYMBOLS) || CURRENCY_NAMES.split(' ').any(|name| name == word)
-    };
-    let shape = NumberShape {
-        has_fraction: fraction.is_some(),
-        has_unit: !unit.is_empty(),
-        is_padded_zero: digits.len() > 1 && digits.bytes().all(|byte| byte == b'0'),
-    };
-    (unit.is_empty() || (fraction.is_some() && !unit.contains(is_digit)) || is_currency())
-        .then_some((digits, shape))
+impl<'a> LeadingNumber<'a> {
+    fn parse(cell: &'a str) -> Option<Self> {
+        let is_digit = |character: char| character.is_ascii_digit();
+        let rest = cell.trim_start_matches(is_digit);
+        let digits = &cell[..cell.len() - rest.len()];
+        let fraction = rest.strip_prefix('.').filter(|fraction| fraction.starts_with(is_digit));
+        let unit = fraction.unwrap_or(rest).trim_start_matches(is_digit).split_whitespace().next();
+        let number = Self { digits, has_fraction: fraction.is_some(), unit: unit.unwrap_or_default() };
+        (!digits.is_empty() && !number.unit.contains(is_digit)).then_some(number)
+    }
+
+    fn is_money(self) -> bool {
+        self.has_fraction || is_money_affix(self.unit)
+    }
 }
 
-/// How a record's amount and the next cells could be one number.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Split {
-    /// `2,500` or `2,50`, which could also be an amount and a reference.
-    Possible,
-    /// `2,500.00`, `2,000`, `2,50 €` or `1,250,000`. Its last group is `offset` cells after the amount.
-    Likely { offset: usize, shape: NumberShape },
+/// Returns whether `cell` starts like an amount, valid or not.
+pub fn starts_with_amount(cell: &str) -> bool {
+    LeadingNumber::parse(cell).is_some_and(LeadingNumber::is_money)
+}
+
+/// Returns the digit groups of the integer at the end of a cell such as `2`, `$1.200` or `seats 1`.
+fn find_trailing_integer(cell: &str) -> Option<Vec<&str>> {
+    let word = cell.rsplit(' ').next()?;
+    let (prefix, integer) = word.split_at(word.find(|character: char| character.is_ascii_digit())?);
+    let groups: Vec<_> =
+        integer.split(|character| character == '.' || GROUP_SEPARATORS.contains(&character)).collect();
+    let is_integer =
+        groups.iter().all(|group| is_digits(group)) && groups.iter().skip(1).all(|group| group.len() == 3);
+    (is_integer && is_money_affix(prefix)).then_some(groups)
 }
 
 pub struct StructureCheck<'a> {
     table: &'a Table<'a>,
-    amount_index: usize,
-    format: AmountFormat,
+    columns: Columns<'a>,
     pub record_count: usize,
     /// Whether all records have the same number of cells.
     is_rectangular: bool,
-    /// The records that cannot be split. The next two fields describe them.
-    unsplit_count: usize,
-    /// The shapes in the two columns after the amount, by offset.
-    shapes: BTreeSet<(usize, NumberShape)>,
-    /// The numbers of leading digits in the column after the amount.
-    digit_counts: BTreeSet<usize>,
-    /// It is empty unless a record can be split.
-    profile: ColumnProfile,
 }
 
 impl<'a> StructureCheck<'a> {
     /// Reads all records, and fails if there are more than `max_record_count`.
-    pub fn new(
-        table: &'a Table<'a>,
-        amount_index: usize,
-        format: AmountFormat,
-        max_record_count: usize,
-    ) -> Result<Self> {
-        let (shapes, digit_counts, mut first_cell_count) = (BTreeSet::new(), BTreeSet::new(), None);
-        let mut check = Self {
-            table,
-            amount_index,
-            format,
-            record_count: 0,
-            is_rectangular: true,
-            unsplit_count: 0,
-            shapes,
-            digit_counts,
-            profile: ColumnProfile::default(),
-        };
+    pub fn new(table: &'a Table<'a>, columns: Columns<'a>, max_record_count: usize) -> Result<Self> {
+        let (mut check, mut first_cell_count) =
+            (Self { table, columns, record_count: 0, is_rectangular: true }, None);
         table.visit_records(|record| {
             check.record_count += 1;
             ensure!(
@@ -106,79 +90,77 @@ impl<'a> StructureCheck<'a> {
             );
             check.is_rectangular &=
                 *first_cell_count.get_or_insert(record.count_cells()) == record.count_cells();
-            if check.find_split(record).is_none() {
-                check.add_unsplit_record(record);
-            }
             Ok(())
         })?;
-        if check.unsplit_count < check.record_count {
-            table.visit_records(|record| {
-                check.profile.add_sample(&check.create_sample(record));
-                Ok(())
-            })?;
-        }
         Ok(check)
     }
 
-    fn create_sample<'r>(&self, record: &'r Record) -> Sample<'r> {
-        let [amount, next, third] = [0, 1, 2].map(|offset| record.get_cell(self.amount_index + offset));
-        let reference = parse_number(next);
-        Sample {
-            line: record.line,
-            cell_count: record.count_cells(),
-            amount: self.format.parse(amount).ok(),
-            has_fraction: amount.contains('.'),
-            reference: reference.map(|(digits, _)| digits),
-            is_bare_reference: is_digits(next),
-            has_second_number: parse_number(third).is_some(),
+    /// Returns whether the comma after `cells[index]` may be part of a value. A quoted cell is `None`.
+    fn can_join(&self, cells: &[Option<&str>], index: usize, has_padded_cells: bool) -> bool {
+        let (account_indexes, amount_index) = self.table.split_indexes();
+        let (Some(left), Some(right)) = (cells[index], cells[index + 1]) else { return false };
+        if account_indexes.contains(&index) {
+            return false;
         }
+        // The number must be money if it is the amount, or if the right cell could be an account with a numeric name.
+        let is_money = index == amount_index || account_indexes.contains(&(index + 1));
+        if right.starts_with(' ') {
+            // As in `March 3, 2027`.
+            return !is_money && !has_padded_cells;
+        }
+        let (Some(groups), Some(number)) = (find_trailing_integer(left), LeadingNumber::parse(right)) else {
+            return false;
+        };
+        // In the Indian system, groups of two digits precede the last one.
+        let following = cells[index + 1..].iter().take(10).map_while(|cell| LeadingNumber::parse((*cell)?));
+        let mut last_groups = following
+            .skip_while(|group| group.digits.len() == 2 && !group.has_fraction && group.unit.is_empty());
+        let is_thousands = matches!(groups[..], [first] if first.len() <= 3 && !first.starts_with('0'))
+            && last_groups.next().is_some_and(|group| group.digits.len() == 3);
+        let decimals = usize::from(self.columns.format.decimals);
+        let is_decimal = !number.has_fraction
+            && (decimals > 0 || !is_money)
+            && number.digits.len() <= decimals.max(MIN_FRACTION_DIGITS);
+        (is_thousands || is_decimal) && (!is_money || number.is_money())
     }
 
-    fn add_unsplit_record(&mut self, record: &Record) {
-        self.unsplit_count += 1;
-        for offset in [1, 2] {
-            let cell = record.get_cell(self.amount_index + offset).trim_start_matches(['-', '+']);
-            if let Some((digits, shape)) = parse_number(cell) {
-                self.shapes.insert((offset, shape));
-                self.digit_counts.extend((offset == 1).then_some(digits.len()));
+    /// Returns whether each requested column after `index` has a plausible value `shift` cells further on.
+    fn has_shifted_reading(&self, record: &Record, index: usize, shift: usize) -> bool {
+        let (_, amount_index) = self.table.split_indexes();
+        self.table.indexes.iter().filter(|column| **column > index).all(|&column| {
+            let cell = record.get_cell(column + shift);
+            if column == amount_index {
+                starts_with_amount(cell) || self.columns.format.parse(cell).is_ok()
+            } else {
+                self.columns.is_account(cell)
             }
-        }
-    }
-
-    fn find_split(&self, record: &Record) -> Option<Split> {
-        let [amount, next, third] = [0, 1, 2].map(|offset| record.get_cell(self.amount_index + offset));
-        let (group, shape) = parse_number(next).filter(|(group, _)| group.len() <= 3)?;
-        let unsigned = amount.trim_start_matches('+').replace(GROUP_SEPARATORS, ".");
-        if !is_digits(&unsigned.replace('.', "")) || !record.source.contains(&format!("{amount},{next}")) {
-            return None;
-        }
-        let is_first_group = unsigned.len() <= 3 && is_digits(&unsigned) && !unsigned.starts_with('0');
-        let is_whole = unsigned.split('.').skip(1).all(|group| group.len() == 3);
-        if let Some((third_group, third_shape)) = parse_number(third)
-            && is_first_group
-            && (group, third_group.len()) == (next, 3)
-            && group.len() > 1
-            && third_shape != NumberShape::default()
-        {
-            return Some(Split::Likely { offset: 2, shape: third_shape });
-        }
-        let is_fraction = self.format.decimals > 0 && is_whole && !shape.has_fraction;
-        (if group.len() == 3 { is_first_group } else { is_fraction }).then(|| {
-            if shape == NumberShape::default() { Split::Possible } else { Split::Likely { offset: 1, shape } }
         })
     }
 
-    /// Returns whether a short integer after the amount is unexpected in the column `column_name`.
-    fn is_integer_unexpected(&self, column_name: &str, sample: &Sample) -> bool {
-        match (self.digit_counts.first(), self.digit_counts.len()) {
-            _ if self.table.indexes.contains(&(self.amount_index + 1)) => false,
-            (None, _) if TEXT_COLUMN_WORDS.iter().any(|word| column_name.contains(word)) => true,
-            _ if self.profile.is_in_sequence(sample) => false,
-            (None, _) => self.unsplit_count > 0,
-            // At least half of the records have longer references, all of one length.
-            (Some(4..), 1) => 2 * self.unsplit_count >= self.record_count,
-            _ => false,
+    /// Returns the index of a cell that gives another payment if it is joined to the next one.
+    fn find_split(&self, record: &Record) -> Option<usize> {
+        let last_column = *self.table.indexes.iter().max()?;
+        if self.table.delimiter != ',' || record.count_cells() <= last_column + 1 {
+            return None;
         }
+        let cells = record.list_unquoted_cells();
+        let has_padded_cells =
+            cells[1..].iter().flatten().all(|cell| cell.is_empty() || cell.starts_with(' '));
+        let (mut first_index, mut join_count) = (None, 0);
+        for index in (0..cells.len() - 1).filter(|index| self.can_join(&cells, *index, has_padded_cells)) {
+            if index - join_count > last_column {
+                break;
+            }
+            join_count += 1;
+            let first_index = *first_index.get_or_insert(index);
+            if index <= last_column && self.has_shifted_reading(record, index, 1) {
+                return Some(index);
+            }
+            if self.has_shifted_reading(record, first_index, join_count) {
+                return Some(first_index);
+            }
+        }
+        None
     }
 
     pub fn check_record(&self, record: &Record) -> Result<()> {
@@ -193,19 +175,12 @@ impl<'a> StructureCheck<'a> {
             "it has {cell_count} fields, but the header has {column_count}; quote values that contain {:?}",
             self.table.delimiter
         );
-        let Some(split) = split else { return Ok(()) };
-        let column_name = self.table.header.get_cell(self.amount_index + 1).to_lowercase();
-        let sample = self.create_sample(record);
-        let is_ambiguous = match split {
-            Split::Possible => self.is_integer_unexpected(&column_name, &sample),
-            Split::Likely { offset, shape } => !self.shapes.contains(&(offset, shape)),
-        } || self.profile.is_ambiguous(&sample);
-        ensure!(
-            !is_ambiguous && !column_name.is_empty(),
-            "{},{} may be one amount or two cells; put the amount in quotes, or separate the columns with semicolons",
-            record.get_cell(self.amount_index),
-            record.get_cell(self.amount_index + 1)
-        );
-        Ok(())
+        let Some(index) = split else { return Ok(()) };
+        let [left, right] = [index, index + 1].map(|index| record.get_cell(index));
+        let noun = if index == self.table.split_indexes().1 { "amount" } else { "value" };
+        bail!(
+            "{left},{right} may be one {noun} or two cells; put it in quotes, as \"{left},{right}\" or as \
+             \"{left}\",\"{right}\", or separate the columns with semicolons"
+        )
     }
 }

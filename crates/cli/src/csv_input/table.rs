@@ -5,7 +5,7 @@ use std::io::{Read, Take};
 use anyhow::{Context, Result, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 
-const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
+pub const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// The header is searched in this many rows.
 const MAX_HEADER_ROWS: usize = 50;
 /// It includes the empty lines before the record.
@@ -34,6 +34,18 @@ impl Record<'_> {
 
     pub fn list_cells(&self) -> impl Iterator<Item = &str> {
         self.cells.iter().map(str::trim)
+    }
+
+    /// Returns each cell with its white space, or `None` if it is in quotes.
+    pub fn list_unquoted_cells(&self) -> Vec<Option<&str>> {
+        let mut offset = 0;
+        let convert_cell = |cell| {
+            let is_quoted = self.source.as_bytes().get(offset) == Some(&b'"');
+            let quote_count = if is_quoted { 2 + str::matches(cell, '"').count() } else { 0 };
+            offset += cell.len() + quote_count + 1;
+            (!is_quoted).then_some(cell)
+        };
+        self.cells.iter().map(convert_cell).collect()
     }
 
     fn find_columns(&self, name: &str) -> Vec<usize> {
@@ -135,7 +147,7 @@ pub struct Table<'a> {
     /// The records above the header.
     pub titles: Vec<Record<'a>>,
     pub header: Record<'a>,
-    /// The index of each requested column.
+    /// The index of each requested column. The last is that of the amount.
     pub indexes: Vec<usize>,
 }
 
@@ -157,6 +169,11 @@ impl<'a> Table<'a> {
         };
         let indexes = columns.iter().map(find_column).collect::<Result<_>>()?;
         Ok(Self { text, delimiter: delimiter.into(), titles, header, indexes })
+    }
+
+    /// Returns the indexes of the account columns, and that of the amount.
+    pub fn split_indexes(&self) -> (&[usize], usize) {
+        self.indexes.split_last().map_or((&[], 0), |(amount, accounts)| (accounts, *amount))
     }
 
     /// Visits the records below the header, without empty ones and repeated headers.

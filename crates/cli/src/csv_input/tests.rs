@@ -6,10 +6,19 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
+fn build_columns(decimals: u8) -> Columns<'static> {
+    let format = AmountFormat::exact(decimals);
+    Columns { accounts: &["to"], amount: "amount", format, is_known_account: Some(&|text| text.len() == 1) }
+}
+
 fn parse_payouts(bytes: &[u8]) -> Result<Vec<(String, Amount)>> {
-    let is_account = &|text: &str| text.len() == 1;
-    let columns = Columns { accounts: &["to"], amount: "amount", format: AmountFormat::exact(2), is_account };
-    parse_rows("file", bytes.to_vec(), columns, |row| Ok((row.accounts[0].to_owned(), row.amount)))
+    parse_with_decimals(bytes, 2)
+}
+
+fn parse_with_decimals(bytes: &[u8], decimals: u8) -> Result<Vec<(String, Amount)>> {
+    parse_rows("file", bytes.to_vec(), build_columns(decimals), |row| {
+        Ok((row.accounts[0].to_owned(), row.amount))
+    })
 }
 
 #[test]
@@ -19,7 +28,9 @@ fn spreadsheet_variants_give_the_same_fields() {
     let variants = [
         "to,amount\nZoë,5".as_bytes(),
         "to,amount\nZoë,5,".as_bytes(),
-        "to,amount,invoice\nZoë,5,101".as_bytes(),
+        "to,amount,invoice\nZoë,5,\"101\"".as_bytes(),
+        "to;amount;invoice\nZoë;5;101".as_bytes(),
+        "Payouts\nExported,2027-03-01\nto,amount\nZoë,5".as_bytes(),
         "to,amount,balance\nZoë,\"5\",500.00".as_bytes(),
         "to,amount,note\nZoë,5,\"12\"\" record, \"\"mint\"\"\nMain Street, Ely\"".as_bytes(),
         "note,to,amount\n\"two\nlines\",Zoë,5".as_bytes(),
@@ -32,7 +43,6 @@ fn spreadsheet_variants_give_the_same_fields() {
     for variant in variants {
         assert_eq!(parse_payouts(variant).unwrap(), [("Zoë".to_owned(), 500)]);
     }
-    assert_eq!(parse_payouts(b"to,amount,balance\na,2,500.00\nb,3,1200.50").unwrap()[0].1, 200);
 }
 
 #[test]
@@ -74,7 +84,6 @@ fn errors_name_the_cause() {
         (b"to,amount,note\na,1,\"x\nb,$200,y\"", "line 2: a quoted cell contains the row"),
         (b"to,amount,note\na,1,\"x\nb,1 200,y\"", "line 2: a quoted cell contains the row"),
         (b"to,amount,note\na,1,\"x\nb,+2e2,y\"", "line 2: a quoted cell contains the row"),
-        (b"a,5\nto,amount\nz,6", "line 1: it is a valid row above the header"),
     ];
     for (bytes, expected) in cases {
         let message = format!("{:#}", parse_payouts(bytes).expect_err(expected));
@@ -119,10 +128,16 @@ fn split_amount_is_refused_whatever_follows_it() {
 #[test]
 fn numbers_and_notes_after_the_amount_are_read() {
     let files = [
-        "to,amount,invoice\na,2,101\nb,3,102",
-        "to,amount,invoice\na,2,998\nb,3,999\nc,4,1000",
-        "to,amount,invoice\na,2,500\nb,3.5,7\nc,4,10234",
-        "to,amount,price\na,2,500.00 EUR\nb,3,1200.50 EUR",
+        "to,amount,invoice\na,2,1001\nb,3.50,102\nc,4000,103",
+        "to,amount,invoice\na,\"2\",500,\nb,2,\"500\",",
+        "to, amount, invoice\na, 2, 500",
+        "to,amount,price\na,2,1500.00 EUR\nb,3,1200.50 EUR",
+        "to,amount,tax\na,2,19%",
+        "to,quantity,amount\na,1,2",
+        "to,quantity,amount,note\na,1,2,rent",
+        "to,gross,amount,invoice\na,\"1,250\",2,1001",
+        "to,gross,amount,invoice\na,2.50,2,1001",
+        "to,date,amount,invoice\na,2027-03-01,2,1001\nb,01.03.2027,500,1002\nc,INV-12,500,1003",
         "to,amount,note\na,2,100 chairs\nb,3,12 March",
         "to,amount,date\na,2,12.03.2027\nb,3,1/3/2027",
         "to,amount,note,date\na,2,\"first line\nsecond line\",2027-03-01",
@@ -139,65 +154,94 @@ fn numbers_and_notes_after_the_amount_are_read() {
     assert!(parse_payouts(short_row).unwrap_err().to_string().contains("contains the row"));
 }
 
+/// Returns the lines that the error names.
+fn list_refused_lines(text: &str, decimals: u8) -> Vec<u64> {
+    let Err(error) = parse_with_decimals(text.as_bytes(), decimals) else { return Vec::new() };
+    let message = format!("{error:#}");
+    message
+        .split("file, line ")
+        .skip(1)
+        .map(|rest| rest.split(':').next().unwrap().parse().unwrap())
+        .collect()
+}
+
 #[test]
-fn split_amount_is_refused_among_references_of_the_same_length() {
-    // Each is the rows below the header, with the split amount of `a` in line 3.
+fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
     let cases = [
-        ("invoice", "b,7,101\na,2,500"),
-        ("invoice", "b,7,101\na,2,500\nc,8,102"),
-        ("invoice", "b,7,101\na,2,537\nc,8,103"),
-        ("invoice", "b,700,317\na,2,537\nc,950,842"),
-        ("invoice", "b,700,317\na,12,500\nc,950,842"),
-        ("invoice", "b,\"1,200.00\",317\na,2,537\nc,\"3,100.00\",842"),
-        ("invoice", "b,7.00,317\na,2,500\nc,8.50,842"),
-        ("invoice", "b,7.5,317\na,2,537\nc,8"),
-        ("invoice", "b,7.5,317\na,2,500\nc,8,\nd,9.5,842"),
-        ("invoice", "b,7.5,317\na,2,500\nc,8\nd,1,500\ne,3,500\nf,4,500"),
-        ("invoice", "b,7,317\na,2,037\nc,8,320"),
-        ("invoice", "b,7,101\na,2,500\nc,8,102\nd,1,500\ne,9,103\nf,3,200\ng,9,104"),
-        ("invoice", "b,700,1001\na,2,500\nc,950,87"),
-        ("invoice,note", "b,7,317,rent\na,2,500,318\nc,8,842,fee"),
-        ("week", "b,7.25,12\na,12,50\nc,8.75,14"),
-        ("fee", "b,700.00,1.50\na,2,500.00\nc,950.00,2.00"),
+        ("to,amount,invoice", "a,2,500", 0),
+        ("to,amount,invoice", "a,100,101", 0),
+        ("to,amount,invoice", "a,2,037", 0),
+        ("to,amount,invoice", "a, 2,500", 0),
+        ("to,amount,invoice", "a,2,500 SAR", 0),
+        ("to,amount,invoice", "a,2,500.-", 0),
+        ("to,amount,week", "a,12,50", 2),
+        ("to,amount,week", "a,1 200,5", 2),
+        ("to,amount,invoice", "a,0,0015", 8),
+        ("to,amount,fee", "a,2,500.00", 2),
+        ("to,amount,invoice,note", "a,2,500,318", 0),
+        ("to,amount,x,y,z", "a,1,00,00,000", 0),
+        ("to,gross,amount,note", "a,1,250.00,900.00", 2),
+        ("to,gross,amount,note", "a,$1,250.00,900.00", 2),
+        ("to,gross,amount,note", "a,EUR 1,250.00,900.00", 2),
+        ("to,hours,amount,note", "a,7,5,9000", 0),
+        ("to,weight,gross,amount,note", "a,1,250 kg,1900.00,1800.00", 2),
+        ("to,gross,fee,name,amount,x,y", "a,1,250.00,1,100.00,Bob,50", 2),
+        ("to,date,amount,invoice", "a,March 3, 2027,5000", 2),
+        ("to,note,amount,invoice", "a,seats 1,2,7000", 2),
     ];
-    for (columns, rows) in cases {
-        let text = format!("to,amount,{columns}\n{rows}");
-        let message = parse_payouts(text.as_bytes()).expect_err(&text).to_string();
-        assert!(message.contains("line 3") && message.contains("may be one amount"), "{text}: {message}");
-        assert!(!message.contains("line 2") && !message.contains("line 4"), "{text}: {message}");
+    for ((header, row, decimals), row_count) in
+        cases.iter().flat_map(|case| [1, 5].map(|count| (case, count)))
+    {
+        let text = format!("{header}\n{}", format!("{row}\n").repeat(row_count));
+        assert_eq!(list_refused_lines(&text, *decimals), Vec::from_iter(2..2 + row_count as u64), "{text}");
+        let message = parse_with_decimals(text.as_bytes(), *decimals).unwrap_err().to_string();
+        assert!(message.contains("in quotes"), "{message}");
+    }
+    let sequence = "to,amount,invoice\nb,1200,499\na,2,500\nc,\"950\",501";
+    assert_eq!(list_refused_lines(sequence, 2), [3]);
+}
+
+#[test]
+fn point_that_may_mark_thousands_is_refused_with_any_decimals() {
+    for (delimiter, decimals) in
+        [',', ';'].into_iter().flat_map(|delimiter| [3, 8].map(|count| (delimiter, count)))
+    {
+        let text = "to|amount\na|1.250\nb|1.2500\nc|0.250\nd|1250.125".replace('|', &delimiter.to_string());
+        assert_eq!(list_refused_lines(&text, decimals), [2], "{text}");
     }
 }
 
 #[test]
-fn generated_files_with_short_references_are_read_whole() {
-    let references: [fn(usize) -> usize; 4] =
-        [|index| 480 + index, |index| 2000 - index, |index| 100 * (1 + index % 3), |_| 410];
-    let mut rng = StdRng::seed_from_u64(1);
-    for (create_reference, row_count, max_amount) in references
-        .into_iter()
-        .flat_map(|create| [12, 100, 1900].map(|count| (create, count)))
-        .flat_map(|(create, count)| [9, 999, 50_000].map(|max| (create, count, max)))
-    {
-        let create_row = |index| {
-            let amount = (max_amount as f64).powf(rng.random()) as u64;
-            format!("a,{amount},{}\n", create_reference(index))
-        };
-        let text = format!("to,amount,invoice\n{}", (0..row_count).map(create_row).collect::<String>());
-        assert_eq!(parse_payouts(text.as_bytes()).expect(&text).len(), row_count);
-    }
-    let files = [
-        "a,100,101\nb,200,250\nc,300,999",
-        "a,100,100\nb,200,200",
-        "a,1200,317\nb,15,842\nc,950,129",
-        "a,1200,499\nb,2,500\nc,950,501",
-        "a,5,101\nb,6\nc,7,102",
-        "a,700,101\nb,\"2\",500\nc,950,102",
+fn row_above_the_header_is_refused_whatever_its_defect() {
+    let rows = [
+        "a,5",
+        "a,\"1,000\"",
+        "a,2,500.00",
+        "a,$25.00",
+        "a,25.00,added late",
+        "a,",
+        "a,later",
+        "a;25.00",
+        "25.00,a",
+        "mistyped,25.00",
+        "mistyped,25 EUR",
     ];
-    for rows in files {
-        assert_eq!(
-            parse_payouts(format!("to,amount,invoice\n{rows}").as_bytes()).expect(rows).len(),
-            rows.lines().count()
-        );
+    for row in rows {
+        assert_eq!(list_refused_lines(&format!("Payouts\n{row}\nto,amount\nz,6\ny,-1"), 2), [2, 5], "{row}");
+    }
+}
+
+#[test]
+fn generated_files_are_read_whole_once_they_are_quoted_or_use_semicolons() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let rows: Vec<[u64; 3]> =
+        (0..2000).map(|_| std::array::from_fn(|_| 50_000_f64.powf(rng.random()) as u64)).collect();
+    let expected: Vec<_> = rows.iter().map(|[_, amount, _]| ("a".to_owned(), 100 * amount)).collect();
+    for (delimiter, quote) in [(",", "\""), (";", "")] {
+        let format_row =
+            |[gross, amount, invoice]: &[u64; 3]| format!("a|{gross}|{quote}{amount}{quote}|{invoice}\n");
+        let text = format!("to|gross|amount|invoice\n{}", rows.iter().map(format_row).collect::<String>());
+        assert_eq!(parse_payouts(text.replace('|', delimiter).as_bytes()).unwrap(), expected);
     }
 }
 
@@ -212,7 +256,7 @@ fn input_past_a_limit_is_refused() {
 
     let table = Table::parse("to,amount\na,1\nb,2\n\n", &["to", "amount"]).unwrap();
     assert_eq!(
-        [1, 2].map(|limit| StructureCheck::new(&table, 1, AmountFormat::exact(0), limit).is_ok()),
+        [1, 2].map(|limit| StructureCheck::new(&table, build_columns(0), limit).is_ok()),
         [false, true]
     );
 

@@ -105,7 +105,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     match (&arguments.file, &arguments.to, &arguments.amount) {
         (Some(path), ..) => run_file(&arguments, path),
         (None, Some(to), Some(amount)) => {
-            let amount = AmountFormat::exact(arguments.decimals).parse(amount)?;
+            let amount = AmountFormat { has_decimal_point: true, ..AmountFormat::exact(arguments.decimals) }
+                .parse(amount)?;
             let session = arguments.network.connect()?;
             let operation = Operation::Transfer { to: session.names.resolve_account(to)?, amount };
             arguments.signer.execute(&session, &arguments.from, operation)

@@ -34,7 +34,9 @@ pub fn read_payouts(
     let is_account = &|text: &str| names.resolve_account(text).is_ok();
     // Resolving a name reads its key file.
     let mut named_accounts = BTreeMap::new();
-    read_rows(path, Columns { accounts: &columns[..1], amount: columns[1], format, is_account }, |row| {
+    let columns =
+        Columns { accounts: &columns[..1], amount: columns[1], format, is_known_account: Some(is_account) };
+    read_rows(path, columns, |row| {
         let text = row.accounts[0];
         let to = match named_accounts.get(text).copied().or_else(|| text.parse().ok()) {
             Some(account) => account,
