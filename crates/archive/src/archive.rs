@@ -25,6 +25,8 @@ const PROBE_NAME: (&str, &str) = ("probe", "empty");
 const MIN_PROBE_DELAY: Duration = Duration::from_secs(2);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(600);
 const MAX_LOG_LINES_PER_S: u64 = 1;
+/// With their delays, the retries of one operation span 7.5 s.
+const MAX_RETRY_COUNT: u32 = 4;
 
 pub struct Archive {
     pub(crate) objects: Objects,
@@ -59,6 +61,12 @@ impl Archive {
         })
     }
 
+    /// Repeats each operation that the store fails. It serves work that takes hours, and that an error ends.
+    pub fn with_retries(mut self) -> Self {
+        self.objects.max_retry_count = MAX_RETRY_COUNT;
+        self
+    }
+
     /// Returns consecutive blocks from `first_height` that verify against genesis, or none if the archive lacks that
     /// height. It reads several segments at once.
     pub fn read_verified_blocks(
@@ -66,7 +74,8 @@ impl Archive {
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_range(first_height, Certificates::Verify))
+        let result = self.get_segments(shard).read_range(first_height, Certificates::Verify);
+        self.report_error(self.confirm_absence(result, Vec::is_empty))
     }
 
     /// Like [`Self::read_verified_blocks`], but several times faster for small blocks. Headers, entries and events are
@@ -76,12 +85,13 @@ impl Archive {
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
-        self.report_error(self.get_segments(shard).read_verified_chain(first_height))
+        let result = self.get_segments(shard).read_verified_chain(first_height);
+        self.report_error(self.confirm_absence(result, Vec::is_empty))
     }
 
     /// Returns the last height of `shard` that the archive is known to have had, whether or not it is still readable.
     pub fn find_last_height(&self, shard: ShardId) -> Result<Height, ArchiveError> {
-        self.report_error(self.get_segments(shard).find_last_named_height())
+        self.report_error(self.confirm_absence(self.get_segments(shard).find_last_named_height(), |_| true))
     }
 
     /// Checks that this network's archive is at the location, and that it can be listed and read.
@@ -119,7 +129,7 @@ impl Archive {
             if let ArchiveLocation::Directory(path) = &self.location
                 && let Some(parent) = path.parent()
             {
-                ensure!(parent.is_dir(), "its parent directory {} does not exist", parent.display());
+                ensure!(parent.try_exists()?, "its parent directory {} does not exist", parent.display());
             }
             let name = format!("{directory}/{file_name}");
             self.objects.write(&name, Default::default())?;
@@ -150,8 +160,25 @@ impl Archive {
 
     fn require_marker(&self) -> Result<()> {
         let has_marker = self.has_object(MARKER_NAME)? || self.has_object(OLD_MARKER_NAME)?;
-        ensure!(has_marker, "no archiver of network {} has written to it", self.objects.network.id);
+        ensure!(
+            has_marker,
+            "no archiver of network {} has written to it, or it is not mounted",
+            self.objects.network.id
+        );
         Ok(())
+    }
+
+    /// Returns `result`. If that `implies_absence` of an object, the archive must still be at its location afterwards.
+    pub(crate) fn confirm_absence<T>(
+        &self,
+        result: Result<T>,
+        implies_absence: impl FnOnce(&T) -> bool,
+    ) -> Result<T> {
+        let value = result?;
+        if implies_absence(&value) {
+            self.require_marker()?;
+        }
+        Ok(value)
     }
 
     pub(crate) fn get_segments(&self, shard: ShardId) -> Segments<'_> {
@@ -162,7 +189,7 @@ impl Archive {
         ArchivedVolume { objects: &self.objects, root }
     }
 
-    fn report_error<T>(&self, result: Result<T>) -> Result<T, ArchiveError> {
+    pub(crate) fn report_error<T>(&self, result: Result<T>) -> Result<T, ArchiveError> {
         result.map_err(|error| {
             let message = format!("archive {}: {error:#}", self.location);
             if self.log_limiter.lock().unwrap_or_else(PoisonError::into_inner).try_spend(1, self.clock.now())
@@ -193,9 +220,9 @@ impl ArchiveReader for Archive {
     }
 
     fn find_next_segment(&self, shard: ShardId, height: Height) -> Result<Option<Height>, ArchiveError> {
-        self.report_error(
-            self.require_marker().and_then(|()| self.get_segments(shard).find_next_start(height)),
-        )
+        // The first check covers the read that has found no block at `height`.
+        let result = self.require_marker().and_then(|()| self.get_segments(shard).find_next_start(height));
+        self.report_error(self.confirm_absence(result, |_| true))
     }
 
     fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {

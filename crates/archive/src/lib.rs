@@ -4,6 +4,7 @@
 mod archive;
 mod archiver;
 mod confirmation;
+mod directory_listing;
 mod location;
 mod objects;
 mod restores;

@@ -3,6 +3,7 @@
 //! It needs only three operations of a store: write a whole object, read a whole object, and list.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{Error, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::runtime::Runtime;
 
+use crate::directory_listing::{DirectoryEntry, list_entries};
 use crate::location::ArchiveLocation;
 use crate::s3::build_client;
 
@@ -27,6 +29,10 @@ const MAX_ASSUMED_BYTES_PER_S: u64 = 200_000;
 const MIN_ASSUMED_BYTES_PER_S: u64 = 3_000;
 const RATE_MARGIN: u64 = 4;
 const MAX_LISTED_OBJECTS: usize = 100_000;
+/// The library returns no subdirectory before the last page, and format 1 has 600 pages per year.
+const DIRECTORY_LISTING_TIMEOUT: Duration = Duration::from_secs(300);
+/// It doubles with each further attempt.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The store has answered, but with other bytes than an archiver of this network has written.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +70,11 @@ fn explain_error(error: Error) -> anyhow::Error {
 
 pub(crate) struct Objects {
     pub network: Arc<Network>,
+    /// How often an operation that has failed is repeated.
+    pub max_retry_count: u32,
     store: Box<dyn ObjectStore>,
+    /// The directory of the network's objects, unless they are in a bucket.
+    local_directory: Option<PathBuf>,
     /// A directory needs it too. The library would otherwise queue its file operations on the blocking pool of the
     /// caller's runtime, all of whose threads may be waiting in `wait_for`. It is `None` only during the drop.
     runtime: Option<Runtime>,
@@ -91,7 +101,24 @@ impl Objects {
         let runtime = Some(builder.worker_threads(1).thread_name("archive-io").enable_all().build()?);
         let prefix: Path = prefix.parts().chain([network.id.to_string().into()]).collect();
         let store = Box::new(PrefixStore::new(store, prefix));
-        Ok(Self { network, store, runtime, assumed_bytes_per_s: MAX_ASSUMED_BYTES_PER_S.into() })
+        let local_directory = match location {
+            ArchiveLocation::Directory(path) => Some(path.join(network.id.to_string())),
+            ArchiveLocation::S3 { .. } => None,
+        };
+        let assumed_bytes_per_s = MAX_ASSUMED_BYTES_PER_S.into();
+        Ok(Self { network, max_retry_count: 0, store, local_directory, runtime, assumed_bytes_per_s })
+    }
+
+    fn run_with_retries<T>(&self, run_attempt: impl Fn() -> Result<T>) -> Result<T> {
+        for retry_index in 0..self.max_retry_count {
+            match run_attempt() {
+                Err(error) if !error.is::<DamagedObject>() => {
+                    std::thread::sleep(FIRST_RETRY_DELAY * (1 << retry_index));
+                }
+                result => return result,
+            }
+        }
+        run_attempt()
     }
 
     fn wait_for<T>(&self, timeout: Duration, future: impl Future<Output = T>) -> Result<T> {
@@ -120,12 +147,16 @@ impl Objects {
             }
             Ok(Some(bytes.into()))
         };
-        read_object().with_context(|| format!("cannot read {name}"))
+        self.run_with_retries(read_object).with_context(|| format!("cannot read {name}"))
     }
 
     /// Stores the object atomically and durably. `name` must determine `payload`, because a write that has failed may
     /// still be applied at any later time.
     pub fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
+        self.run_with_retries(|| self.write_once(name, payload.clone()))
+    }
+
+    fn write_once(&self, name: &str, payload: PutPayload) -> Result<()> {
         let (size_bytes, started_at) = (payload.content_length() as u64, Instant::now());
         let assumed_rate = self.assumed_bytes_per_s.load(Ordering::Relaxed);
         let timeout = PROGRESS_TIMEOUT + Duration::from_secs(size_bytes / assumed_rate);
@@ -140,6 +171,10 @@ impl Objects {
         result.map(drop).with_context(|| format!("cannot write {name}"))
     }
 
+    fn list_local_entries(&self, path: PathBuf, timeout: Duration) -> Result<Vec<DirectoryEntry>> {
+        self.wait_for(timeout, async { tokio::task::spawn_blocking(move || list_entries(&path)).await })??
+    }
+
     /// Returns what `parse_object` makes of the file name and size of each object in `directory`.
     pub fn list_objects<T>(
         &self,
@@ -147,27 +182,46 @@ impl Objects {
         parse_object: impl Fn(&str, u64) -> Option<T>,
     ) -> Result<Vec<T>> {
         let list_objects = || {
+            let mut items = Vec::new();
+            let mut add_object = |name: &str, size_bytes| {
+                items.extend(parse_object(name, size_bytes));
+                ensure!(items.len() <= MAX_LISTED_OBJECTS, "it has over {MAX_LISTED_OBJECTS} objects");
+                Ok(())
+            };
+            if let Some(root) = &self.local_directory {
+                for entry in self.list_local_entries(root.join(directory), PROGRESS_TIMEOUT)? {
+                    entry.size_bytes.map_or(Ok(()), |size_bytes| add_object(&entry.name, size_bytes))?;
+                }
+                return Ok(items);
+            }
             let _context = self.runtime.as_ref().map(Runtime::enter);
-            let (mut objects, mut items) = (self.store.list(Some(&directory.into())), Vec::new());
+            let mut objects = self.store.list(Some(&directory.into()));
             while let Some(object) = self.wait_for(PROGRESS_TIMEOUT, objects.next())? {
                 let object = object.map_err(explain_error)?;
                 let name = object.location.as_ref().strip_prefix(directory).unwrap_or_default();
-                items.extend(parse_object(name.trim_start_matches('/'), object.size));
-                ensure!(items.len() <= MAX_LISTED_OBJECTS, "it has over {MAX_LISTED_OBJECTS} objects");
+                add_object(name.trim_start_matches('/'), object.size)?;
             }
             Ok(items)
         };
-        list_objects().with_context(|| format!("cannot list {directory}"))
+        self.run_with_retries(list_objects).with_context(|| format!("cannot list {directory}"))
     }
 
     /// Returns the subdirectories whose names are numbers, in ascending order.
     pub fn list_directories(&self, directory: &str) -> Result<Vec<u64>> {
-        // The library returns nothing before the last page, and format 1 has 600 pages per year.
-        let (path, timeout) = (directory.into(), 30 * PROGRESS_TIMEOUT);
-        let result = self.wait_for(timeout, self.store.list_with_delimiter(Some(&path)));
-        let result = result.and_then(|result| result.map_err(explain_error));
-        let paths = result.with_context(|| format!("cannot list {directory}"))?.common_prefixes;
-        let mut numbers: Vec<u64> = paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect();
+        let list_numbers = || -> Result<Vec<u64>> {
+            if let Some(root) = &self.local_directory {
+                let entries = self.list_local_entries(root.join(directory), DIRECTORY_LISTING_TIMEOUT)?;
+                let directories = entries.iter().filter(|entry| entry.size_bytes.is_none());
+                return Ok(directories.filter_map(|entry| entry.name.parse().ok()).collect());
+            }
+            let path = directory.into();
+            let result =
+                self.wait_for(DIRECTORY_LISTING_TIMEOUT, self.store.list_with_delimiter(Some(&path)))?;
+            let paths = result.map_err(explain_error)?.common_prefixes;
+            Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect())
+        };
+        let mut numbers =
+            self.run_with_retries(list_numbers).with_context(|| format!("cannot list {directory}"))?;
         numbers.sort_unstable();
         Ok(numbers)
     }

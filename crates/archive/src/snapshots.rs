@@ -81,6 +81,7 @@ impl SnapshotWriter<'_> {
     }
 }
 
+/// Its errors wrap an `ArchiveError`.
 pub struct SnapshotReader<'a> {
     archive: &'a Archive,
     directory: String,
@@ -93,7 +94,10 @@ impl SnapshotReader<'_> {
         let name = format!("{}/parts/{digest}", self.directory);
         let max_bytes = lz4_flex::block::get_maximum_output_size(PART_BYTES) as u64;
         let bytes =
-            self.archive.objects.read(&name, max_bytes)?.with_context(|| format!("{name} is missing"))?;
+            self.archive.confirm_absence(self.archive.objects.read(&name, max_bytes), Option::is_none)?;
+        let bytes = bytes
+            .ok_or_else(|| DamagedObject(self.directory.clone()))
+            .with_context(|| format!("{name} is missing"))?;
         let part =
             (hash_bulk(&bytes) == digest).then(|| lz4_flex::block::decompress(&bytes, PART_BYTES).ok());
         Ok(part.flatten().ok_or(DamagedObject(name))?)
@@ -106,7 +110,7 @@ impl Read for SnapshotReader<'_> {
             && let Some(digest) = self.part_digests.next()
         {
             self.part =
-                Cursor::new(self.read_part(*digest).map_err(|error| io::Error::other(format!("{error:#}")))?);
+                Cursor::new(self.archive.report_error(self.read_part(*digest)).map_err(io::Error::other)?);
         }
         self.part.read(buffer)
     }
@@ -129,7 +133,8 @@ impl Archive {
 
     /// Returns the ledger times under which snapshots are stored, newest first.
     pub fn list_snapshot_times(&self) -> Result<Vec<u64>> {
-        Ok(self.objects.list_directories(DIRECTORY)?.into_iter().rev().collect())
+        let times_ms = self.confirm_absence(self.objects.list_directories(DIRECTORY), Vec::is_empty)?;
+        Ok(times_ms.into_iter().rev().collect())
     }
 
     /// Returns a finished snapshot of `ledger_time_ms` that `signer` has signed.
@@ -144,7 +149,7 @@ impl Archive {
                 return Ok(Some(confirmed.value));
             }
         }
-        Ok(None)
+        self.confirm_absence(Ok(None), Option::is_none)
     }
 
     pub fn open_snapshot<'a>(&'a self, snapshot: &'a Snapshot) -> SnapshotReader<'a> {

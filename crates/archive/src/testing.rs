@@ -46,6 +46,8 @@ pub struct Faults {
     pub upload_bytes_per_s: Option<u64>,
     pub refuses_writes: bool,
     pub refuses_listings: bool,
+    /// This many further requests for parts of snapshots get status 503.
+    pub failing_part_request_count: u64,
 }
 
 pub struct StoreState {
@@ -207,6 +209,10 @@ async fn handle_request(
         || is_listing && faults.refuses_listings
     {
         return StatusCode::FORBIDDEN.into_response();
+    }
+    if name.contains("/parts/") && state.faults.failing_part_request_count > 0 {
+        state.faults.failing_part_request_count -= 1;
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
     }
     if is_write {
         drop(state);

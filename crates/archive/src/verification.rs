@@ -148,5 +148,6 @@ pub fn verify_shard(
     }
     let mut gaps = find_block_gaps(archive, shard, (first_height, tip.height), tip.compute_hash(), deadline)?;
     gaps.extend(volume_gaps.into_iter().map(|(root, cause)| Gap::Volume { root, cause }));
+    let gaps = archive.confirm_absence(Ok(gaps), |gaps| !gaps.is_empty())?;
     Ok(ShardReport { shard, certified_height: tip.height, volume_count: roots.len(), gaps })
 }

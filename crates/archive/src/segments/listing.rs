@@ -109,8 +109,11 @@ impl Segments<'_> {
     pub fn find_last_named_height(&self) -> Result<Height> {
         let find_height =
             |listing: Listing| Ok(listing.iter().map(|name| self.get_last_kept_height(name)).max());
+        // A name of format 1 states only the first height.
+        let find_old_height = |listing: Listing| Ok(listing.last().map(|name| name.first_height));
         Ok(self
             .search_groups(Format::V2, None, find_height)?
+            .max(self.search_groups(Format::V1, None, find_old_height)?)
             .max(self.find_last_height()?)
             .unwrap_or_default())
     }

@@ -53,6 +53,7 @@ fn short_segments_hide_no_block_of_a_long_one_in_either_format() {
 fn archive_of_format_1_continues_in_format_2() {
     let (fixture, expected) = (Fixture::new(), Some(Height(1004)));
     let (blocks, segments) = (fixture.build_blocks(996..1010), fixture.archive.get_segments(SHARD));
+    fixture.archive.create_marker().unwrap();
     fixture.store_old_blocks(996, &blocks[..4]);
     fixture.store_old_blocks(1000, &blocks[4..9]);
     assert_eq!(segments.find_last_height().unwrap(), expected);

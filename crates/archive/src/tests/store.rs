@@ -143,3 +143,45 @@ fn one_call_reads_many_segments_with_one_request_each() {
     let counts = store.lock().counts;
     assert_eq!((counts.list_count, counts.get_count), (1, 64));
 }
+
+#[test]
+fn entry_whose_metadata_is_unreadable_fails_the_listing() {
+    let fixture = Fixture::new();
+    fixture.archive.create_marker().unwrap();
+    let segment_path = fixture.get_segment_path(fixture.store_blocks(1, &fixture.build_blocks(1..3)));
+    let (target, unmounted_target) = (fixture.get_path("disk"), fixture.get_path("unmounted"));
+    // The segment, its group and the parent of that are in turn a link to another disk.
+    for path in segment_path.ancestors().take(3) {
+        std::fs::rename(path, &unmounted_target).unwrap();
+        std::os::unix::fs::symlink(&target, path).unwrap();
+        let archive = Archive::open(&fixture.archive.location, fixture.network.clone()).unwrap();
+        let results =
+            [archive.read_blocks(SHARD, Height(1)).map(drop), archive.find_last_height(SHARD).map(drop)];
+        for result in results {
+            assert!(matches!(result, Err(ArchiveError::Unreachable(_))), "{}: {result:?}", path.display());
+        }
+        std::fs::rename(&unmounted_target, &target).unwrap();
+        assert_eq!(archive.find_last_height(SHARD).unwrap(), Height(2));
+        std::fs::remove_file(path).and_then(|()| std::fs::rename(&target, path)).unwrap();
+    }
+}
+
+#[test]
+fn unmounted_archive_shows_no_absence() {
+    let Fixture { archive, directory, .. } = &Fixture::new();
+    archive.create_marker().unwrap();
+    let list_successes = || {
+        [
+            archive.read_verified_blocks(SHARD, Height(1)).is_ok(),
+            archive.read_verified_chain(SHARD, Height(1)).is_ok(),
+            archive.find_last_height(SHARD).is_ok(),
+            archive.find_next_segment(SHARD, Height(1)).is_ok(),
+            archive.list_snapshot_times().is_ok(),
+            archive.find_snapshot(0, derive_key("archiver").public_key()).is_ok(),
+        ]
+    };
+    assert_eq!(list_successes(), [true; 6]);
+    let mount_point = directory.path().join("é 100%");
+    std::fs::remove_dir_all(&mount_point).and_then(|()| std::fs::create_dir(mount_point)).unwrap();
+    assert_eq!(list_successes(), [false; 6]);
+}
