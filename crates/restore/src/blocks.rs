@@ -2,32 +2,21 @@
 
 use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mojave_archive::Archive;
+use mojave_execution::Replay;
 use mojave_types::archive::ArchiveError;
 use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 
 use crate::ProgressSink;
 use crate::replayed_store::ReplayedStore;
 
-/// A replay may take hours, so a failure of the store ends it only after this many attempts at one read.
-const MAX_READ_ATTEMPTS: u32 = 5;
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
-
 /// Returns verified blocks from `height`, or none if it is missing or damaged. A store that does not answer proves neither.
 pub fn read_blocks(archive: &Archive, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>> {
-    let mut attempt_count = 0;
-    loop {
-        attempt_count += 1;
-        match archive.read_verified_blocks(shard, height) {
-            Err(ArchiveError::Damaged(_)) => return Ok(Vec::new()),
-            Err(ArchiveError::Unreachable(_)) if attempt_count < MAX_READ_ATTEMPTS => {
-                std::thread::sleep(FIRST_RETRY_DELAY * (1 << (attempt_count - 1)));
-            }
-            result => return result.with_context(|| format!("cannot read block {height} of shard {shard}")),
-        }
+    match archive.read_verified_blocks(shard, height) {
+        Err(ArchiveError::Damaged(_)) => Ok(Vec::new()),
+        result => result.with_context(|| format!("cannot read block {height} of shard {shard}")),
     }
 }
 
@@ -90,4 +79,17 @@ pub fn replay_blocks(
             queues[shard.index()].blocks.pop_front();
         }
     })
+}
+
+/// Fails if the archive has a block that could follow the cut, as when its disk was away for a moment of the replay.
+pub fn require_longest_cut(archive: &Archive, network: &Network, replay: &Replay) -> Result<()> {
+    for shard in network.shards() {
+        let height = replay.get_header(shard).height + 1;
+        ensure!(
+            !read_blocks(archive, shard, height)?.first().is_some_and(|block| replay.can_apply(block)),
+            "block {height} of shard {shard} has appeared in the archive during the replay; stop the archiver, and run \
+             the restore again"
+        );
+    }
+    Ok(())
 }

@@ -2,13 +2,28 @@
 
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use mojave_execution::{Replay, RestoredShard};
 use mojave_node::deployment::HostDirectory;
 use mojave_node::{remove_directory, rename_directory};
 use mojave_types::{Network, ShardId, ValidatorId};
+
+/// The start of the name of a replaced data directory.
+const BACKUP_PREFIX: &str = "before-restore-";
+const STAGING_NAME: &str = "restore.partial";
+/// A data directory without this file counts as lost.
+const IDENTITY_NAME: &str = "identity";
+
+/// How much of a data directory a restore replaces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Replacement {
+    All,
+    /// The log has votes of the new generation, which the validator must not forget.
+    AllButLog,
+}
 
 /// The temporary directory of a restore. It keeps a second one off the host.
 pub struct Workspace {
@@ -25,7 +40,7 @@ impl Workspace {
             }
             result => result.with_context(|| format!("cannot lock {}", directory.display()))?,
         }
-        let path = directory.join("restore.partial");
+        let path = directory.join(STAGING_NAME);
         remove_directory(&path)?;
         Ok(Self { path, _lock: lock })
     }
@@ -52,45 +67,122 @@ fn write_shard_store(path: &Path, network: &Network, replay: &Replay, shard: Sha
     Ok(mojave_storage::write_genesis_store(path, network.compute_generation_id(), shard, rows)?)
 }
 
+/// Returns `get_path` of the first name for the backup of `generation` that is not in use.
+fn find_backup_path(generation: usize, get_path: impl Fn(String) -> PathBuf) -> Result<PathBuf> {
+    let (mut path, mut copy_number) = (get_path(format!("{BACKUP_PREFIX}{generation}")), 1);
+    while path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+        copy_number += 1;
+        path = get_path(format!("{BACKUP_PREFIX}{generation}.{copy_number}"));
+    }
+    Ok(path)
+}
+
+/// A new data directory, on the file system of the one that it replaces.
+struct StagedDirectory {
+    data_path: PathBuf,
+    /// Inside `data_path` if that cannot or must not be renamed, and otherwise beside it.
+    path: PathBuf,
+    replacement: Replacement,
+}
+
+impl StagedDirectory {
+    fn create(data_path: PathBuf, replacement: Replacement) -> Result<Self> {
+        let (inner_path, outer_path) =
+            (data_path.join(STAGING_NAME), data_path.with_added_extension("partial"));
+        remove_directory(&inner_path)?;
+        remove_directory(&outer_path)?;
+        let is_fixed = || match std::fs::symlink_metadata(&data_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error),
+            Ok(metadata) => {
+                std::fs::create_dir(&inner_path)?;
+                if metadata.is_symlink() || replacement == Replacement::AllButLog {
+                    return Ok(true);
+                }
+                // Unlike a comparison of devices, this also detects a bind mount.
+                match std::fs::rename(&inner_path, &outer_path) {
+                    Err(error) if error.kind() == ErrorKind::CrossesDevices => Ok(true),
+                    result => result.map(|()| false),
+                }
+            }
+        };
+        let is_fixed = is_fixed().with_context(|| format!("cannot write to {}", data_path.display()))?;
+        Ok(Self { data_path, path: if is_fixed { inner_path } else { outer_path }, replacement })
+    }
+
+    /// Returns the entries of `directory` that are replaced, with the identity first.
+    fn list_replaced_names(&self, directory: &Path) -> Result<Vec<PathBuf>> {
+        let list_names =
+            || std::fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().into())).collect();
+        let names: std::io::Result<Vec<PathBuf>> = list_names();
+        let mut names = names.with_context(|| format!("cannot list {}", directory.display()))?;
+        names.retain(|name| match &*name.to_string_lossy() {
+            STAGING_NAME | "lost+found" => false,
+            IDENTITY_NAME | "log" => self.replacement == Replacement::All,
+            name => !name.starts_with(BACKUP_PREFIX),
+        });
+        names.sort_by_key(|name| name != IDENTITY_NAME);
+        Ok(names)
+    }
+
+    /// Keeps the old contents of the data directory under the name of a backup.
+    fn install(&self, generation: usize) -> Result<()> {
+        let Self { data_path, path, .. } = self;
+        if !path.starts_with(data_path) {
+            if data_path.try_exists().with_context(|| format!("cannot read {}", data_path.display()))? {
+                rename_directory(
+                    data_path,
+                    &find_backup_path(generation, |name| data_path.with_added_extension(name))?,
+                )?;
+            }
+            return rename_directory(path, data_path);
+        }
+        let backup_path = find_backup_path(generation, |name| data_path.join(name))?;
+        std::fs::create_dir(&backup_path)
+            .with_context(|| format!("cannot create {}", backup_path.display()))?;
+        let move_entry = |source: &Path, destination: &Path, name: &Path| {
+            let result = std::fs::rename(source.join(name), destination.join(name)).and_then(|()| {
+                [destination, source].into_iter().try_for_each(|path| File::open(path)?.sync_all())
+            });
+            result.with_context(|| {
+                format!("cannot move {} to {}", source.join(name).display(), destination.display())
+            })
+        };
+        self.list_replaced_names(data_path)?
+            .iter()
+            .try_for_each(|name| move_entry(data_path, &backup_path, name))?;
+        self.list_replaced_names(path)?
+            .iter()
+            .rev()
+            .try_for_each(|name| move_entry(path, data_path, name))?;
+        remove_directory(path)
+    }
+}
+
 /// Gives `validators` the state of `replay`, and keeps their old directories under other names.
 pub fn install_state(
     directory: &HostDirectory,
     workspace: &Workspace,
     network: &Network,
     replay: &Replay,
-    validators: &[ValidatorId],
+    validators: &[(ValidatorId, Replacement)],
 ) -> Result<()> {
     let get_store_path = |shard| workspace.get_path(&format!("shard-{shard}"));
-    let get_path = |id, extension: &str| directory.get_data_directory(id).with_added_extension(extension);
-    let old_extension = format!("before-restore-{}", network.get_generation());
-    for shard in validators.iter().map(|id| id.shard).collect::<BTreeSet<_>>() {
+    for shard in validators.iter().map(|(id, _)| id.shard).collect::<BTreeSet<_>>() {
         write_shard_store(&get_store_path(shard), network, replay, shard)?;
     }
-    for &id in validators {
-        let old_path = get_path(id, &old_extension);
-        ensure!(
-            !old_path.exists() || !directory.get_data_directory(id).exists(),
-            "{} exists; move it away",
-            old_path.display()
-        );
-        remove_directory(&get_path(id, "partial"))?;
-        mojave_node::initialize_data_directory(
-            network,
-            id,
-            &get_path(id, "partial"),
-            &get_store_path(id.shard),
-        )?;
+    let mut staged_directories = Vec::new();
+    for &(id, replacement) in validators {
+        let staged = StagedDirectory::create(directory.get_data_directory(id), replacement)?;
+        mojave_node::initialize_data_directory(network, id, &staged.path, &get_store_path(id.shard))?;
+        staged_directories.push((id, staged));
     }
     // From here on, no old directory can start.
     mojave_node::save_genesis(directory.get_genesis_path(), &network.genesis)?;
-    for &id in validators {
-        let path = directory.get_data_directory(id);
+    for (id, staged) in staged_directories {
         // It names the old generation, and is built again when an empty disk needs it.
         remove_directory(&directory.get_genesis_store(id.shard))?;
-        if path.exists() {
-            rename_directory(&path, &get_path(id, &old_extension))?;
-        }
-        rename_directory(&get_path(id, "partial"), &path)?;
+        staged.install(network.get_generation())?;
     }
     Ok(())
 }

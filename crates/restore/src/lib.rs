@@ -73,12 +73,15 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let workspace = Workspace::create(&directory.0)?;
     let survivors = Survivors::open(directory, &validators, &newest, lost.get_generation())?;
 
-    let archive = Archive::open(location, lost.clone())?;
+    let archive = Archive::open(location, lost.clone())?.with_retries();
     let limits = begun.as_ref().map(|restore| &restore.heights[..]);
     let (mut replayed, start) =
         snapshots::start_replay(&archive, &lost, &workspace, *snapshot_signer, limits)?;
     blocks::replay_blocks(&archive, &lost, limits, &mut replayed, show_progress)?;
     let replay = replayed.finish()?;
+    if limits.is_none() {
+        blocks::require_longest_cut(&archive, &lost, replay)?;
+    }
     let restore = replay.build_restore();
     ensure!(
         limits.is_none_or(|limits| limits == restore.heights),
@@ -93,7 +96,8 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     if report.discarded_block_count <= *max_discarded_block_count {
         survivors::require_stopped_network(&network)?;
         show_progress("writing the data directories")?;
-        let outdated: Vec<_> = validators.into_iter().filter(|id| !survivors.is_restored(*id)).collect();
+        let outdated: Vec<_> =
+            validators.into_iter().filter_map(|id| Some((id, survivors.find_replacement(id)?))).collect();
         installation::install_state(directory, &workspace, &network, replay, &outdated)?;
         report.is_restored = true;
     }

@@ -1,15 +1,15 @@
 //! What a restore keeps and what it discards.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::io::{BufWriter, ErrorKind, Write};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use mojave_archive::Archive;
 use mojave_execution::Replay;
 use mojave_node::deployment::HostDirectory;
 use mojave_types::archive::ArchiveReader;
-use mojave_types::{BlockHeader, Height, Network, ShardId, Step};
+use mojave_types::{BlockHeader, Height, Network, ShardId, Step, ValidatorId};
 use serde::Serialize;
 
 use crate::blocks::read_blocks;
@@ -28,6 +28,11 @@ pub struct ShardReport {
     pub known_height: Height,
     /// The first archived block after `height` that is missing or damaged.
     pub unreadable_height: Option<Height>,
+    /// This host's validators whose directories have every block that they have signed.
+    pub intact_validators: Vec<ValidatorId>,
+    /// Whether the shard may have certified blocks after `known_height`. Each has 2f+1 signers, so it takes f+1 intact
+    /// validators to rule that out.
+    pub may_have_later_blocks: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -42,22 +47,56 @@ pub struct Report {
     pub shards: Vec<ShardReport>,
     /// The receipts whose debit is recovered and whose credit follows in the first new blocks.
     pub receipt_count: usize,
+    /// One line of JSON for each of them, if there is one.
+    pub receipts_path: Option<PathBuf>,
+    /// The f+1 of [`ShardReport::may_have_later_blocks`].
+    pub required_intact_count: usize,
     pub discarded_block_count: u64,
     /// Those in the discarded blocks that the archive can return.
     pub discarded_request_count: u64,
-    /// One line of JSON for each of them, if there is one.
+    /// The later hops of requests in those blocks. Their first hops may be recovered.
+    pub discarded_receipt_count: u64,
+    /// One line of JSON for each of those requests and hops, if there is one.
     pub discarded_requests_path: Option<PathBuf>,
 }
 
-/// The file of discarded requests. It is created with its first line.
-struct RequestList<'a> {
-    path: &'a Path,
+/// A file with one line of JSON per item. It is created with its first line.
+struct JsonLines {
+    path: PathBuf,
     writer: Option<BufWriter<File>>,
-    request_count: u64,
 }
 
-impl RequestList<'_> {
-    /// Adds the archived requests after `kept`, and returns the first height that is unreadable.
+impl JsonLines {
+    fn write_line(&mut self, item: &impl Serialize) -> Result<()> {
+        let line = serde_json::to_string(item)?;
+        let mut write = || match &mut self.writer {
+            Some(writer) => writeln!(writer, "{line}"),
+            vacant => writeln!(vacant.insert(BufWriter::new(File::create(&self.path)?)), "{line}"),
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// Returns the path, unless there is no line. It then deletes the file of an earlier run, whose cut was another.
+    fn finish(mut self) -> Result<Option<PathBuf>> {
+        let result = match &mut self.writer {
+            Some(writer) => writer.flush().and_then(|()| writer.get_ref().sync_all()),
+            None => std::fs::remove_file(&self.path)
+                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }),
+        };
+        result.with_context(|| format!("cannot write {}", self.path.display()))?;
+        Ok(self.writer.map(|_| self.path))
+    }
+}
+
+/// The hops in discarded blocks.
+struct RequestList {
+    file: JsonLines,
+    request_count: u64,
+    receipt_count: u64,
+}
+
+impl RequestList {
+    /// Adds the archived hops after `kept`, and returns the first height that is unreadable.
     fn add_requests(
         &mut self,
         archive: &Archive,
@@ -72,23 +111,20 @@ impl RequestList<'_> {
                 height = archive.find_next_segment(shard, height)?.unwrap_or(Height::MAX);
             }
             for block in blocks {
-                for entry in block.entries.iter().filter(|entry| matches!(entry.step, Step::Request { .. })) {
-                    let line = serde_json::json!({ "shard": shard, "height": height, "entry": entry });
-                    self.write_line(&line)
-                        .with_context(|| format!("cannot write {}", self.path.display()))?;
+                for entry in &block.entries {
+                    match entry.step {
+                        Step::Request { .. } => self.request_count += 1,
+                        Step::Receipt(_) => self.receipt_count += 1,
+                        Step::Replay => continue,
+                    }
+                    self.file.write_line(
+                        &serde_json::json!({ "shard": shard, "height": height, "entry": entry }),
+                    )?;
                 }
                 height += 1;
             }
         }
         Ok(unreadable_height)
-    }
-
-    fn write_line(&mut self, line: &serde_json::Value) -> std::io::Result<()> {
-        self.request_count += 1;
-        match &mut self.writer {
-            Some(writer) => writeln!(writer, "{line}"),
-            vacant => writeln!(vacant.insert(BufWriter::new(File::create(self.path)?)), "{line}"),
-        }
     }
 }
 
@@ -101,11 +137,16 @@ pub fn build_report(
     survivors: &Survivors,
 ) -> Result<Report> {
     let generation = network.get_generation();
-    let path = directory.0.join(format!("restore-{generation}-discarded.jsonl"));
-    let (mut list, mut shards) = (RequestList { path: &path, writer: None, request_count: 0 }, Vec::new());
+    let create_file = |name| JsonLines {
+        path: directory.0.join(format!("restore-{generation}-{name}.jsonl")),
+        writer: None,
+    };
+    let mut list = RequestList { file: create_file("discarded"), request_count: 0, receipt_count: 0 };
+    let (required_intact_count, mut shards) = (network.committee_size.weak_quorum(), Vec::new());
     for shard in network.shards() {
         let kept = replay.get_header(shard);
         let archived_height = archive.find_last_height(shard)?.max(kept.height);
+        let intact_validators = survivors.list_intact_validators(shard);
         shards.push(ShardReport {
             shard,
             height: kept.height,
@@ -113,21 +154,24 @@ pub fn build_report(
             archived_height,
             known_height: survivors.find_last_height(kept).max(archived_height),
             unreadable_height: list.add_requests(archive, kept, archived_height)?,
+            may_have_later_blocks: intact_validators.len() < required_intact_count,
+            intact_validators,
         });
     }
-    if let Some(writer) = &mut list.writer {
-        let result = writer.flush().and_then(|()| writer.get_ref().sync_all());
-        result.with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    let (receipts, mut receipt_file) = (replay.list_receipts_in_transit(), create_file("in-transit"));
+    receipts.iter().try_for_each(|receipt| receipt_file.write_line(receipt))?;
     Ok(Report {
         is_restored: false,
         start,
         generation,
         generation_id: network.compute_generation_id().to_string(),
-        receipt_count: replay.count_receipts_in_transit(),
+        receipt_count: receipts.len(),
+        receipts_path: receipt_file.finish()?,
+        required_intact_count,
         discarded_block_count: shards.iter().map(|shard| shard.known_height - shard.height).sum(),
         shards,
         discarded_request_count: list.request_count,
-        discarded_requests_path: list.writer.is_some().then(|| path.clone()),
+        discarded_receipt_count: list.receipt_count,
+        discarded_requests_path: list.file.finish()?,
     })
 }

@@ -2,10 +2,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
+use mojave_execution::ReplayError;
+use mojave_types::archive::ArchiveError;
 use mojave_types::{BlockHeader, ClientCredential, Height, Network};
 use serde::Serialize;
 
@@ -13,6 +16,10 @@ use crate::ProgressSink;
 use crate::blocks::{read_blocks, replay_blocks};
 use crate::installation::Workspace;
 use crate::replayed_store::ReplayedStore;
+
+/// The archiver stores each shard by itself, so a block may precede its dependencies in the archive by up to this time.
+const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(20);
+const DEPENDENCY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a replay has started.
 #[derive(Debug, Default, Serialize)]
@@ -30,6 +37,12 @@ pub struct SnapshotReport {
     pub heights: Vec<Height>,
     pub size_bytes: u64,
     pub signer: PublicKey,
+}
+
+/// Returns whether `error` shows that a snapshot is damaged or of another format. Any other error says nothing about it.
+fn is_snapshot_unusable(error: &anyhow::Error) -> bool {
+    let cause = error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+    matches!(cause, Some(ArchiveError::Damaged(_))) || error.is::<ReplayError>()
 }
 
 /// Loads the newest usable snapshot of `signer` that ends at or below `limits`, or else genesis.
@@ -55,13 +68,51 @@ pub fn start_replay(
                 Ok(replayed) => {
                     return Ok((replayed, ReplayStart { snapshot_time_ms: Some(time_ms), ..start }));
                 }
-                Err(error) => {
+                Err(error) if is_snapshot_unusable(&error) => {
                     start.snapshot_errors.push(format!("snapshot {time_ms} is unusable: {error:#}"))
                 }
+                Err(error) => return Err(error.context(format!("cannot load snapshot {time_ms}"))),
             }
         }
     }
     Ok((ReplayedStore::create(network, workspace)?, start))
+}
+
+/// Replays at least every block that the archive has now, or fails.
+fn replay_archived_blocks(
+    archive: &Archive,
+    network: &Network,
+    replayed: &mut ReplayedStore,
+    show_progress: ProgressSink<'_>,
+) -> Result<()> {
+    let list_last_heights =
+        || network.shards().map(|shard| archive.find_last_height(shard)).collect::<Result<Vec<_>, _>>();
+    let (expected_heights, started_at) = (list_last_heights()?, Instant::now());
+    let (mut limits, mut is_last_attempt) = (expected_heights.clone(), false);
+    loop {
+        replay_blocks(archive, network, Some(&limits), replayed, show_progress)?;
+        let mut blocked = None;
+        for (shard, expected_height) in network.shards().zip(&expected_heights) {
+            let height = replayed.replay.get_header(shard).height + 1;
+            if height <= *expected_height {
+                ensure!(
+                    !read_blocks(archive, shard, height)?.is_empty(),
+                    "block {height} of shard {shard} is missing or damaged in the archive, so a restore would end before it"
+                );
+                blocked.get_or_insert((shard, height));
+            }
+        }
+        let Some((shard, height)) = blocked else { return Ok(()) };
+        ensure!(
+            !is_last_attempt,
+            "block {height} of shard {shard} depends on a block of another shard that the archive lacks, so a restore \
+             would end before it; `mojave archive verify` names the gap"
+        );
+        show_progress(&format!("waiting for the dependencies of block {height} of shard {shard}"))?;
+        std::thread::sleep(DEPENDENCY_POLL_INTERVAL);
+        is_last_attempt = started_at.elapsed() >= DEPENDENCY_TIMEOUT;
+        limits = list_last_heights()?;
+    }
 }
 
 /// Replays the archive from the last snapshot of `credential`, in `directory`, and stores a new one. No validator takes part.
@@ -72,22 +123,14 @@ pub fn store_snapshot(
     directory: &Path,
     show_progress: ProgressSink<'_>,
 ) -> Result<SnapshotReport> {
-    let (archive, signer) = (Archive::open(location, network.clone())?, credential.secret_key.public_key());
+    let archive = Archive::open(location, network.clone())?.with_retries();
+    let signer = credential.secret_key.public_key();
     archive.probe_snapshot_writing(credential)?;
     let workspace = Workspace::create(directory)?;
     let (mut replayed, start) = start_replay(&archive, network, &workspace, Some(signer), None)?;
-    let limits: Vec<_> =
-        network.shards().map(|shard| archive.find_last_height(shard)).collect::<Result<_, _>>()?;
-    replay_blocks(&archive, network, Some(&limits), &mut replayed, show_progress)?;
+    replay_archived_blocks(&archive, network, &mut replayed, show_progress)?;
     let replay = replayed.finish()?;
     let headers: Vec<_> = network.shards().map(|shard| replay.get_header(shard).clone()).collect();
-    for (&BlockHeader { shard, height, .. }, limit) in headers.iter().zip(limits) {
-        ensure!(
-            height >= limit || !read_blocks(&archive, shard, height + 1)?.is_empty(),
-            "block {} of shard {shard} is missing or damaged in the archive, so a restore would end before it",
-            height + 1
-        );
-    }
     show_progress("storing the snapshot")?;
     let heights = headers.iter().map(|header| header.height).collect();
     let mut writer = archive.create_snapshot(headers);

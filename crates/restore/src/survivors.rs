@@ -1,22 +1,29 @@
 //! What is left of the network: validators that still run, and this host's data directories.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::BorshDeserialize;
 use mojave_consensus::Consensus;
 use mojave_execution::{CacheConfig, Executor};
 use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
 use mojave_node::ValidatorKeys;
 use mojave_node::deployment::HostDirectory;
-use mojave_storage::{DataDirectory, StorageError};
+use mojave_storage::{DataDirectory, DiskArchive, StorageError};
 use mojave_types::storage::BlockArchive;
-use mojave_types::{BlockHeader, Height, Lane, Network, ValidatorId};
+use mojave_types::{BlockHeader, Height, Lane, Network, ShardId, ValidatorId};
+
+use crate::installation::Replacement;
 
 /// A validator that neither accepts nor refuses a connection within this time counts as stopped.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The subdirectory of a data directory that has its blocks.
+const BLOCKS_NAME: &str = "archive";
 
 /// Fails if a validator answers. It would go on certifying blocks that the restore discards.
 pub fn require_stopped_network(network: &Arc<Network>) -> Result<()> {
@@ -40,11 +47,26 @@ pub fn require_stopped_network(network: &Arc<Network>) -> Result<()> {
     let names: Vec<_> = running.iter().map(ValidatorId::to_string).collect();
     ensure!(
         running.is_empty(),
-        "validators are running: {}. Stop all hosts first. If they are restored already, this host needs no restore: \
-         copy their genesis.json, delete validators/*/data and genesis-stores, and start it",
+        "validators are running: {}. Stop all hosts first. Only if 2f+1 validators of every committee are restored \
+         already, this host needs no restore: copy their genesis.json, delete validators/*/data and genesis-stores, and start it",
         names.join(", ")
     );
     Ok(())
+}
+
+/// What a data directory shows of its validator's progress in one generation.
+enum Evidence {
+    /// Its stored blocks. They outlast damage to the rest of the directory, and a reset.
+    Blocks,
+    /// Its state and its log.
+    State {
+        /// False if it has replaced a lost disk, and so may lack a block that it has signed.
+        is_complete: bool,
+        /// Those of the commits after its last snapshot.
+        commit_times_ms: Vec<u64>,
+    },
+    /// It has started empty after a restore, and has not downloaded the state.
+    LogOnly,
 }
 
 /// How far one data directory has come. The directory is closed again: its database would act on the one that takes its path.
@@ -53,14 +75,14 @@ struct Survivor {
     generation: usize,
     /// A lower bound, since a commit can make several blocks.
     height: Height,
-    /// Those of the commits after its last snapshot.
-    commit_times_ms: Vec<u64>,
+    evidence: Evidence,
 }
 
 impl Survivor {
+    /// Returns what the state and the log show, unless they are damaged.
     fn open(directory: &HostDirectory, network: &Network, id: ValidatorId) -> Result<Option<Self>> {
         let path = directory.get_data_directory(id);
-        if !path.exists() {
+        if !path.try_exists()? {
             return Ok(None);
         }
         for generation in (0..=network.get_generation()).rev() {
@@ -88,6 +110,9 @@ impl Survivor {
         let cache = CacheConfig { account_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
         let executor = Executor::open(network.clone(), id.shard, disk.store.clone(), cache);
         let generation = network.get_generation();
+        if executor.is_before_restore() {
+            return Ok(Self { id, generation, height: Height(0), evidence: Evidence::LogOnly });
+        }
         let config = mojave_consensus::Config {
             network,
             id,
@@ -101,11 +126,30 @@ impl Survivor {
             Consensus::open(config, executor.get_position(), disk.condition, &mut disk.log, 0);
         let commits = std::iter::from_fn(|| consensus.next_commit(&mut disk.log));
         let commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
-        let logged_height = executor.get_height() + commit_times_ms.len() as u64;
-        let stored_heights =
-            std::iter::successors(Some(logged_height), |height| disk.archive.find_next_height(*height));
-        let height = stored_heights.last().unwrap_or(logged_height);
-        Ok(Self { id, generation, height, commit_times_ms })
+        let height = executor.get_height() + commit_times_ms.len() as u64;
+        let is_complete = !consensus.has_lost_log();
+        Ok(Self { id, generation, height, evidence: Evidence::State { is_complete, commit_times_ms } })
+    }
+
+    /// Returns what the newest readable block in `data_directory` shows.
+    fn read_blocks(data_directory: &Path, id: ValidatorId) -> Result<Option<Self>> {
+        let path = data_directory.join(BLOCKS_NAME);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let archive = DiskArchive::open(&path)?;
+        let blocks = archive.get_reader();
+        let heights: Vec<_> = std::iter::successors(blocks.find_next_height(Height(0)), |height| {
+            blocks.find_next_height(*height)
+        })
+        .collect();
+        let read_header = |height| BlockHeader::deserialize(&mut blocks.read(height)?.as_slice()).ok();
+        Ok(heights.into_iter().rev().find_map(read_header).map(|header| Self {
+            id,
+            generation: header.epoch.get_generation(),
+            height: header.height,
+            evidence: Evidence::Blocks,
+        }))
     }
 }
 
@@ -124,11 +168,10 @@ impl Survivors {
     ) -> Result<Self> {
         let mut survivors = Vec::new();
         for &id in validators {
-            let survivor = Survivor::open(directory, network, id);
-            survivors
-                .extend(survivor.with_context(|| {
-                    format!("cannot read {}", directory.get_data_directory(id).display())
-                })?);
+            let path = directory.get_data_directory(id);
+            let describe_error = || format!("cannot read {}", path.display());
+            survivors.extend(Survivor::open(directory, network, id).with_context(describe_error)?);
+            survivors.extend(Survivor::read_blocks(&path, id).with_context(describe_error)?);
         }
         for Survivor { id, generation, height, .. } in &survivors {
             ensure!(
@@ -141,16 +184,31 @@ impl Survivors {
         Ok(Self { survivors, lost_generation })
     }
 
-    /// Returns whether an earlier run has restored the directory of `id`.
-    pub fn is_restored(&self, id: ValidatorId) -> bool {
-        self.survivors.iter().any(|survivor| survivor.id == id && survivor.generation > self.lost_generation)
+    /// Returns what the directory of `id` needs, or `None` if an earlier run has restored it.
+    pub fn find_replacement(&self, id: ValidatorId) -> Option<Replacement> {
+        let mut survivors = self.survivors.iter();
+        match survivors.find(|survivor| survivor.id == id && survivor.generation > self.lost_generation) {
+            Some(Survivor { evidence: Evidence::State { .. }, .. }) => None,
+            Some(Survivor { evidence: Evidence::LogOnly, .. }) => Some(Replacement::AllButLog),
+            Some(Survivor { evidence: Evidence::Blocks, .. }) | None => Some(Replacement::All),
+        }
+    }
+
+    /// Returns the validators of `shard` whose directories have every block that they have signed.
+    pub fn list_intact_validators(&self, shard: ShardId) -> Vec<ValidatorId> {
+        let is_intact = |survivor: &&Survivor| {
+            (survivor.id.shard, survivor.generation) == (shard, self.lost_generation)
+                && matches!(survivor.evidence, Evidence::State { is_complete: true, .. })
+        };
+        self.survivors.iter().filter(is_intact).map(|survivor| survivor.id).collect()
     }
 
     /// Returns the last height of the shard of `kept` that a data directory has decided, or that of `kept`.
     pub fn find_last_height(&self, kept: &BlockHeader) -> Height {
         let find_height = |survivor: &Survivor| {
+            let Evidence::State { commit_times_ms, .. } = &survivor.evidence else { return survivor.height };
             let later_count =
-                survivor.commit_times_ms.iter().filter(|time_ms| **time_ms > kept.ledger_time_ms).count();
+                commit_times_ms.iter().filter(|time_ms| **time_ms > kept.ledger_time_ms).count();
             survivor.height.max(kept.height + later_count as u64)
         };
         let survivors = self.survivors.iter();

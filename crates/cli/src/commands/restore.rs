@@ -60,9 +60,10 @@ pub fn run_replay<T>(replay: impl FnOnce(ProgressSink<'_>) -> Result<T>) -> Resu
     })
 }
 
-fn describe_shard(report: &ShardReport) -> Vec<String> {
-    let ShardReport { shard, height, ledger_time_ms, archived_height, known_height, unreadable_height } =
-        *report;
+fn describe_shard(report: &ShardReport, required_intact_count: usize) -> Vec<String> {
+    let ShardReport {
+        shard, height, ledger_time_ms, archived_height, known_height, unreadable_height, ..
+    } = *report;
     let time = format_time(ledger_time_ms);
     let mut lines = vec![format!("Shard {shard}: the last block recovered is {height}, of {time}")];
     if archived_height > height {
@@ -78,20 +79,38 @@ fn describe_shard(report: &ShardReport) -> Vec<String> {
             archived_height + 1
         ));
     }
+    if report.may_have_later_blocks {
+        lines.push(format!(
+            "  cannot rule out the loss of certified blocks after {known_height}: that takes {required_intact_count} \
+             intact data directories of the shard, and this host has {}",
+            report.intact_validators.len()
+        ));
+    }
     lines
 }
 
 fn describe_report(report: &Report) -> String {
     let mut lines = describe_start(&report.start);
-    lines.extend(report.shards.iter().flat_map(describe_shard));
-    lines.push(
-        "Any later block is lost, whether or not it is named here. Resend the requests of that time.".into(),
-    );
+    lines.extend(report.shards.iter().flat_map(|shard| describe_shard(shard, report.required_intact_count)));
+    if report.shards.iter().any(|shard| shard.may_have_later_blocks) {
+        lines.push(
+            "Unless all hosts together have enough intact directories and name no later block, settled payments may be \
+             lost. Resend the requests since the last recovered block."
+                .into(),
+        );
+    }
     if let Some(path) = &report.discarded_requests_path {
         lines.push(format!(
-            "{} lists {} discarded requests.",
+            "{} lists {} discarded requests, and {} discarded later hops of requests.",
             path.display(),
-            report.discarded_request_count
+            report.discarded_request_count,
+            report.discarded_receipt_count
+        ));
+    }
+    if let Some(path) = &report.receipts_path {
+        lines.push(format!(
+            "{} lists the requests that are in transit. One that had ended in a lost block may now end differently.",
+            path.display()
         ));
     }
     if report.is_restored {

@@ -231,6 +231,11 @@ impl Consensus {
         }
     }
 
+    /// Returns whether this validator has ever found its log lost or rolled back.
+    pub fn has_lost_log(&self) -> bool {
+        self.store.fence.state.is_recovering || self.store.fence.state.min_round.0 > 0
+    }
+
     pub fn get_status(&self) -> Status {
         let (Store { dag, batches, fence, .. }, commits) = (&self.store, &self.decider.commits);
         let has_caught_up = fence.can_sign(dag.quorum_round() + 1) && !self.get_view().is_catching_up();

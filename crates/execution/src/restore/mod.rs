@@ -17,7 +17,7 @@ use mojave_ledger::Environment;
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
 use mojave_types::{
     BUCKET_COUNT, BlockHeader, BucketId, BucketMove, CONTROL_SHARD, Certificate, CertifiedBlock, Epoch,
-    EventId, Height, MoveId, Network, Restore, ShardEvent, ShardId, SystemConfig,
+    EventId, Height, MoveId, Network, Receipt, Restore, ShardEvent, ShardId, SystemConfig,
 };
 
 use self::ledger::ReplayedLedger;
@@ -102,8 +102,9 @@ impl Replay {
         Restore { heights: headers.map(|header| header.height).collect(), ledger_time_ms }
     }
 
-    pub fn count_receipts_in_transit(&self) -> usize {
-        self.ledger.list_receipts().len()
+    /// Returns them oldest first.
+    pub fn list_receipts_in_transit(&self) -> Vec<&Receipt> {
+        self.ledger.list_receipts()
     }
 
     /// Applies an authentic `block` for which [`Self::can_apply`] holds. After an error the replay is unusable.

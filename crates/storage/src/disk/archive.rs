@@ -52,7 +52,7 @@ fn decode_prefix(position: u64, payload: &[u8]) -> Option<IndexedBlock> {
 }
 
 impl DiskArchive {
-    pub(super) fn open(directory: &Path) -> Result<Self> {
+    pub fn open(directory: &Path) -> Result<Self> {
         let open_records = || RecordSequence::open(directory, &PROFILE, Box::new(|| {}));
         let records = match open_records() {
             Err(error @ StorageError::Damaged { .. }) => {

@@ -92,7 +92,7 @@ impl Run {
         }
         self.test.restore_from(&replay);
         self.start_shards();
-        replay.count_receipts_in_transit()
+        replay.list_receipts_in_transit().len()
     }
 
     /// Checks that the kept and the new blocks together execute each request once, finish it, and conserve value.

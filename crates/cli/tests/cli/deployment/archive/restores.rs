@@ -1,5 +1,8 @@
 //! `mojave restore`, after the loss of every disk and of one committee.
 
+mod archive_errors;
+mod data_directories;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -1,0 +1,88 @@
+//! Restores and snapshots on an archive that fails or has lost blocks.
+
+use super::*;
+
+const SNAPSHOT: &str = "archive snapshot --network h1 --credential archiver.credential.key";
+
+impl Fixture {
+    pub(super) fn stop_archived_network(&mut self) {
+        self.wait_until_archived();
+        self.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+        self.archiver = None;
+    }
+
+    /// Runs `line` with the variables of the archive, and returns its JSON report or its error output.
+    fn run_with_archive(&self, line: &str) -> Result<serde_json::Value, String> {
+        let arguments: Vec<_> = line.split(' ').chain(["--json"]).collect();
+        let output =
+            create_command(&self.get_path(""), &arguments).envs(self.list_variables()).output().unwrap();
+        match output.status.success() {
+            true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+            false => Err(String::from_utf8(output.stderr).unwrap()),
+        }
+    }
+
+    /// Archives a transfer from shard 1 to shard 0, stops the network, and deletes the segments of `shards` that have it.
+    fn delete_segments_of_transfer(&mut self, shards: &[u16]) {
+        self.settle_transfer(1, 0);
+        self.wait_until_archived();
+        let kept_paths = list_files(&self.get_path("storage"));
+        self.settle_transfer(1, 0);
+        self.stop_archived_network();
+        let paths = shards.iter().flat_map(|shard| self.list_segments(*shard));
+        paths.filter(|path| !kept_paths.contains(path)).for_each(|path| fs::remove_file(path).unwrap());
+    }
+}
+
+#[test]
+fn snapshot_that_the_store_fails_to_transfer_is_retried_and_never_skipped() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture { test_store: Some(TestStore::start().unwrap()), ..Fixture::create(false) };
+    fixture.restart_hosts(true);
+    fixture.restart_archiver("");
+    fixture.deployment.run_command("transfer --network h1 --from treasury --to registrar --amount 1");
+    fixture.stop_archived_network();
+    let fail_requests =
+        |count| fixture.test_store.as_ref().unwrap().lock().faults.failing_part_request_count = count;
+    // The S3 client makes three attempts.
+    fail_requests(3);
+    let snapshot = fixture.run_with_archive(SNAPSHOT).unwrap();
+    let restore =
+        format!("restore --directory h1 --snapshot-signer {}", snapshot["signer"].as_str().unwrap());
+    fail_requests(u64::MAX);
+    let message = fixture.run_with_archive(&restore).unwrap_err();
+    assert!(message.contains("503") && !message.contains("--max-discarded-blocks"), "{message}");
+    fail_requests(3);
+    assert!(fixture.run_with_archive(&restore).unwrap()["start"]["snapshot_time_ms"].is_u64());
+}
+
+#[test]
+fn snapshot_fails_if_a_block_depends_on_the_lost_end_of_another_shard() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.delete_segments_of_transfer(&[1]);
+    let message = fixture.run_with_archive(SNAPSHOT).unwrap_err();
+    assert!(message.contains("of shard 0 depends on a block"), "{message}");
+}
+
+#[test]
+fn restore_lists_a_request_of_which_only_a_later_hop_is_archived() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.delete_segments_of_transfer(&[1]);
+    fixture.restore_hosts(1..=1, "--max-discarded-blocks 1000");
+    let text = fs::read_to_string(fixture.get_path("h1/restore-1-discarded.jsonl")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(line["entry"]["key"], serde_json::json!(fixture.requests[1].request.key));
+}
+
+#[test]
+fn restore_lists_a_request_whose_next_hop_it_executes_again() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.delete_segments_of_transfer(&[0]);
+    fixture.restore_hosts(1..=1, "--max-discarded-blocks 1000");
+    let text = fs::read_to_string(fixture.get_path("h1/restore-1-in-transit.jsonl")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(line["key"], serde_json::json!(fixture.requests[1].request.key));
+}

@@ -1,0 +1,110 @@
+//! Restores on hosts whose data directories are damaged, reset or on another disk.
+
+use super::*;
+
+impl Fixture {
+    fn create_stopped_after_transfer() -> Self {
+        let mut fixture = Self::create_with_wallets();
+        fixture.settle_transfer(1, 0);
+        fixture.stop_archived_network();
+        fixture
+    }
+
+    fn get_data_path(&self, host: usize, shard: u16) -> PathBuf {
+        let entries = fs::read_dir(self.get_path(&format!("h{host}/validators"))).unwrap().flatten();
+        let mut entries =
+            entries.filter(|entry| entry.file_name().to_str().unwrap().starts_with(&format!("{shard}-")));
+        entries.next().unwrap().path().join("data")
+    }
+}
+
+#[test]
+fn blocks_in_a_damaged_data_directory_are_not_discarded_without_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create(false);
+    // Without an archive, validators write each block at once.
+    fixture.restart_hosts(false);
+    fixture.restart_archiver("");
+    fixture.pay_until_sealed();
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    wait_until("the archive has a segment", || !fixture.list_segments(0).is_empty());
+    fixture.archiver = None;
+    [0, 1]
+        .map(|shard| fixture.list_segments(shard))
+        .concat()
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+    for (host, name) in [(1, "state"), (2, "log")] {
+        (0..2).for_each(|shard| fs::remove_dir_all(fixture.get_data_path(host, shard).join(name)).unwrap());
+    }
+    (0..2).for_each(|shard| fs::remove_file(fixture.get_data_path(3, shard).join("identity")).unwrap());
+    for host in 1..=3 {
+        let restore = format!("{RESTORE} h{host}");
+        fixture.deployment.assert_command_fails(&restore, "this host has them, but the archive does not");
+    }
+}
+
+#[test]
+fn directory_that_has_started_empty_after_a_restore_is_restored() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_stopped_after_transfer();
+    fixture.restore_hosts(1..=4, "");
+    let data_paths: Vec<_> =
+        (2..=4).flat_map(|host| [0, 1].map(|shard| fixture.get_data_path(host, shard))).collect();
+    (2..=4).for_each(|host| fixture.delete_data(host, ""));
+    let start_host = |host| {
+        fixture.start_script(&format!("early-h{host}"), &format!(r#"exec "$0" host --directory h{host}"#))
+    };
+    let hosts = [1, 2, 3, 4].map(start_host);
+    wait_until("the directories are reset", || data_paths.iter().all(|path| path.join("identity").exists()));
+    wait_until("all validators answer", || {
+        fixture.client.network().validators().all(|id| fixture.client.get_validator_status(id).wait().is_ok())
+    });
+    for mut host in hosts {
+        send_signal(host.child.id(), Signal::TERM);
+        host.child.wait().unwrap();
+    }
+
+    fixture.restore_hosts(1..=4, "");
+    fixture.start_restored_network();
+    fixture.settle_transfer(0, 1);
+    fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+fn data_directory_on_another_disk_is_restored_on_that_disk() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_stopped_after_transfer();
+    let data_paths = [1, 2, 3, 4].map(|host| fixture.get_data_path(host, 0));
+    for path in &data_paths {
+        fs::rename(path, path.with_file_name("disk")).unwrap();
+        std::os::unix::fs::symlink("disk", path).unwrap();
+    }
+    let old_identity = fs::read(data_paths[0].join("identity")).unwrap();
+    fixture.restore_hosts(1..=4, "");
+    assert!(data_paths.iter().all(|path| path.is_symlink()));
+    assert_eq!(fs::read(data_paths[0].join("before-restore-1/identity")).unwrap(), old_identity);
+    fixture.start_restored_network();
+    fixture.settle_transfer(0, 1);
+    fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
+    let _lock = lock_machine();
+    let fixture = Fixture::create_stopped_after_transfer();
+    // Host 1 gets a second intact directory of shard 0, and an empty one of shard 1.
+    for shard in 0..2 {
+        let data_path = fixture.get_data_path(2, shard);
+        let source = data_path.parent().unwrap();
+        let destination = fixture.get_path("h1/validators").join(source.file_name().unwrap());
+        fs::rename(source, &destination).unwrap();
+        if shard == 1 {
+            fs::remove_dir_all(destination.join("data")).unwrap();
+        }
+    }
+    let text = fixture.deployment.run_command(&format!("{RESTORE} h1"));
+    let warnings: Vec<_> =
+        text.split("Shard ").skip(1).map(|part| part.contains("cannot rule out")).collect();
+    assert_eq!(warnings, [false, true], "{text}");
+}
