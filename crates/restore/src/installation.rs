@@ -17,14 +17,6 @@ const STAGING_NAME: &str = "restore.partial";
 /// A data directory without this file counts as lost.
 const IDENTITY_NAME: &str = "identity";
 
-/// How much of a data directory a restore replaces.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Replacement {
-    All,
-    /// The log has votes of the new generation, which the validator must not forget.
-    AllButLog,
-}
-
 /// The temporary directory of a restore. It keeps a second one off the host.
 pub struct Workspace {
     path: PathBuf,
@@ -82,11 +74,10 @@ struct StagedDirectory {
     data_path: PathBuf,
     /// Inside `data_path` if that cannot or must not be renamed, and otherwise beside it.
     path: PathBuf,
-    replacement: Replacement,
 }
 
 impl StagedDirectory {
-    fn create(data_path: PathBuf, replacement: Replacement) -> Result<Self> {
+    fn create(data_path: PathBuf) -> Result<Self> {
         let (inner_path, outer_path) =
             (data_path.join(STAGING_NAME), data_path.with_added_extension("partial"));
         remove_directory(&inner_path)?;
@@ -96,7 +87,7 @@ impl StagedDirectory {
             Err(error) => Err(error),
             Ok(metadata) => {
                 std::fs::create_dir(&inner_path)?;
-                if metadata.is_symlink() || replacement == Replacement::AllButLog {
+                if metadata.is_symlink() {
                     return Ok(true);
                 }
                 // Unlike a comparison of devices, this also detects a bind mount.
@@ -107,18 +98,17 @@ impl StagedDirectory {
             }
         };
         let is_fixed = is_fixed().with_context(|| format!("cannot write to {}", data_path.display()))?;
-        Ok(Self { data_path, path: if is_fixed { inner_path } else { outer_path }, replacement })
+        Ok(Self { data_path, path: if is_fixed { inner_path } else { outer_path } })
     }
 
     /// Returns the entries of `directory` that are replaced, with the identity first.
-    fn list_replaced_names(&self, directory: &Path) -> Result<Vec<PathBuf>> {
+    fn list_replaced_names(directory: &Path) -> Result<Vec<PathBuf>> {
         let list_names =
             || std::fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().into())).collect();
         let names: std::io::Result<Vec<PathBuf>> = list_names();
         let mut names = names.with_context(|| format!("cannot list {}", directory.display()))?;
         names.retain(|name| match &*name.to_string_lossy() {
             STAGING_NAME | "lost+found" => false,
-            IDENTITY_NAME | "log" => self.replacement == Replacement::All,
             name => !name.starts_with(BACKUP_PREFIX),
         });
         names.sort_by_key(|name| name != IDENTITY_NAME);
@@ -148,10 +138,10 @@ impl StagedDirectory {
                 format!("cannot move {} to {}", source.join(name).display(), destination.display())
             })
         };
-        self.list_replaced_names(data_path)?
+        Self::list_replaced_names(data_path)?
             .iter()
             .try_for_each(|name| move_entry(data_path, &backup_path, name))?;
-        self.list_replaced_names(path)?
+        Self::list_replaced_names(path)?
             .iter()
             .rev()
             .try_for_each(|name| move_entry(path, data_path, name))?;
@@ -165,15 +155,15 @@ pub fn install_state(
     workspace: &Workspace,
     network: &Network,
     replay: &Replay,
-    validators: &[(ValidatorId, Replacement)],
+    validators: &[ValidatorId],
 ) -> Result<()> {
     let get_store_path = |shard| workspace.get_path(&format!("shard-{shard}"));
-    for shard in validators.iter().map(|(id, _)| id.shard).collect::<BTreeSet<_>>() {
+    for shard in validators.iter().map(|id| id.shard).collect::<BTreeSet<_>>() {
         write_shard_store(&get_store_path(shard), network, replay, shard)?;
     }
     let mut staged_directories = Vec::new();
-    for &(id, replacement) in validators {
-        let staged = StagedDirectory::create(directory.get_data_directory(id), replacement)?;
+    for &id in validators {
+        let staged = StagedDirectory::create(directory.get_data_directory(id))?;
         mojave_node::initialize_data_directory(network, id, &staged.path, &get_store_path(id.shard))?;
         staged_directories.push((id, staged));
     }

@@ -96,8 +96,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     if report.discarded_block_count <= *max_discarded_block_count {
         survivors::require_stopped_network(&network)?;
         show_progress("writing the data directories")?;
-        let outdated: Vec<_> =
-            validators.into_iter().filter_map(|id| Some((id, survivors.find_replacement(id)?))).collect();
+        let outdated: Vec<_> = validators.into_iter().filter(|id| !survivors.is_restored(*id)).collect();
         installation::install_state(directory, &workspace, &network, replay, &outdated)?;
         report.is_restored = true;
     }

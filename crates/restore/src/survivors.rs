@@ -16,8 +16,6 @@ use mojave_storage::{DataDirectory, DiskArchive, StorageError};
 use mojave_types::storage::BlockArchive;
 use mojave_types::{BlockHeader, Height, Lane, Network, ShardId, ValidatorId};
 
-use crate::installation::Replacement;
-
 /// A validator that neither accepts nor refuses a connection within this time counts as stopped.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -65,8 +63,6 @@ enum Evidence {
         /// Those of the commits after its last snapshot.
         commit_times_ms: Vec<u64>,
     },
-    /// It has started empty after a restore, and has not downloaded the state.
-    LogOnly,
 }
 
 /// How far one data directory has come. The directory is closed again: its database would act on the one that takes its path.
@@ -79,7 +75,7 @@ struct Survivor {
 }
 
 impl Survivor {
-    /// Returns what the state and the log show, unless they are damaged.
+    /// Returns what the state and the log show, unless they are damaged or the state is of an earlier generation than the log.
     fn open(directory: &HostDirectory, network: &Network, id: ValidatorId) -> Result<Option<Self>> {
         let path = directory.get_data_directory(id);
         if !path.try_exists()? {
@@ -93,7 +89,7 @@ impl Survivor {
             {
                 Err(StorageError::WrongOwner { .. }) => {}
                 Err(StorageError::UnusableGenesisStore { .. }) => return Ok(None),
-                result => return Self::read(directory, network, id, result?).map(Some),
+                result => return Self::read(directory, network, id, result?),
             }
         }
         bail!("it belongs to another validator, network or restore; move it away")
@@ -104,14 +100,15 @@ impl Survivor {
         network: Arc<Network>,
         id: ValidatorId,
         mut disk: DataDirectory,
-    ) -> Result<Self> {
+    ) -> Result<Option<Self>> {
         let (_, ValidatorKeys { secret_key, coin_secret }) =
             ValidatorKeys::load_for_network(&directory.get_key_path(id), &network)?;
         let cache = CacheConfig { account_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
         let executor = Executor::open(network.clone(), id.shard, disk.store.clone(), cache);
         let generation = network.get_generation();
         if executor.is_before_restore() {
-            return Ok(Self { id, generation, height: Height(0), evidence: Evidence::LogOnly });
+            // It has started empty after a restore, and has not downloaded the state.
+            return Ok(None);
         }
         let config = mojave_consensus::Config {
             network,
@@ -128,7 +125,7 @@ impl Survivor {
         let commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
         let height = executor.get_height() + commit_times_ms.len() as u64;
         let is_complete = !consensus.has_lost_log();
-        Ok(Self { id, generation, height, evidence: Evidence::State { is_complete, commit_times_ms } })
+        Ok(Some(Self { id, generation, height, evidence: Evidence::State { is_complete, commit_times_ms } }))
     }
 
     /// Returns what the newest readable block in `data_directory` shows.
@@ -184,14 +181,13 @@ impl Survivors {
         Ok(Self { survivors, lost_generation })
     }
 
-    /// Returns what the directory of `id` needs, or `None` if an earlier run has restored it.
-    pub fn find_replacement(&self, id: ValidatorId) -> Option<Replacement> {
-        let mut survivors = self.survivors.iter();
-        match survivors.find(|survivor| survivor.id == id && survivor.generation > self.lost_generation) {
-            Some(Survivor { evidence: Evidence::State { .. }, .. }) => None,
-            Some(Survivor { evidence: Evidence::LogOnly, .. }) => Some(Replacement::AllButLog),
-            Some(Survivor { evidence: Evidence::Blocks, .. }) | None => Some(Replacement::All),
-        }
+    /// Returns whether an earlier run has restored the directory of `id`.
+    pub fn is_restored(&self, id: ValidatorId) -> bool {
+        self.survivors.iter().any(|survivor| {
+            survivor.id == id
+                && survivor.generation > self.lost_generation
+                && matches!(survivor.evidence, Evidence::State { .. })
+        })
     }
 
     /// Returns the validators of `shard` whose directories have every block that they have signed.
