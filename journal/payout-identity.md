@@ -40,7 +40,7 @@ causes a refusal, never a payment.
 A file that changes a paid row is refused whole. Paying its other rows first looks helpful, but if it is next month's file under last month's name, the
 rerun under the right name pays those rows twice.
 
-A credit to an unknown account returns, and its index stays paid. Clearing it would need two new receipts, and a concurrent reader could still see a
+A credit to an unknown account returns, which [frees its index](returned-payout-stayed-paid.md) from protocol 4 on. A concurrent reader can still see a
 payment that is about to return. Accounts are never deleted, so the command reads each recipient first.
 
 ## Old journals

@@ -96,15 +96,19 @@ def check_purchases(history: History) -> None:
 
 
 def check_payout_slots(history: History) -> None:
-    """Under any request ids, at most one request debits the sender for an index of a batch."""
+    """Under any request ids, no request debits the sender for an index of a batch whose money has not returned."""
     executed = history.find_executed_submissions()
-    debit_counts: Counter[tuple[str, str, int]] = Counter()
+    paid_slots: dict[RequestKey, tuple[str, str, int]] = {}
     for entry in history.feed:
-        if entry.kind == "payout" and entry.status != "rejected" and (submission := executed.get(get_key(entry))):
+        if entry.kind == "return":
+            paid_slots.pop(get_key(entry), None)
+        elif entry.kind == "payout" and entry.status != "rejected" and (submission := executed.get(get_key(entry))):
             if not isinstance(payout := submission.body.operation, mojave.Payout):
                 raise ViolationError(f"{entry} belongs to {submission.body}")
-            debit_counts[entry.sender, payout.slot.batch, payout.slot.index] += 1
-    require_equal([slot for slot, count in debit_counts.items() if count > 1], [], "slots that were paid twice")
+            slot = (entry.sender, payout.slot.batch, payout.slot.index)
+            if slot in paid_slots.values():
+                raise ViolationError(f"slot {slot} was paid twice, the second time by {entry}")
+            paid_slots[get_key(entry)] = slot
 
 
 def check_payout_files(history: History) -> None:

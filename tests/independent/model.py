@@ -255,6 +255,13 @@ class Model:
         self._update_account(sender, -payout.amount)
         return Receipt("credit", payout.to, payout.amount)
 
+    def _free_slot(self, sender: str, slot: mojave.PayoutSlot) -> None:
+        batch = self._payout_batches[sender, slot.batch]
+        batch.paid_indexes.remove(slot.index)
+        batch.checksum = (batch.checksum - slot.payment_hash) % 2**64
+        if not batch.paid_indexes:
+            del self._payout_batches[sender, slot.batch]
+
     def _get_running_event(self, event: mojave.EventId) -> EventState:
         reject_if(event not in self.events, "unknown_event")
         reject_if(self.events[event].is_cancelled, "event_cancelled")
@@ -308,6 +315,8 @@ class Model:
             return replace(receipt, kind=kind, account=sender, rejection=str(error))
         self._update_account(receipt.account, receipt.amount, stored=receipt.tickets)
         if receipt.rejection:
+            if isinstance(operation, mojave.Payout):
+                self._free_slot(sender, operation.slot)
             raise RejectionError(receipt.rejection)
         return None
 

@@ -264,7 +264,7 @@ impl Replay<'_, '_> {
             self.check_settled_cancellation(position, event);
         }
         self.apply_hop(position, |bucket, conditions| {
-            bucket.apply_receipt(entry.key.account, entry.account, body, conditions)
+            bucket.apply_receipt(entry.key, entry.account, body, conditions)
         })
     }
 

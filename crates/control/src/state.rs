@@ -102,8 +102,8 @@ impl ControlState {
         }
     }
 
-    /// Decides a plan whose signature is valid. A plan from a key that is not in genesis, and a plan whose
-    /// verdict is in the history, change nothing.
+    /// Decides a plan whose signature is valid. A plan from a key that is not in genesis or is revoked, and a plan
+    /// whose verdict is in the history, change nothing.
     pub fn apply_plan(
         &mut self,
         network: &Network,
@@ -113,9 +113,9 @@ impl ControlState {
     ) {
         let is_from_operator = signed.public_key == network.genesis.operator_key;
         let digest = signed.plan.compute_digest();
-        if !(is_from_operator || signed.public_key == network.genesis.planner_key)
-            || self.verdicts.contains(&digest, is_from_operator)
-        {
+        let is_from_planner = signed.public_key == network.genesis.planner_key
+            && !self.system.ignores_plans_of(&signed.public_key);
+        if !(is_from_operator || is_from_planner) || self.verdicts.contains(&digest, is_from_operator) {
             return;
         }
         let view = self.build_view(ledger_time_ms);

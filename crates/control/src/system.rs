@@ -36,6 +36,12 @@ impl SystemControl {
         }
     }
 
+    /// Returns whether a revocation has taken the authority of the planner's `key`.
+    pub(crate) fn ignores_plans_of(&self, key: &PublicKey) -> bool {
+        self.config.revoked_credentials.contains_key(key)
+            && self.config.protocol_version.find_config().is_some_and(|config| config.ignores_revoked_planner)
+    }
+
     pub(crate) fn activate_protocol(&mut self, version: ProtocolVersion) {
         (self.config.protocol_version, self.has_changed) = (version, true);
     }

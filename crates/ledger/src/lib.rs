@@ -27,6 +27,7 @@ mod tickets;
 
 pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
+pub use payouts::get_returnable_slot;
 pub use receipts::{ReceiptEffects, apply_receipt};
 pub use requests::{Sender, authenticate_sender};
 pub use reserves::load_reserves;

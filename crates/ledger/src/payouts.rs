@@ -1,12 +1,24 @@
 //! Payout batches. All their rows are under the payer's account.
 
 use mojave_types::{
-    AccountId, MAX_PAYOUT_COUNT, MAX_PAYOUT_PAGES_PER_PAYER, PAYOUTS_PER_PAGE, PayoutBatch, PayoutSlot,
-    RejectCode,
+    AccountId, MAX_PAYOUT_COUNT, MAX_PAYOUT_PAGES_PER_PAYER, Operation, PAYOUTS_PER_PAGE, PayoutBatch,
+    PayoutSlot, RejectCode,
 };
 
 use crate::state::LedgerState;
-use crate::step::require;
+use crate::step::{Environment, require};
+
+/// Returns the `Receipt::payout_slot` of all receipts of a request with `operation`.
+#[inline]
+pub fn get_returnable_slot(environment: &Environment<'_>, operation: &Operation) -> Option<Box<PayoutSlot>> {
+    let Operation::Payout { slot, .. } = operation else { return None };
+    environment.protocol.frees_returned_payouts.then(|| Box::new(*slot))
+}
+
+/// Returns whether the page of `slot` has a paid index.
+pub(crate) fn is_page_stored(state: &mut impl LedgerState, payer: AccountId, slot: &PayoutSlot) -> bool {
+    state.load_payout_page(payer, slot.batch, slot.index / PAYOUTS_PER_PAGE) != Default::default()
+}
 
 /// Marks `slot` as paid. `funds_check` is the last of its checks, and an error changes nothing.
 #[cold]
@@ -42,4 +54,23 @@ pub(crate) fn claim_slot(
     };
     state.write_payout_batch(payer, slot.batch, &batch);
     Ok(())
+}
+
+/// Marks `slot` as unpaid. It is paid, because only the one return of the request that claimed it frees it.
+#[cold]
+pub(crate) fn free_slot(state: &mut impl LedgerState, payer: AccountId, slot: &PayoutSlot) {
+    let page_index = slot.index / PAYOUTS_PER_PAGE;
+    let mut page = state.load_payout_page(payer, slot.batch, page_index);
+    page.mark_unpaid(slot.index);
+    state.write_payout_page(payer, slot.batch, page_index, &page);
+    if page == Default::default() {
+        let stored_page_count = state.load_payout_page_count(payer);
+        state.write_payout_page_count(payer, stored_page_count - 1);
+    }
+    let mut batch = state.load_payout_batch(payer, slot.batch);
+    batch.checksum = batch.checksum.wrapping_sub(slot.payment_hash);
+    batch.paid_count -= 1;
+    // Only pages count against the payer's limit, so a batch without one keeps no row.
+    let batch = if batch.paid_count == 0 { PayoutBatch::default() } else { batch };
+    state.write_payout_batch(payer, slot.batch, &batch);
 }

@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{AccountId, Amount, MAX_SEATS_PER_ISSUE, Operation, RejectCode};
 
+use crate::payouts::is_page_stored;
 use crate::rows::SaleKey;
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
@@ -36,7 +37,12 @@ fn load_usage(state: &mut impl LedgerState, environment: &Environment<'_>, accou
 }
 
 #[inline]
-fn count_state_units(operation: &Operation) -> u64 {
+fn count_state_units(
+    state: &mut impl LedgerState,
+    environment: &Environment<'_>,
+    account: AccountId,
+    operation: &Operation,
+) -> u64 {
     match operation {
         Operation::IssueTickets { range, .. } => {
             1 + u64::from(range.seat_count.min(MAX_SEATS_PER_ISSUE)) / SEATS_PER_UNIT
@@ -44,7 +50,9 @@ fn count_state_units(operation: &Operation) -> u64 {
         Operation::SetRows { row_lengths, .. } => row_lengths.len() as u64,
         Operation::AdmitAccounts { accounts, is_admitted: true, .. } => accounts.len() as u64,
         Operation::CancelEvent { .. } => CANCELLATION_UNITS,
-        Operation::Payout { amount: 0, .. } => 1,
+        Operation::Payout { amount: 0, slot, .. } => {
+            u64::from(!(environment.protocol.charges_payout_pages && is_page_stored(state, account, slot)))
+        }
         Operation::RotateKey { .. }
         | Operation::FreezeAccount
         | Operation::UnfreezeAccount
@@ -80,7 +88,11 @@ pub fn apply_within_quota<S: LedgerState, T>(
     operation: &Operation,
     apply: impl FnOnce(&mut S) -> Result<T, RejectCode>,
 ) -> Result<T, RejectCode> {
-    let unit_count = if environment.protocol.has_state_quotas { count_state_units(operation) } else { 0 };
+    let unit_count = if environment.protocol.has_state_quotas {
+        count_state_units(state, environment, account, operation)
+    } else {
+        0
+    };
     let usage = (unit_count > 0).then(|| {
         let usage = load_usage(state, environment, account);
         DailyUsage { state_units: usage.state_units + unit_count, ..usage }

@@ -4,6 +4,7 @@ use mojave_types::{Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode
 
 use crate::managed_sale::{ManagedSale, list_numbers};
 use crate::orders::{Order, Sale, check_seller, fill_order};
+use crate::payouts::free_slot;
 use crate::quotas::charge_received_ticket;
 use crate::refunds::{accept_refund_claim, finish_recall, restore_escrow, take_recalled_ticket};
 use crate::reserves::capture_funds;
@@ -64,7 +65,12 @@ pub fn apply_receipt<S: LedgerState>(
             ReceiptEffects::new(Status::Saved, amount)
         }
         ReceiptBody::Cancellation { .. } => ReceiptEffects::new(Status::Settled, 0),
-        ReceiptBody::Return { amount, code } => ReceiptEffects::new(Status::Rejected(code), amount),
+        ReceiptBody::Return { amount, code } => {
+            if let Some(slot) = &receipt.payout_slot {
+                free_slot(state, account, slot);
+            }
+            ReceiptEffects::new(Status::Rejected(code), amount)
+        }
         ReceiptBody::Open { .. } if handle.is_some() => {
             ReceiptEffects::new(Status::Rejected(RejectCode::AccountExists), 0)
         }

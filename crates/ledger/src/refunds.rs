@@ -6,9 +6,34 @@ use crate::managed_sale::ManagedSale;
 use crate::orders::compute_share;
 use crate::requests::Sender;
 use crate::reserves::load_available_funds;
+use crate::rows::SaleKey;
 use crate::state::LedgerState;
 use crate::step::{Environment, require, to_change};
 use crate::tickets::{add_ticket, remove_ticket};
+
+/// Takes `refund` from the escrow as far as that goes. Returns the part that counts as escrowed. `save` must follow.
+///
+/// An escrow has the face price of every sold ticket, so it lacks money only while recalls that will fail carry it. The
+/// issuer advances what is lacking, and those recalls repay it.
+fn debit_escrow<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    managed: &mut ManagedSale,
+    issuer: S::AccountHandle,
+    refund: Amount,
+) -> Amount {
+    let escrowed = managed.sale.escrow.min(refund);
+    managed.change_escrow(state, issuer, -to_change(escrowed));
+    let has_advances =
+        environment.protocol.repays_escrow_advances && managed.sale.rules.escrow_until_ms.is_some();
+    if !has_advances || escrowed == refund {
+        return escrowed;
+    }
+    let key = SaleKey::EscrowAdvance(managed.event);
+    let advance: Amount = state.load_sale_row(key);
+    state.write_sale_row(key, &(advance + (refund - escrowed)));
+    refund
+}
 
 /// Keeps the ticket as void if the issuer, `handle`, owes and has its face price.
 pub fn accept_refund_claim<S: LedgerState>(
@@ -28,7 +53,7 @@ pub fn accept_refund_claim<S: LedgerState>(
     require(!issuer.is_frozen && has_funds, RejectCode::IssuerCannotPay)?;
     add_ticket(state, event.issuer, event, seat, TicketState::Void);
     if let Some(mut managed) = managed {
-        managed.change_escrow(state, handle, -to_change(escrowed));
+        debit_escrow(state, environment, &mut managed, handle, price);
         managed.sale.void_count += 1;
         managed.save(state);
     }
@@ -46,9 +71,9 @@ pub fn start_recall<S: LedgerState>(
 ) -> Result<ReceiptBody, RejectCode> {
     require(sender.id == ticket.event.issuer, RejectCode::NotAuthorized)?;
     let mut managed = ManagedSale::load(state, environment, ticket.event)?;
-    let escrowed = managed.sale.escrow.min(refund);
-    sender.check_funds(state, environment, (refund - escrowed).saturating_add(premium))?;
-    managed.change_escrow(state, sender.handle, -to_change(escrowed));
+    let shortfall = refund.saturating_sub(managed.sale.escrow);
+    sender.check_funds(state, environment, shortfall.saturating_add(premium))?;
+    let escrowed = debit_escrow(state, environment, &mut managed, sender.handle, refund);
     managed.sale.pending_recall_count += 1;
     managed.save(state);
     Ok(ReceiptBody::Recall { ticket, refund, premium, escrowed })
@@ -99,7 +124,7 @@ pub fn finish_recall(
     managed.save(state);
 }
 
-/// Reserves the money of a failed recall again.
+/// Repays the issuer's advance from the money of a failed recall, and reserves the rest again.
 pub fn restore_escrow<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
@@ -108,7 +133,12 @@ pub fn restore_escrow<S: LedgerState>(
     escrowed: Amount,
 ) {
     let mut managed = take_pending_recall(state, environment, event);
-    managed.change_escrow(state, issuer, to_change(escrowed));
+    let advance: Amount = state.load_sale_row(SaleKey::EscrowAdvance(event));
+    let repayment = advance.min(escrowed);
+    if repayment > 0 {
+        state.write_sale_row(SaleKey::EscrowAdvance(event), &(advance - repayment));
+    }
+    managed.change_escrow(state, issuer, to_change(escrowed - repayment));
     managed.save(state);
 }
 

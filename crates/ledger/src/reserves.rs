@@ -102,7 +102,8 @@ pub fn capture_funds<S: LedgerState>(
     let index = reserves.holds.iter().position(|hold| hold.id == hold_id && hold.to == payee);
     let hold = reserves.holds.remove(index.ok_or(RejectCode::HoldNotFound)?);
     require(amount <= hold.amount, RejectCode::InvalidArgument)?;
-    require(amount == 0 || !state.get_account(handle).is_frozen, RejectCode::AccountFrozen)?;
+    let is_blocked = state.get_account(handle).is_frozen && !environment.protocol.captures_from_frozen_payers;
+    require(amount == 0 || !is_blocked, RejectCode::AccountFrozen)?;
     write_reserves(state, payer, handle, &reserves);
     Ok(())
 }

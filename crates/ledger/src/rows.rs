@@ -124,6 +124,8 @@ pub enum SaleKey {
     /// It has the level and the index of the node.
     SearchNode(EventId, u8, u32),
     DailyUsage(AccountId),
+    /// What the issuer has paid for refunds in place of the escrow, while recalls had that in transit.
+    EscrowAdvance(EventId),
 }
 
 impl SaleKey {
@@ -132,6 +134,7 @@ impl SaleKey {
         match self {
             Self::Reserves(account) | Self::DailyUsage(account) => account,
             Self::Sale(event)
+            | Self::EscrowAdvance(event)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)
             | Self::SearchNode(event, ..) => event.issuer,

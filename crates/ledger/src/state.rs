@@ -52,7 +52,7 @@ pub trait LedgerState: EventReader {
     /// everywhere before it applies that receipt.
     fn is_cancellation_known(&mut self, event: EventId) -> bool;
 
-    /// An absent batch, page or count has its default value.
+    /// An absent batch, page or count has its default value. Writing that value deletes a batch or a page.
     fn load_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId) -> PayoutBatch;
     fn write_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId, batch: &PayoutBatch);
     fn load_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32) -> PayoutPage;

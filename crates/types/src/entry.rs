@@ -1,12 +1,15 @@
 //! Receipts, which carry value between accounts, and entries, which record each hop in a block.
 
+use std::io;
+
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, EventId, Operation, RequestId, RequestKey, SeatChoice, ShardId, TicketId, TicketTerms,
-    Value,
+    AccountId, Amount, EventId, Operation, PayoutSlot, RequestId, RequestKey, SeatChoice, ShardId, TicketId,
+    TicketTerms, Value,
 };
 
 /// Why a request was finally rejected. Every rejection is recorded and moves no value.
@@ -356,12 +359,43 @@ impl ReceiptBody {
 }
 
 /// One hop of the request `key`, addressed to `account`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub key: RequestKey,
     pub digest: Digest,
     pub account: AccountId,
     pub body: ReceiptBody,
+    /// The slot that the `Return` of a payout frees. Its `Credit` carries it too, and no entry shows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payout_slot: Option<Box<PayoutSlot>>,
+}
+
+/// Precedes `Receipt::payout_slot`, in place of the tag of the body. A receipt without a slot has its released encoding.
+const PAYOUT_SLOT_TAG: u8 = u8::MAX;
+
+impl BorshSerialize for Receipt {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(&self.key, &self.digest, &self.account), writer)?;
+        if let Some(slot) = &self.payout_slot {
+            BorshSerialize::serialize(&(PAYOUT_SLOT_TAG, slot), writer)?;
+        }
+        BorshSerialize::serialize(&self.body, writer)
+    }
+}
+
+impl BorshDeserialize for Receipt {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (key, digest, account, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (payout_slot, body) = if tag == PAYOUT_SLOT_TAG {
+            let (slot, body) = BorshDeserialize::deserialize_reader(reader)?;
+            (Some(slot), body)
+        } else {
+            (None, ReceiptBody::deserialize_variant(reader, tag)?)
+        };
+        Ok(Self { key, digest, account, body, payout_slot })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

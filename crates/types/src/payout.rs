@@ -58,4 +58,8 @@ impl PayoutPage {
     pub fn mark_paid(&mut self, index: u32) {
         self.0[(index % PAYOUTS_PER_PAGE / 64) as usize] |= 1 << (index % 64);
     }
+
+    pub fn mark_unpaid(&mut self, index: u32) {
+        self.0[(index % PAYOUTS_PER_PAGE / 64) as usize] &= !(1 << (index % 64));
+    }
 }

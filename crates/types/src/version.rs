@@ -126,6 +126,16 @@ pub struct ProtocolConfig {
     pub has_tentative_blocks: bool,
     /// Whether first receipts and the records of transfers leave out a digest that follows from their other fields.
     pub omits_implied_digests: bool,
+    /// Whether a payout whose money returns frees its slot. Otherwise the slot stays paid.
+    pub frees_returned_payouts: bool,
+    /// Whether a payout of 0 uses a state unit only if it stores a new page. Otherwise each one does.
+    pub charges_payout_pages: bool,
+    /// Whether a recall that fails first repays what the issuer advanced for other refunds. Otherwise it refills the escrow.
+    pub repays_escrow_advances: bool,
+    /// Whether a hold of funds can be captured while its payer is frozen.
+    pub captures_from_frozen_payers: bool,
+    /// Whether the control shard ignores the plans of a revoked planner key.
+    pub ignores_revoked_planner: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -157,6 +167,11 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_state_quotas: false,
     has_tentative_blocks: false,
     omits_implied_digests: false,
+    frees_returned_payouts: false,
+    charges_payout_pages: false,
+    repays_escrow_advances: false,
+    captures_from_frozen_payers: false,
+    ignores_revoked_planner: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -185,6 +200,11 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_state_quotas: false,
     has_tentative_blocks: false,
     omits_implied_digests: false,
+    frees_returned_payouts: false,
+    charges_payout_pages: false,
+    repays_escrow_advances: false,
+    captures_from_frozen_payers: false,
+    ignores_revoked_planner: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -205,7 +225,15 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
     ..PROTOCOL_2
 };
 
-const PROTOCOL_4: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V4, ..PROTOCOL_3 };
+const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V4,
+    frees_returned_payouts: true,
+    charges_payout_pages: true,
+    repays_escrow_advances: true,
+    captures_from_frozen_payers: true,
+    ignores_revoked_planner: true,
+    ..PROTOCOL_3
+};
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -69,7 +69,9 @@ impl Bucket<'_> {
         let hold =
             holds.iter().find(|hold| (hold.id, hold.to) == (id, payee)).ok_or(RejectCode::HoldNotFound)?;
         require(amount <= hold.amount, RejectCode::InvalidArgument)?;
-        require(amount == 0 || !self.is_frozen(payer), RejectCode::AccountFrozen)?;
+        if !conditions.protocol.captures_from_frozen_payers {
+            require(amount == 0 || !self.is_frozen(payer), RejectCode::AccountFrozen)?;
+        }
         self.funds_holds.entry(payer).or_default().retain(|hold| hold.id != id);
         self.credit(payer, amount.wrapping_neg());
         Ok(Effect::emit(payee, ReceiptBody::Captured { amount }))

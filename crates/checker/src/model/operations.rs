@@ -137,6 +137,9 @@ impl Bucket<'_> {
                 self.payouts.check_slot(sender, &slot)?;
                 self.require_funds(sender, amount, conditions)?;
                 self.payouts.insert_slot(sender, &slot)?;
+                if conditions.protocol.frees_returned_payouts {
+                    self.payouts.returnable_slots.insert(RequestKey { account: sender, id }, slot);
+                }
                 self.credit(sender, amount.wrapping_neg());
                 Ok(Effect::emit(to, ReceiptBody::Credit { amount }))
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
     AccountId, Answer, MAX_PAGE_SIZE, MAX_PAYOUT_COUNT, MAX_PAYOUT_PAGES_PER_PAYER, PAYOUTS_PER_PAGE,
-    PayoutBatch, PayoutBatchId, PayoutPage, PayoutSlot, RejectCode,
+    PayoutBatch, PayoutBatchId, PayoutPage, PayoutSlot, RejectCode, RequestKey,
 };
 
 use super::require;
@@ -14,6 +14,7 @@ struct BatchState {
     manifest_hash: u64,
     checksum: u64,
     paid_indexes: BTreeSet<u32>,
+    page_count: u32,
 }
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub struct Payouts {
     batches: BTreeMap<(AccountId, PayoutBatchId), BatchState>,
     /// Per payer, the pages that have a paid index.
     pages: BTreeMap<AccountId, BTreeSet<(PayoutBatchId, u32)>>,
+    /// The slot that each payout frees if its money returns.
+    pub returnable_slots: BTreeMap<RequestKey, PayoutSlot>,
 }
 
 impl Payouts {
@@ -46,13 +49,35 @@ impl Payouts {
         batch.manifest_hash = slot.manifest_hash;
         batch.checksum = batch.checksum.wrapping_add(slot.payment_hash);
         batch.paid_indexes.insert(slot.index);
+        batch.page_count = batch.page_count.max(page.1 + 1);
         Ok(())
     }
 
+    pub fn has_page(&self, payer: AccountId, slot: &PayoutSlot) -> bool {
+        self.pages
+            .get(&payer)
+            .is_some_and(|pages| pages.contains(&(slot.batch, slot.index / PAYOUTS_PER_PAGE)))
+    }
+
+    /// Applies the `Return` of the request `key`, which need not be a payout.
+    pub fn free_slot(&mut self, key: RequestKey) {
+        let Some(slot) = self.returnable_slots.remove(&key) else { return };
+        let batch = self.batches.entry((key.account, slot.batch)).or_default();
+        batch.paid_indexes.remove(&slot.index);
+        batch.checksum = batch.checksum.wrapping_sub(slot.payment_hash);
+        let page_index = slot.index / PAYOUTS_PER_PAGE;
+        let first_index = page_index * PAYOUTS_PER_PAGE;
+        if batch.paid_indexes.range(first_index..first_index + PAYOUTS_PER_PAGE).next().is_none() {
+            self.pages.entry(key.account).or_default().remove(&(slot.batch, page_index));
+        }
+        if batch.paid_indexes.is_empty() {
+            *batch = BatchState::default();
+        }
+    }
+
     pub fn answer_query(&mut self, payer: AccountId, id: PayoutBatchId, first_page: u32) -> Answer {
-        let BatchState { manifest_hash, checksum, ref paid_indexes } =
+        let BatchState { manifest_hash, checksum, ref paid_indexes, page_count } =
             *self.batches.entry((payer, id)).or_default();
-        let page_count = paid_indexes.last().map_or(0, |index| index / PAYOUTS_PER_PAGE + 1);
         let build_page = |page_index: u32| {
             let (mut page, first_index) = (PayoutPage::default(), page_index * PAYOUTS_PER_PAGE);
             for offset in paid_indexes

@@ -61,7 +61,9 @@ impl Bucket<'_> {
         conditions: &Conditions,
     ) -> Result<Option<Usage>, RejectCode> {
         let units = count_units(operation);
-        if units == 0 || !conditions.protocol.has_state_quotas {
+        let is_free_payout = conditions.protocol.charges_payout_pages
+            && matches!(operation, Operation::Payout { slot, .. } if self.payouts.has_page(sender, slot));
+        if units == 0 || is_free_payout || !conditions.protocol.has_state_quotas {
             return Ok(None);
         }
         let mut usage = self.get_usage(sender, conditions);

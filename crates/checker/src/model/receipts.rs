@@ -2,8 +2,8 @@
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, Amount, BASIS_POINTS, EventId, ReceiptBody, RejectCode, Seat, SeatChoice, Status, Ticket,
-    TicketId, TicketState,
+    AccountId, Amount, BASIS_POINTS, EventId, ReceiptBody, RejectCode, RequestKey, Seat, SeatChoice, Status,
+    Ticket, TicketId, TicketState,
 };
 
 use super::{Bucket, Conditions, Effect, require};
@@ -31,7 +31,7 @@ impl Bucket<'_> {
     /// Applies a receipt of a request by `sender` to `account`.
     pub fn apply_receipt(
         &mut self,
-        sender: AccountId,
+        RequestKey { account: sender, id }: RequestKey,
         account: AccountId,
         body: &ReceiptBody,
         conditions: &Conditions,
@@ -81,6 +81,7 @@ impl Bucket<'_> {
                 }
             }
             ReceiptBody::Return { amount, code } => {
+                self.payouts.free_slot(RequestKey { account, id });
                 self.credit(account, amount);
                 Effect::reject(code)
             }
@@ -121,7 +122,10 @@ impl Bucket<'_> {
             }
             ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
                 self.credit(account, amount);
-                self.add_escrow(event, escrowed);
+                let advance = &mut self.sales.entry(event).or_default().advance;
+                let repayment = escrowed.min(*advance);
+                *advance -= repayment;
+                self.add_escrow(event, escrowed - repayment);
                 self.sales.entry(event).or_default().pending_recall_count -= 1;
                 Effect::reject(code)
             }

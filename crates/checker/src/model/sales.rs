@@ -15,6 +15,8 @@ use super::{Bucket, Conditions, Effect, require};
 pub struct SaleState {
     pub rules: SaleRules,
     pub escrow: Amount,
+    /// The part of refunds that the escrow lacked, less what failed recalls have repaid.
+    pub advance: Amount,
     /// The recalls that were sent, less those that have come back.
     pub pending_recall_count: i64,
     pub admitted_accounts: BTreeSet<AccountId>,
@@ -150,7 +152,7 @@ impl Bucket<'_> {
         Ok(Effect::settle())
     }
 
-    /// Debits the issuer by `refund + premium`. Returns the part that came from the escrow, or `None` if funds are lacking.
+    /// Debits the issuer by `refund + premium`. Returns the part that counts as escrowed, or `None` if funds are lacking.
     pub(super) fn debit_refund(
         &mut self,
         id: EventId,
@@ -161,8 +163,13 @@ impl Bucket<'_> {
         let (total, escrowed) =
             (refund.checked_add(premium)?, refund.min(self.sales.entry(id).or_default().escrow));
         self.require_funds(id.issuer, total - escrowed, conditions).ok()?;
-        self.sales.entry(id).or_default().escrow -= escrowed;
         self.credit(id.issuer, total.wrapping_neg());
+        let sale = self.sales.entry(id).or_default();
+        sale.escrow -= escrowed;
+        if conditions.protocol.repays_escrow_advances && sale.rules.escrow_until_ms.is_some() {
+            sale.advance = sale.advance.wrapping_add(refund - escrowed);
+            return Some(refund);
+        }
         Some(escrowed)
     }
 

@@ -98,7 +98,8 @@ impl Executor {
                     let sequence = self.channels[sender].get_state(sender).received_count;
                     return Err(ExecutionError::UndecodableMessage { sender, sequence });
                 };
-                let receipt = Receipt { key, digest: request.compute_digest(), account, body };
+                let receipt =
+                    Receipt { key, digest: request.compute_digest(), account, body, payout_slot: None };
                 self.create_hop_executor().accept_receipt(receipt, Some(&request));
             }
             Message::Epoch { .. } | Message::ConfiguredEpoch { .. } if epoch <= self.block.header.epoch => {}

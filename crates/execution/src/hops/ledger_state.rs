@@ -208,7 +208,8 @@ impl LedgerState for ShardLedger<'_> {
     }
 
     fn write_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId, batch: &PayoutBatch) {
-        self.write_row(payer, |partition| RowKey::for_payout_batch(partition, payer, id), Some(batch));
+        let batch = Some(batch).filter(|batch| **batch != PayoutBatch::default());
+        self.write_row(payer, |partition| RowKey::for_payout_batch(partition, payer, id), batch);
     }
 
     fn load_payout_page(&mut self, payer: AccountId, id: PayoutBatchId, page_index: u32) -> PayoutPage {
@@ -219,7 +220,7 @@ impl LedgerState for ShardLedger<'_> {
         self.write_row(
             payer,
             |partition| RowKey::for_payout_page(partition, payer, id, page_index),
-            Some(page),
+            Some(page).filter(|page| **page != PayoutPage::default()),
         );
     }
 

@@ -73,7 +73,8 @@ impl HopExecutor<'_> {
         let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);
         let counterparty = receipt.as_ref().map(|receipt| receipt.account);
         if let Some(AddressedReceipt { account, body }) = receipt {
-            let receipt = Receipt { key, digest, account, body };
+            let payout_slot = mojave_ledger::get_returnable_slot(&self.environment, &request.operation);
+            let receipt = Receipt { key, digest, account, body, payout_slot };
             if let ReceiptBody::Cancellation { event } = receipt.body {
                 self.announce_cancellation(event, receipt);
             } else {
@@ -178,12 +179,15 @@ impl HopExecutor<'_> {
         self.records.record_hop(self.ledger.state, bucket, (&receipt, request), status, &seats);
         // Only the counterparty can be unknown, because accounts are never deleted. Its hop then returns the value.
         let balance = slot.map_or(0, |slot| self.change_balance(slot, balance_change));
-        let Receipt { key, digest, account, body } = receipt;
+        let Receipt { key, digest, account, body, payout_slot } = receipt;
         let entry =
             Entry { key, digest, account, step: Step::Receipt(body), status, balance_change, balance, seats };
         self.ledger.block.entries.push(&entry);
         for AddressedReceipt { account, body } in receipts {
-            self.route_receipt(Receipt { key, digest, account, body }, None);
+            self.route_receipt(
+                Receipt { key, digest, account, body, payout_slot: payout_slot.clone() },
+                None,
+            );
         }
     }
 

@@ -114,14 +114,12 @@ impl ReplayedLedger {
             let entry = &block.entries[index];
             let effects = self.apply_entry(environment, entry);
             let receipts = effects.map_err(|reason| format!("entry {index} {reason}: {entry:?}"))?;
-            let (key, digest) = (entry.key, entry.digest);
             let next_hop =
                 receipts.first().filter(|_| !entry.status.is_final()).map(|receipt| receipt.account);
             self.write_record(height, &block.entries[..=index], next_hop);
-            for AddressedReceipt { account, body } in receipts {
-                let receipt =
-                    ((ledger_time_ms, shard, height, index), Receipt { key, digest, account, body });
-                self.receipts.entry(key).or_default().push(receipt);
+            for receipt in receipts {
+                let position = (ledger_time_ms, shard, height, index);
+                self.receipts.entry(entry.key).or_default().push((position, receipt));
             }
         }
         Ok(())
@@ -132,8 +130,8 @@ impl ReplayedLedger {
         &mut self,
         environment: &Environment<'_>,
         entry: &Entry,
-    ) -> Result<Vec<AddressedReceipt>, &'static str> {
-        let (slot, effects) = match &entry.step {
+    ) -> Result<Vec<Receipt>, &'static str> {
+        let (slot, effects, payout_slot) = match &entry.step {
             Step::Replay => return Ok(Vec::new()),
             // A rejection changes only the record, and may follow from the signer, which is not in the entry.
             Step::Request { .. } if matches!(entry.status, Status::Rejected(_)) => return Ok(Vec::new()),
@@ -141,7 +139,8 @@ impl ReplayedLedger {
                 let request =
                     Request { key: entry.key, expires_at_ms: *expires_at_ms, operation: operation.clone() };
                 let slot = self.load_account(entry.account).ok_or("has an unknown sender")?;
-                (Some(slot), self.apply_request(environment, request, slot)?)
+                let payout_slot = mojave_ledger::get_returnable_slot(environment, operation);
+                (Some(slot), self.apply_request(environment, request, slot)?, payout_slot)
             }
             Step::Receipt(body) => {
                 let receipt = self.take_receipt(entry).ok_or("applies a receipt that was not sent")?;
@@ -155,6 +154,7 @@ impl ReplayedLedger {
                         &receipt,
                         slot,
                     ),
+                    receipt.payout_slot,
                 )
             }
         };
@@ -163,7 +163,16 @@ impl ReplayedLedger {
         let balance = slot.map_or(0, |slot| accounts.change_balance(buckets, journal, slot, balance_change));
         let is_equal = (status, balance_change, balance, &seats)
             == (entry.status, entry.balance_change, entry.balance, &entry.seats);
-        is_equal.then_some(receipts).ok_or("has another result in the replay")
+        let build_receipt = |AddressedReceipt { account, body }| Receipt {
+            key: entry.key,
+            digest: entry.digest,
+            account,
+            body,
+            payout_slot: payout_slot.clone(),
+        };
+        is_equal
+            .then(|| receipts.into_iter().map(build_receipt).collect())
+            .ok_or("has another result in the replay")
     }
 
     fn load_account(&mut self, id: AccountId) -> Option<AccountSlot> {

@@ -1,6 +1,8 @@
 //! Payout batches.
 
-use mojave_types::RejectCode::{AlreadyPaid, BatchChanged, InsufficientFunds, InvalidArgument};
+use mojave_types::RejectCode::{
+    AlreadyPaid, BatchChanged, InsufficientFunds, InvalidArgument, QuotaExceeded, UnknownRecipient,
+};
 use mojave_types::Status::{Rejected, Settled};
 use mojave_types::*;
 
@@ -92,4 +94,69 @@ fn payout_is_not_admitted_or_decodable_before_protocol_3() {
     assert_eq!(test.get_executor(0).check_admission(&signed), Err(Refusal::Malformed));
     assert_eq!(test.submit(&signed), Err(Refusal::Malformed));
     assert_eq!(Item::Request(signed).get_min_version(), ProtocolVersion::V3);
+}
+
+#[test]
+fn returned_payout_frees_its_slot_from_protocol_4_on() {
+    for (version, is_freed) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+        // The payer is on shard 0, so only one of the unknown accounts is local.
+        for unknown_account in [0, 1].map(get_unknown_account) {
+            let mut test = TestNetwork::with_protocol(2, version);
+            let [payer, to] = test.get_wallets();
+            let build_payout =
+                |to, index| Operation::Payout { to, amount: 30, slot: PayoutSlot { index, ..SLOT } };
+            assert_eq!(test.run(payer, build_payout(unknown_account, 0)), Rejected(UnknownRecipient));
+            assert_eq!(read_batch(&mut test, payer, 0) == Default::default(), is_freed);
+            assert_eq!(test.run(payer, build_payout(to, 1)), Settled);
+            assert_eq!(test.run(payer, build_payout(unknown_account, 600)), Rejected(UnknownRecipient));
+            for index in [0, 600] {
+                let expected = if is_freed { Settled } else { Rejected(AlreadyPaid) };
+                assert_eq!(test.run(payer, build_payout(to, index)), expected);
+            }
+            let expected = PayoutBatch { manifest_hash: 7, checksum: 300, paid_count: 3, page_count: 2 };
+            assert_eq!(read_batch(&mut test, payer, 0).0, expected);
+            test.verify_history();
+        }
+    }
+}
+
+#[test]
+fn payout_that_returns_after_a_restore_and_the_record_retention_frees_its_slot() {
+    for relay_count in 0..=1 {
+        let mut test = TestNetwork::new(2);
+        let [payer, to] = test.get_wallets();
+        let signed =
+            test.sign(payer, Operation::Payout { to: get_unknown_account(1), amount: 30, slot: SLOT });
+        assert_eq!(test.submit(&signed).unwrap().status, Status::Saved);
+        (0..relay_count).for_each(|_| assert!(test.relay(0, 1)));
+        // The replay encodes and decodes the receipt in transit, as a snapshot does.
+        let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
+        test.restore_from(&replay);
+        test.now_ms += 2 * test.network.genesis.parameters.record_retention_ms;
+        (0..2).for_each(|shard| _ = test.commit(shard, vec![Item::Tick]));
+        test.drain();
+        assert_eq!(test.run(payer, Operation::Payout { to, amount: 30, slot: SLOT }), Settled);
+
+        let expected = read_batch(&mut test, payer, 0);
+        let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
+        test.restore_from(&replay);
+        assert_eq!(read_batch(&mut test, payer, 0), expected);
+    }
+}
+
+#[test]
+fn payouts_of_0_use_one_state_unit_per_page_from_protocol_4_on() {
+    for (version, expected) in
+        [(ProtocolVersion::V3, Rejected(QuotaExceeded)), (ProtocolVersion::V4, Settled)]
+    {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let [payer, _] = crate::quotas::issue_without_balance(&mut test);
+        assert_eq!(test.run(payer, crate::quotas::build_issue(6, 620 * 64)), Settled);
+        let build_payout =
+            |index| Operation::Payout { to: payer, amount: 0, slot: PayoutSlot { index, ..SLOT } };
+        assert_eq!(test.run(payer, build_payout(0)), Settled);
+        assert_eq!(test.run(payer, build_payout(PAYOUTS_PER_PAGE - 1)), expected);
+        assert_eq!(test.run(payer, build_payout(PAYOUTS_PER_PAGE)), Rejected(QuotaExceeded));
+        test.verify_history();
+    }
 }

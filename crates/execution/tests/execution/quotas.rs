@@ -7,7 +7,7 @@ use mojave_types::*;
 use crate::harness::*;
 use crate::seals::DAY_MS;
 
-fn build_issue(event_number: u32, seat_count: u32) -> Operation {
+pub fn build_issue(event_number: u32, seat_count: u32) -> Operation {
     let terms = TicketTerms { face_price: 0, royalty_bps: 0, resale_cap: 0 };
     Operation::IssueTickets {
         event_number,
@@ -23,7 +23,7 @@ fn commit_operations(test: &mut TestNetwork, sender: AccountId, operations: impl
 }
 
 /// Returns a wallet that has 10,000 units less six stadiums of 1,563, and another with its former balance.
-fn issue_without_balance(test: &mut TestNetwork) -> [AccountId; 2] {
+pub fn issue_without_balance(test: &mut TestNetwork) -> [AccountId; 2] {
     let [issuer, bank] = test.get_wallets();
     assert_eq!(test.run(issuer, Operation::Transfer { to: bank, amount: INITIAL_BALANCE }), Settled);
     (0..6).for_each(|number| assert_eq!(test.run(issuer, build_issue(number, 100_000)), Settled));

@@ -69,7 +69,6 @@ fn hold_of_funds_ends_by_a_void_or_by_ledger_time() {
     assert_eq!(hold_funds(&mut test, payer, bank, 1), Err(Rejected(QuotaExceeded)));
     assert_eq!(test.run(payer, Operation::FreezeAccount), Settled);
     let build_capture = |index: usize, amount| Operation::CaptureFunds { payer, hold: holds[index], amount };
-    assert_eq!(test.run(bank, build_capture(0, 1)), Rejected(AccountFrozen));
     assert_eq!(test.run(bank, build_capture(0, 0)), Settled);
     assert_eq!(test.run(payer, Operation::UnfreezeAccount), Settled);
     test.now_ms += HOLD_MS;
@@ -188,4 +187,60 @@ fn release_of_an_escrow_is_refused_while_the_channel_to_the_fee_account_is_full(
     test.drain();
     assert_eq!(test.settle(&release).status, Settled);
     test.verify_history();
+}
+
+#[test]
+fn freeze_does_not_block_a_capture_from_protocol_4_on() {
+    for (version, expected) in
+        [(ProtocolVersion::V3, Rejected(AccountFrozen)), (ProtocolVersion::V4, Settled)]
+    {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let [payer, bank] = test.get_wallets();
+        let hold = hold_funds(&mut test, payer, bank, 500).unwrap();
+        assert_eq!(test.run(payer, Operation::FreezeAccount), Settled);
+        assert_eq!(hold_funds(&mut test, payer, bank, 1), Err(Rejected(AccountFrozen)));
+        assert_eq!(test.run(bank, Operation::CaptureFunds { payer, hold, amount: 500 }), expected);
+        test.verify_history();
+    }
+}
+
+#[test]
+fn recall_that_fails_leaves_no_fee_on_refunded_tickets_from_protocol_4_on() {
+    for (version, expected_fee) in [(ProtocolVersion::V3, 250), (ProtocolVersion::V4, 0)] {
+        let rules = SaleRules { escrow_until_ms: Some(START_TIME_MS), ..SaleRules::default() };
+        let mut sale = TestSale::with_protocol(rules, version);
+        let ([fan], issuer) = (sale.test.get_wallets(), sale.event.issuer);
+        let [claimed, recalled] = [0, 1].map(|seat| sale.test.buy_ticket(fan, seat));
+        assert_eq!(sale.run_as_issuer(Operation::CancelEvent { event_number: 0 }), Settled);
+        // The first recall takes the whole escrow, so that the other recalls and the claim find none.
+        let requests = [
+            (fan, Operation::RefundTicket { ticket: claimed }),
+            (issuer, build_recall(claimed, fan, 10_000)),
+            (issuer, Operation::RecallTicket { ticket: claimed, holder: fan, refund: 5000, premium: 70 }),
+            (issuer, build_recall(recalled, fan, 5000)),
+        ]
+        .map(|(sender, operation)| sale.test.sign(sender, operation));
+        requests.iter().for_each(|signed| drop(sale.test.submit(signed).unwrap()));
+        sale.test.drain();
+        let statuses = requests.map(|signed| sale.test.get_final_entry(signed.request.key).status);
+        assert_eq!(statuses, [Settled, Rejected(TicketNotHeld), Rejected(TicketNotHeld), Settled]);
+        assert_eq!(sale.run_as_issuer(Operation::ReleaseEscrow { event_number: 0 }), Settled);
+        assert_eq!(sale.test.get_balance(issuer), INITIAL_BALANCE - expected_fee);
+        sale.test.verify_history();
+    }
+}
+
+#[test]
+fn recalls_that_fail_free_no_escrow() {
+    let mut sale = start_escrowed_sale();
+    let ([fan, other], issuer) = (sale.test.get_wallets(), sale.event.issuer);
+    let ticket = sale.test.buy_ticket(fan, 0);
+    let requests = [3000, 9000, 7000]
+        .map(|refund| sale.test.sign(issuer, build_recall(TicketId { seat: 9, ..ticket }, fan, refund)));
+    requests.iter().for_each(|signed| assert_eq!(sale.test.submit(signed).unwrap().status, Status::Saved));
+    sale.test.buy_ticket(other, 1);
+    let build_transfer = |amount| Operation::Transfer { to: fan, amount };
+    assert_eq!(sale.run_as_issuer(build_transfer(INITIAL_BALANCE + 1)), Rejected(InsufficientFunds));
+    assert_eq!(sale.run_as_issuer(build_transfer(INITIAL_BALANCE)), Settled);
+    sale.test.verify_history();
 }

@@ -22,7 +22,13 @@ fn choose_adjacent(count: u8) -> SeatChoice {
 
 impl TestSale {
     pub fn new(rules: SaleRules) -> Self {
-        let test = TestNetwork::with_parameters(2, Parameters { fee_bps: 250, ..Parameters::default() });
+        Self::with_protocol(rules, ProtocolVersion::LATEST)
+    }
+
+    pub fn with_protocol(rules: SaleRules, protocol_version: ProtocolVersion) -> Self {
+        let parameters = Parameters { fee_bps: 250, ..Parameters::default() };
+        let test =
+            TestNetwork::from_genesis(Genesis { parameters, protocol_version, ..build_test_genesis(2, 24) });
         let mut sale = Self { event: test.get_genesis_event(), test };
         assert_eq!(sale.set_rules(rules), Settled);
         sale

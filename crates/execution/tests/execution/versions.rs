@@ -189,3 +189,17 @@ fn revocations_reach_every_shard_and_are_bounded_and_pruned() {
     assert_eq!(count_revocations(&mut test), MAX_REVOKED_CREDENTIALS - 1);
     test.verify_history();
 }
+
+#[test]
+fn plans_of_a_revoked_planner_key_are_ignored_from_protocol_4_on() {
+    for (version, expected_move_count) in [(ProtocolVersion::V3, 0), (ProtocolVersion::V4, 1)] {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let key = test.network.genesis.planner_key;
+        assert_eq!(test.decide_plan(PlanAction::RevokeCredential { key, expires_at_ms: u64::MAX }), None);
+        test.drain();
+        let action = PlanAction::Abort(test.start_move(BucketId(0), 1));
+        let plan = Plan { number: test.get_control_view().next_plan_number, expires_at_ms: u64::MAX, action };
+        test.commit(0, vec![Item::Plan(Box::new(plan.sign(&test.network, &derive_key("planner"))))]);
+        assert_eq!(test.get_control_view().moves.len(), expected_move_count);
+    }
+}
