@@ -3,7 +3,8 @@
 use std::fmt::Write;
 
 use anyhow::Result;
-use mojave_types::{Amount, Answer, FundsHold, Operation, Query, RequestId};
+use mojave_client::Client;
+use mojave_types::{AccountId, Amount, Answer, FundsHold, Operation, Query, RequestId, Reserves};
 use serde_json::json;
 
 use crate::session::{NetworkArguments, Session, SignerArguments, parse_request_id};
@@ -72,10 +73,13 @@ fn capture_funds(session: &Session, arguments: HoldArguments, amount: Amount) ->
     signer.execute(session, &from, Operation::CaptureFunds { payer, hold, amount })
 }
 
-fn show_reserves(session: &Session, account: &str) -> Result<()> {
-    let query = Query::Reserves(session.names.resolve_account(account)?);
+pub fn read_reserves(client: &Client, account: AccountId) -> Result<Reserves> {
     let select = |answer| if let Answer::Reserves(reserves) = answer { Some(reserves) } else { None };
-    let reserves = session.client.read_with(query, select).wait()?;
+    Ok(client.read_with(Query::Reserves(account), select).wait()?)
+}
+
+fn show_reserves(session: &Session, account: &str) -> Result<()> {
+    let reserves = read_reserves(&session.client, session.names.resolve_account(account)?)?;
     let (total, escrow) = (reserves.compute_total().to_string(), reserves.escrow.to_string());
     let (mut text, mut holds) = (format!("reserved  {total}\nescrow    {escrow}\n"), Vec::new());
     for FundsHold { id, to, amount, until_ms } in reserves.holds {

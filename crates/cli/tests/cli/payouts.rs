@@ -202,6 +202,22 @@ fn rows_that_are_added_or_corrected_after_the_record_retention_are_paid() {
 }
 
 #[test]
+fn new_batch_above_the_available_balance_pays_nothing() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network(&shell);
+    shell.run("transfer --from treasury --to a --amount 1000");
+    let until_ms = mojave_network::read_wall_clock() / 1000 + 3_600_000;
+    shell.run(&format!("funds hold --from a --to c --amount 600 --until-ms {until_ms}"));
+    let command = "transfer --from a --file pay.csv --batch march";
+    shell.write("pay.csv", "to,amount\nb,300\nb,101\n");
+    shell.expect_error(command, "the file pays 401, but the available balance is 400");
+    assert_eq!(get_balances(&shell), [1000, 0, 0]);
+    shell.write("pay.csv", "to,amount\nb,300\nb,100\n");
+    assert_eq!(shell.run(command)["paid_count"], 2);
+}
+
+#[test]
 fn output_that_cannot_be_written_is_reported() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());

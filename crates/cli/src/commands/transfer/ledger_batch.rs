@@ -1,6 +1,7 @@
 //! What the ledger remembers of a named batch.
 
 use anyhow::{Result, ensure};
+use borsh::BorshSerialize;
 use mojave_client::Client;
 use mojave_types::{
     AccountId, Answer, PAYOUTS_PER_PAGE, PayoutBatch, PayoutBatchId, PayoutPage, ProtocolVersion, Query,
@@ -8,9 +9,15 @@ use mojave_types::{
 };
 use unicode_normalization::UnicodeNormalization;
 
+use super::manifest::{Manifest, compute_checksum};
+
 /// Names that differ only in surrounding whitespace or in their Unicode normalization form are one batch.
 pub fn derive_batch_id(name: &str) -> PayoutBatchId {
-    let digest = hash_value("mojave/payout-batch:", &name.trim().nfc().collect::<String>());
+    hash_batch_id("mojave/payout-batch:", &name.trim().nfc().collect::<String>())
+}
+
+pub fn hash_batch_id(domain: &str, value: &impl BorshSerialize) -> PayoutBatchId {
+    let digest = hash_value(domain, value);
     PayoutBatchId(std::array::from_fn(|index| digest.0[index]))
 }
 
@@ -56,6 +63,14 @@ impl LedgerBatch {
 
     pub fn is_paid(&self, index: u32) -> bool {
         self.pages.get((index / PAYOUTS_PER_PAGE) as usize).is_some_and(|page| page.is_paid(index))
+    }
+
+    /// Returns whether `manifest` has the payments of the batch at its paid indexes.
+    pub fn matches_manifest(&self, Manifest { payments, hash }: &Manifest) -> bool {
+        *hash == self.totals.manifest_hash
+            || self.list_paid_indexes().all(|index| (index as usize) < payments.len())
+                && compute_checksum(self.list_paid_indexes().map(|index| payments[index as usize]))
+                    == self.totals.checksum
     }
 
     pub fn list_paid_indexes(&self) -> impl Iterator<Item = u32> {

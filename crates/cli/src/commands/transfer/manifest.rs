@@ -11,7 +11,7 @@ use mojave_types::{decode, encode, hash_value};
 use super::payout_file::Payment;
 use crate::output_file::write_file;
 
-fn truncate_digest(digest: Digest) -> u64 {
+pub fn truncate_digest(digest: Digest) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
 }
 

@@ -1,5 +1,6 @@
 //! `mojave transfer`.
 
+mod journal_import;
 mod ledger_batch;
 mod manifest;
 mod named_batch;

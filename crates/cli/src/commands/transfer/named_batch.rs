@@ -2,14 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
+use super::journal_import::ImportState;
 use super::ledger_batch::{LedgerBatch, derive_batch_id, require_payout_protocol};
 use super::old_journal::{OldJournals, RecordReader};
 use super::payout_file::PayoutRow;
 use super::report::{Summary, print_preview};
 use super::schedule::{RowAction, Schedule};
 use super::sender::Sender;
+use crate::commands::funds::read_reserves;
 use crate::logging::print_notice;
 use crate::session::Session;
 
@@ -26,22 +28,44 @@ pub struct NamedBatch<'a> {
     pub must_exist: bool,
 }
 
+/// What a run has read, and what it will do.
+struct RunPlan {
+    batch: LedgerBatch,
+    import: ImportState,
+    schedule: Schedule,
+    /// Identifies the journal that the run must import before it pays.
+    journal_hash: Option<u64>,
+}
+
 impl NamedBatch<'_> {
-    fn build_schedule(&self, records: &RecordReader) -> Result<(LedgerBatch, Schedule)> {
+    fn build_plan(&self, records: &RecordReader) -> Result<RunPlan> {
         let RecordReader { client, payer, .. } = *records;
         require_payout_protocol(client)?;
         let batch = LedgerBatch::read(client, payer, derive_batch_id(self.name))?;
+        let import = ImportState::read(client, payer, derive_batch_id(self.name))?;
         let directory = self.journal_directory.join(payer.to_string());
         let describe_file = || format!("cannot pay {} as batch {:?}", self.path.display(), self.name);
-        let mut schedule = Schedule::new(self.rows, &batch, &directory).with_context(describe_file)?;
-        if schedule.list_rows(RowAction::Pay).next().is_none() {
-            return Ok((batch, schedule));
+        let schedule =
+            Schedule::new(self.rows, &batch, &import.unresolved, &directory).with_context(describe_file)?;
+        let mut plan = RunPlan { batch, import, schedule, journal_hash: None };
+        if plan.schedule.list_rows(RowAction::Pay).next().is_none() && !plan.import.is_unfinished() {
+            return Ok(plan);
         }
         let journals = OldJournals::list(&directory, self.path, client.network().id, payer)?;
         if let Some(old_batch) = journals.find_batch(self.name)? {
-            let old_payments = records.resolve_payments(&old_batch, self.rows)?;
-            schedule.add_old_payments(self.rows, old_payments).with_context(describe_file)?;
-        } else if batch.totals.paid_count == 0 {
+            if !plan.import.has_imported(old_batch.compute_hash()) {
+                let old_payments = records.resolve_payments(&old_batch, self.rows)?;
+                plan.schedule.add_old_payments(self.rows, old_payments).with_context(describe_file)?;
+                plan.journal_hash = Some(old_batch.compute_hash());
+            }
+        } else if plan.import.is_unfinished() {
+            bail!(
+                "an older release ran batch {:?}, and the import of its journal has not finished; nothing was paid. Run \
+                 the command on the machine that has the journal, or copy that to {}",
+                self.name,
+                directory.display()
+            );
+        } else if plan.batch.totals.paid_count == 0 {
             ensure!(
                 !self.must_exist,
                 "there is no batch to amend: account {payer} has paid nothing as {:?}. Nothing was paid. Check the \
@@ -50,25 +74,25 @@ impl NamedBatch<'_> {
             );
             journals.require_no_unnamed_copy(self.rows).with_context(describe_file)?;
         }
-        Ok((batch, schedule))
+        Ok(plan)
     }
 
     pub fn print_preview(&self) -> Result<()> {
         let Session { client, names, options } = self.session;
         let records = RecordReader { client, payer: names.resolve_account(self.signer)?, secret_key: None };
-        print_preview(self.rows, &self.build_schedule(&records)?.1.actions, options)
+        print_preview(self.rows, &self.build_plan(&records)?.schedule.actions, options)
     }
 
     pub fn pay_rows(&self) -> Result<()> {
         let Session { client, names, options } = self.session;
         let (payer, ref secret_key) = names.load_signer(self.signer)?;
         self.session.synchronize_id_clock(payer);
-        let (batch, schedule) =
-            self.build_schedule(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
+        let RunPlan { batch, import, schedule, journal_hash } =
+            self.build_plan(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
         if schedule.list_rows(RowAction::Pay).count() == self.rows.len() {
             self.check_funds(payer)?;
         }
-        if schedule.actions.iter().any(|action| matches!(action, RowAction::Pay | RowAction::Import))
+        if (journal_hash.is_some() || schedule.actions.contains(&RowAction::Pay))
             && let Err(error) = schedule.manifest.save(&self.journal_directory.join(payer.to_string()))
         {
             print_notice(format_args!(
@@ -78,8 +102,19 @@ impl NamedBatch<'_> {
         }
         let (batch_id, base_checksum) = (derive_batch_id(self.name), batch.totals.checksum);
         let mut summary = Summary::default();
-        Sender { client, payer, secret_key, batch_id, base_checksum, rows: self.rows, schedule: &schedule }
-            .send_all(&mut summary);
+        let sender = Sender {
+            client,
+            payer,
+            secret_key,
+            batch_id,
+            base_checksum,
+            rows: self.rows,
+            schedule: &schedule,
+        };
+        if let Some(journal_hash) = journal_hash {
+            sender.import_journal(&import, journal_hash)?;
+        }
+        sender.send_all(&mut summary)?;
         // A ledger that was restored during the run has lost payments that it had confirmed.
         let confirmed_count = self.rows.len() - summary.count_failures();
         if confirmed_count == self.rows.len() {
@@ -99,12 +134,12 @@ impl NamedBatch<'_> {
         let client = &self.session.client;
         let account =
             client.get_account(payer).wait()?.with_context(|| format!("account {payer} does not exist"))?;
+        let available_balance = account.balance.saturating_sub(read_reserves(client, payer)?.compute_total());
         let total: u128 = self.rows.iter().map(|row| u128::from(row.payment.amount)).sum();
         ensure!(
-            total <= account.balance.into()
+            total <= available_balance.into()
                 || LedgerBatch::read(client, payer, derive_batch_id(self.name))?.totals.paid_count > 0,
-            "the file pays {total}, but the balance is {}; nothing was paid",
-            account.balance
+            "the file pays {total}, but the available balance is {available_balance}; nothing was paid"
         );
         Ok(())
     }

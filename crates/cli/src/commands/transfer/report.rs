@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indexmap::IndexSet;
 use mojave_types::AccountId;
 use serde::{Serialize, Serializer};
@@ -110,6 +110,11 @@ impl Summary {
 
     pub fn count_failures(&self) -> usize {
         self.failures.len()
+    }
+
+    /// Fails with the first failure.
+    pub fn require_no_failure(&self) -> Result<()> {
+        self.failures.first().map_or(Ok(()), |(line, index)| bail!("line {line}: {}", self.reasons[*index]))
     }
 
     /// Fails unless every row is paid.

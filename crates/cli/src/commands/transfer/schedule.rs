@@ -21,7 +21,8 @@ pub enum RowAction {
     Skip,
     /// An older release paid it. The run marks its index as paid, and moves no money.
     Import,
-    /// An older release may have paid it, and the record of that request has expired.
+    /// An older release may have paid it, and the record of that request has expired. Its index is marked like that of
+    /// an import, and as unresolved.
     Hold,
 }
 
@@ -79,25 +80,31 @@ fn match_rows<T>(
 }
 
 impl Schedule {
-    /// Fails unless the file has every payment of `batch`. `directory` has the saved manifests.
-    pub fn new(rows: &[PayoutRow], batch: &LedgerBatch, directory: &Path) -> Result<Self> {
+    /// Fails unless the file has every payment of `batch`, and of `unresolved`, whose indexes are those of the rows to hold.
+    /// `directory` has the saved manifests.
+    pub fn new(
+        rows: &[PayoutRow],
+        batch: &LedgerBatch,
+        unresolved: &LedgerBatch,
+        directory: &Path,
+    ) -> Result<Self> {
         let manifest = Manifest::new(rows.iter().map(|row| row.payment).collect());
-        let (totals, payments) = (batch.totals, &manifest.payments);
+        let totals = batch.totals;
         let mut indexes: Vec<u32> = (0..rows.len() as u32).collect();
-        let has_paid_rows_in_order = || {
-            batch.list_paid_indexes().all(|index| (index as usize) < payments.len())
-                && compute_checksum(batch.list_paid_indexes().map(|index| payments[index as usize]))
-                    == totals.checksum
-        };
-        let manifest = if manifest.hash == totals.manifest_hash || has_paid_rows_in_order() {
+        let is_matching =
+            |manifest: &Manifest| batch.matches_manifest(manifest) && unresolved.matches_manifest(manifest);
+        let load_manifest =
+            |batch: &LedgerBatch| Manifest::load(directory, batch.totals.manifest_hash).filter(is_matching);
+        let manifest = if is_matching(&manifest) {
             manifest
         } else if totals.paid_count as usize == rows.len()
-            && compute_checksum(payments.iter().copied()) == totals.checksum
+            && unresolved.totals.paid_count == 0
+            && compute_checksum(manifest.payments.iter().copied()) == totals.checksum
         {
             return Ok(Self { manifest, indexes, actions: vec![RowAction::Skip; rows.len()] });
-        } else if let Some(previous) = Manifest::load(directory, totals.manifest_hash) {
+        } else if let Some(previous) = load_manifest(batch).or_else(|| load_manifest(unresolved)) {
             drop(manifest);
-            amend_manifest(rows, batch, previous.payments, &mut indexes)?
+            amend_manifest(rows, batch, unresolved, previous.payments, &mut indexes)?
         } else {
             bail!(
                 "the batch has made {} payments, which this file lacks, changes or has in other rows; nothing was \
@@ -108,8 +115,11 @@ impl Schedule {
                 directory.display()
             );
         };
-        let choose_action =
-            |index: &u32| if batch.is_paid(*index) { RowAction::Skip } else { RowAction::Pay };
+        let choose_action = |index: &u32| match (unresolved.is_paid(*index), batch.is_paid(*index)) {
+            (true, _) => RowAction::Hold,
+            (false, true) => RowAction::Skip,
+            (false, false) => RowAction::Pay,
+        };
         Ok(Self { manifest, actions: indexes.iter().map(choose_action).collect(), indexes })
     }
 
@@ -122,10 +132,14 @@ impl Schedule {
     pub fn add_old_payments(&mut self, rows: &[PayoutRow], old: OldPayments) -> Result<()> {
         let attach_unit =
             |payments: Vec<Payment>| payments.into_iter().map(|payment| (payment, ())).collect();
-        let candidates = self.list_rows(RowAction::Skip).chain(self.list_rows(RowAction::Pay));
+        let candidates = [RowAction::Skip, RowAction::Pay, RowAction::Hold]
+            .into_iter()
+            .flat_map(|action| self.list_rows(action));
         let paid_rows = match_rows(rows, candidates, attach_unit(old.paid))?;
         self.replace_actions(paid_rows, RowAction::Import);
-        let candidates = self.list_rows(RowAction::Pay).chain(self.list_rows(RowAction::Skip));
+        let candidates = [RowAction::Hold, RowAction::Pay, RowAction::Skip]
+            .into_iter()
+            .flat_map(|action| self.list_rows(action));
         let unresolved_rows = match_rows(rows, candidates, attach_unit(old.unresolved))?;
         self.replace_actions(unresolved_rows, RowAction::Hold);
         Ok(())
@@ -140,15 +154,18 @@ impl Schedule {
     }
 }
 
-/// Keeps the paid indexes of `payments`, and gives the other rows the lowest free ones. It rewrites `indexes`.
+/// Keeps the paid and the unresolved indexes of `payments`, and gives the other rows the lowest free ones. It rewrites `indexes`.
 fn amend_manifest(
     rows: &[PayoutRow],
     batch: &LedgerBatch,
+    unresolved: &LedgerBatch,
     mut payments: Vec<Payment>,
     indexes: &mut [u32],
 ) -> Result<Manifest> {
     let mut paid_payments = Vec::new();
-    for index in batch.list_paid_indexes() {
+    for index in
+        batch.list_paid_indexes().chain(unresolved.list_paid_indexes().filter(|index| !batch.is_paid(*index)))
+    {
         let Some(payment) = payments.get(index as usize) else {
             bail!("index {index} of the batch is paid, but its manifest has {} payments", payments.len());
         };
@@ -159,7 +176,7 @@ fn amend_manifest(
         (indexes[row_index], is_paid[row_index]) = (index, true);
     }
     payments.resize(payments.len().max(rows.len()), rows[0].payment);
-    let free_indexes = (0..).filter(|index| !batch.is_paid(*index));
+    let free_indexes = (0..).filter(|index| !batch.is_paid(*index) && !unresolved.is_paid(*index));
     for (row_index, index) in (0..rows.len()).filter(|row_index| !is_paid[*row_index]).zip(free_indexes) {
         (indexes[row_index], payments[index as usize]) = (index, rows[row_index].payment);
     }

@@ -1,8 +1,9 @@
 //! Sends the payments of a schedule. The ledger pays each index once, so a request takes the time at which it is sent.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
+use anyhow::{Context, Result, anyhow};
 use indicatif::ProgressBar;
 use mojave_client::{Client, ClientError, Outcome, Pending};
 use mojave_crypto::SecretKey;
@@ -12,12 +13,16 @@ use mojave_types::{
 };
 use rayon::prelude::*;
 
+use super::journal_import::ImportState;
 use super::manifest::hash_payment;
 use super::payout_file::{Payment, PayoutRow};
 use super::report::Summary;
 use super::schedule::{RowAction, Schedule};
 use super::window::{MIN_WINDOW_SIZE, Window};
 use crate::session::explain_error;
+
+/// The most recipients of skipped rows that are read at once.
+const MAX_RECIPIENT_READS: usize = 4096;
 
 pub struct Sender<'a> {
     pub client: &'a Client,
@@ -57,7 +62,8 @@ impl LastTimeout {
 
 impl From<RejectCode> for Failure {
     fn from(code: RejectCode) -> Self {
-        let stops_run = matches!(code, RejectCode::BatchChanged | RejectCode::AccountFrozen);
+        let stops_run =
+            matches!(code, RejectCode::BatchChanged | RejectCode::AccountFrozen | RejectCode::QuotaExceeded);
         Self { reason: format!("rejected: {code}"), stops_run }
     }
 }
@@ -78,17 +84,82 @@ fn check_outcome(result: Result<Outcome, ClientError>) -> Result<bool, Failure> 
 }
 
 impl Sender<'_> {
-    /// Adds every row to `summary`.
-    pub fn send_all(&self, summary: &mut Summary) {
-        summary.earlier_count += self.schedule.list_rows(RowAction::Skip).count();
-        self.add_failures(self.schedule.list_rows(RowAction::Hold), &RowAction::Hold.to_string(), summary);
-        let held_count = summary.count_failures();
-        self.send_rows(RowAction::Import, summary);
-        if summary.count_failures() == held_count {
-            self.send_rows(RowAction::Pay, summary);
-        } else {
-            self.add_failures(self.schedule.list_rows(RowAction::Pay), "not sent after an error", summary);
+    /// Records the rows to import and to hold in the ledger, between the two markers of `import`.
+    pub fn import_journal(&self, import: &ImportState, journal_hash: u64) -> Result<()> {
+        let (start_slot, end_slot) = import.build_marker_slots(journal_hash);
+        start_slot.map_or(Ok(()), |slot| self.send_marker(slot)).context(
+            "cannot start the import of the journal; nothing was paid. Run the batch on no other machine until this \
+             command has succeeded",
+        )?;
+        // A row is unresolved first, so that it never looks paid.
+        let unresolved = Self {
+            batch_id: import.unresolved_batch_id,
+            base_checksum: import.unresolved.totals.checksum,
+            ..*self
+        };
+        [(&unresolved, RowAction::Hold), (self, RowAction::Hold), (self, RowAction::Import)]
+            .into_iter()
+            .try_for_each(|(sender, action)| {
+                let mut summary = Summary::default();
+                sender.send_rows(action, &mut summary);
+                summary.require_no_failure()
+            })
+            .and_then(|()| self.send_marker(end_slot))
+            .context(
+                "cannot finish the import of the journal; nothing was paid. Other machines refuse the batch until this \
+                 command has succeeded",
+            )
+    }
+
+    fn send_marker(&self, slot: PayoutSlot) -> Result<()> {
+        let operation = Operation::Payout { to: self.payer, amount: 0, slot };
+        let outcome = self.client.submit(self.client.sign(self.payer, self.secret_key, operation));
+        check_outcome(outcome.wait()).map(drop).map_err(|failure| anyhow!(failure.reason))
+    }
+
+    /// Pays the rows, and adds every row to `summary`.
+    pub fn send_all(&self, summary: &mut Summary) -> Result<()> {
+        let missing_recipients = self.find_missing_recipients()?;
+        for row_index in
+            self.schedule.list_rows(RowAction::Skip).chain(self.schedule.list_rows(RowAction::Import))
+        {
+            let PayoutRow { line, payment } = self.rows[row_index];
+            if missing_recipients.contains(&payment.to) {
+                summary.add_failure(line, "an earlier run sent it, but a restore has lost its recipient");
+            } else {
+                summary.earlier_count += 1;
+            }
         }
+        self.add_failures(self.schedule.list_rows(RowAction::Hold), &RowAction::Hold.to_string(), summary);
+        self.send_rows(RowAction::Pay, summary);
+        Ok(())
+    }
+
+    /// Returns the recipients of skipped rows that do not exist. Only a restore removes an account, and the index of its
+    /// row stays paid until the money has returned.
+    fn find_missing_recipients(&self) -> Result<BTreeSet<AccountId>> {
+        let mut missing_recipients = BTreeSet::new();
+        if self.client.network().genesis.restores.is_empty() {
+            return Ok(missing_recipients);
+        }
+        let mut recipients: Vec<_> = self
+            .schedule
+            .list_rows(RowAction::Skip)
+            .map(|row_index| self.rows[row_index].payment.to)
+            .collect();
+        recipients.sort_unstable();
+        recipients.dedup();
+        for accounts in recipients.chunks(MAX_RECIPIENT_READS) {
+            let reads: Vec<_> =
+                accounts.iter().map(|account| (*account, self.client.get_account(*account))).collect();
+            for (account, read) in reads {
+                if read.wait().context("cannot read the recipient of a paid row; nothing was paid")?.is_none()
+                {
+                    missing_recipients.insert(account);
+                }
+            }
+        }
+        Ok(missing_recipients)
     }
 
     fn add_failures(&self, row_indexes: impl Iterator<Item = usize>, reason: &str, summary: &mut Summary) {
@@ -96,8 +167,8 @@ impl Sender<'_> {
     }
 
     fn get_transfer(&self, row_index: usize) -> Payment {
-        let is_import = self.schedule.actions[row_index] == RowAction::Import;
-        if is_import { Payment { to: self.payer, amount: 0 } } else { self.rows[row_index].payment }
+        let moves_money = self.schedule.actions[row_index] == RowAction::Pay;
+        if moves_money { self.rows[row_index].payment } else { Payment { to: self.payer, amount: 0 } }
     }
 
     fn submit_payment(&self, &Attempt { row_index, id, .. }: &Attempt) -> Pending<Outcome> {
@@ -114,7 +185,7 @@ impl Sender<'_> {
         self.client.submit(request.sign(self.client.network(), self.secret_key))
     }
 
-    /// Each recipient is read first, because an index stays paid even if its money returns.
+    /// Each recipient is read first, because under protocol 3 an index stays paid even if its money returns.
     fn send_rows(&self, action: RowAction, summary: &mut Summary) {
         let mut unread_rows = self.schedule.list_rows(action);
         let progress = ProgressBar::new(unread_rows.clone().count() as u64);

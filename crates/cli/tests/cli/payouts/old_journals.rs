@@ -17,6 +17,17 @@ enum Progress {
 
 /// Writes `pay.csv` and its journal, in which row `index` pays `10^index` to `a`. Returns the requests as commands.
 fn write_journal(shell: &Shell, name: Option<&str>, rows: &[Progress]) -> Vec<String> {
+    let rows: Vec<_> = rows.iter().zip(0..).map(|(progress, index)| (*progress, 10_u64.pow(index))).collect();
+    write_payer_journal(shell, "treasury", name, &rows)
+}
+
+/// Like `write_journal`, with the amount of each row.
+fn write_payer_journal(
+    shell: &Shell,
+    payer: &str,
+    name: Option<&str>,
+    rows: &[(Progress, u64)],
+) -> Vec<String> {
     let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
     let load_account = |name: &str| -> AccountId {
         mojave_client::KeyFile::load(shell.0.join(format!("mojave-network/keys/{name}.key")))
@@ -26,11 +37,11 @@ fn write_journal(shell: &Shell, name: Option<&str>, rows: &[Progress]) -> Vec<St
     };
     let (to, time_ms) = (load_account("a"), mojave_network::read_wall_clock() / 1000);
     let id = RequestId::new(time_ms, 7);
-    let header = json!({"format_version": 2, "network": network.id, "sender": load_account("treasury"), "id": id, "name": name});
+    let header = json!({"format_version": 2, "network": network.id, "sender": load_account(payer), "id": id, "name": name});
     let (mut file, mut journal) = ("to,amount\n".to_owned(), format!("{}\n", json!({"batch": header})));
     let mut commands = Vec::new();
-    for (progress, occurrence) in rows.iter().zip(0_u32..) {
-        let (amount, attempt) = (10_u64.pow(occurrence), json!({"number": 0, "time_ms": time_ms}));
+    for (&(progress, amount), occurrence) in rows.iter().zip(0_u32..) {
+        let attempt = json!({"number": 0, "time_ms": time_ms});
         file += &format!("a,{amount}\n");
         let payment = json!({"to": to, "occurrence": occurrence, "amount": amount, "attempt": attempt});
         journal += &format!("{}\n", json!({"planned": payment}));
@@ -40,7 +51,7 @@ fn write_journal(shell: &Shell, name: Option<&str>, rows: &[Progress]) -> Vec<St
         }
         let digest = hash_value("mojave/payout:", &(id, (to, occurrence), 0_u32));
         let request_id = RequestId::new(time_ms, u128::from_be_bytes(digest.0[..16].try_into().unwrap()));
-        commands.push(format!("transfer --from treasury --to a --amount {amount} --id {request_id}"));
+        commands.push(format!("transfer --from {payer} --to a --amount {amount} --id {request_id}"));
         if matches!(progress, Progress::Confirmed | Progress::Sent) {
             shell.run(&commands[occurrence as usize]);
         }
@@ -48,6 +59,15 @@ fn write_journal(shell: &Shell, name: Option<&str>, rows: &[Progress]) -> Vec<St
     shell.write("pay.csv", &(file + "b,5\n"));
     shell.write("pay.csv.journal", &journal);
     commands
+}
+
+fn declare_restore(shell: &Shell) {
+    // Only the command reads this genesis, and the restore has kept every block of the running network.
+    let path = shell.0.join("mojave-network/genesis.json");
+    let mut genesis = mojave_node::load_network(&path).unwrap().genesis.clone();
+    let heights = vec![mojave_types::Height::MAX; genesis.committees.len()];
+    genesis.restores.push(mojave_types::Restore { heights, ledger_time_ms: genesis.created_at_ms });
+    mojave_node::save_genesis(path, &genesis).unwrap();
 }
 
 #[test]
@@ -114,16 +134,96 @@ fn journal_without_records_is_not_believed_if_a_restore_may_have_discarded_its_p
     let shell = Shell(directory.path());
     let _localnet = start_network_with_short_retention(&shell);
     write_journal(&shell, Some("march"), &[Progress::Lost]);
-    // Only the command reads this genesis, and the restore has kept every block of the running network.
-    let path = shell.0.join("mojave-network/genesis.json");
-    let mut genesis = mojave_node::load_network(&path).unwrap().genesis.clone();
-    let heights = vec![mojave_types::Height::MAX; genesis.committees.len()];
-    genesis.restores.push(mojave_types::Restore { heights, ledger_time_ms: genesis.created_at_ms });
-    mojave_node::save_genesis(path, &genesis).unwrap();
+    declare_restore(&shell);
     wait_until_records_expire(&shell);
     shell.expect_error(
         &format!("{PAY_FILE} pay.csv --batch march"),
         "line 2: an older release may have paid it",
     );
     assert_eq!(get_balances(&shell), [0, 5, 0]);
+}
+
+#[test]
+fn row_without_an_outcome_is_not_paid_by_a_machine_without_the_journal() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network_with_short_retention(&shell);
+    write_journal(&shell, Some("march"), &[Progress::Confirmed, Progress::Sent]);
+    wait_until_records_expire(&shell);
+    shell.expect_error(&format!("{PAY_FILE} pay.csv --batch march"), "line 3: an older release may have");
+
+    let other_machine = "--journal-directory other";
+    for (rows, options, expected_message) in [
+        ("a,1\na,10\nb,5\n", other_machine, "line 3: an older release may have"),
+        ("a,10\na,1\nb,5\n", other_machine, "has in other rows"),
+        ("a,10\nc,7\na,1\nb,5\n", "", "line 2: an older release may have"),
+    ] {
+        shell.write("copy.csv", &format!("to,amount\n{rows}"));
+        shell.expect_error(&format!("{PAY_FILE} copy.csv --batch march {options}"), expected_message);
+    }
+    assert_eq!(get_balances(&shell), [11, 5, 7]);
+}
+
+#[test]
+fn batch_whose_import_has_stopped_is_refused_by_a_machine_without_the_journal() {
+    const DAY_S: u64 = 24 * 3600;
+    const ROW_COUNT: usize = 1100;
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network_with_short_retention(&shell);
+    // Once its records have expired, the journal is believed.
+    write_payer_journal(&shell, "c", Some("march"), &[(Progress::Lost, 1); ROW_COUNT]);
+    wait_until_records_expire(&shell);
+    wait_until("the quota's day has over 100 s left", || {
+        (mojave_network::read_wall_clock() / 1_000_000 - 5) % DAY_S < DAY_S - 105
+    });
+    // This leaves 2 state units, and the import needs one for each of 3 pages.
+    for (event, seat_count) in [100_000; 6].into_iter().chain([619 * 64]).enumerate() {
+        shell.run(&format!("ticket issue --from c --event {event} --count {seat_count} --price 1"));
+    }
+    let command = "transfer --from c --batch march --file";
+    shell.expect_error(&format!("{command} pay.csv"), "daily quota");
+
+    shell.run("transfer --from treasury --to c --amount 2000");
+    shell.write("copy.csv", &shell.read("pay.csv"));
+    let other_command = format!("{command} copy.csv --journal-directory other");
+    shell.expect_error(&other_command, "on the machine that has the journal");
+    assert_eq!(shell.run(&format!("{command} pay.csv"))["paid_count"], 1);
+    assert_eq!(shell.run(&other_command)["earlier_count"], ROW_COUNT + 1);
+    assert_eq!(get_balances(&shell), [0, 5, 1995]);
+}
+
+#[test]
+fn row_that_an_import_found_unpaid_is_paid_after_the_record_retention() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_network(shell.0, |parameters| parameters.record_retention_ms = 20_000);
+    let _localnet = start_network(&shell);
+    shell.run("transfer --from treasury --to c --amount 6");
+    write_payer_journal(&shell, "c", Some("march"), &[(Progress::Confirmed, 1), (Progress::Planned, 10)]);
+    let command = "transfer --from c --batch march --file pay.csv";
+    shell.expect_error(command, "line 3: rejected: the balance is too low");
+    wait_until_records_expire(&shell);
+    shell.run("transfer --from treasury --to c --amount 10");
+    assert_eq!(shell.run(command)["paid_count"], 1);
+    assert_eq!(get_balances(&shell), [11, 5, 0]);
+}
+
+#[test]
+fn paid_row_whose_recipient_is_missing_after_a_restore_is_reported() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network_with_short_retention(&shell);
+    // An import marks an index as paid without its recipient, like a payout whose money has not returned yet.
+    let account = shell.run("account show a")["account"].as_str().unwrap().to_owned();
+    let (key_path, key_file) = ("mojave-network/keys/a.key", shell.read("mojave-network/keys/a.key"));
+    shell.write(key_path, &key_file.replace(&account, &"ab".repeat(16)));
+    write_journal(&shell, Some("march"), &[Progress::Lost]);
+    shell.write("pay.csv", &format!("to,amount\n{},1\n", "ab".repeat(16)));
+    shell.write(key_path, &key_file);
+    wait_until_records_expire(&shell);
+    let command = format!("{PAY_FILE} pay.csv --batch march");
+    shell.run(&command);
+    declare_restore(&shell);
+    shell.expect_error(&command, "line 2: an earlier run sent it, but a restore has lost its recipient");
 }

@@ -8,6 +8,8 @@ use mojave_crypto::Digest;
 use mojave_types::{AccountId, Amount, RequestId, hash_value};
 use serde::Deserialize;
 
+use super::super::manifest::truncate_digest;
+
 /// Version 1 has no `Rejected` line and no attempt in `Planned`.
 const LAST_JOURNAL_VERSION: u16 = 2;
 
@@ -94,19 +96,27 @@ pub struct OldBatch {
     pub payments: BTreeMap<PaymentKey, JournaledPayment>,
     /// The attempts with a lower number have the batch's time, and may have been sent although no line says so.
     unrecorded_attempt_count: u32,
+    line_count: u64,
 }
 
 impl OldBatch {
     pub fn parse(mut journal: impl BufRead) -> Result<Self> {
         let header = BatchHeader::parse(&mut journal)?;
-        let mut batch = Self { header, payments: BTreeMap::new(), unrecorded_attempt_count: 0 };
+        let mut batch =
+            Self { header, payments: BTreeMap::new(), unrecorded_attempt_count: 0, line_count: 0 };
         for (line_index, line) in journal.split(b'\n').enumerate() {
+            batch.line_count += 1;
             // An interrupted write leaves a line that does not parse.
             if let Ok(line) = serde_json::from_slice(&line?) {
                 batch.apply_line(line, line_index);
             }
         }
         Ok(batch)
+    }
+
+    /// Identifies this copy of the journal. Older releases only appended lines.
+    pub fn compute_hash(&self) -> u64 {
+        truncate_digest(hash_value("mojave/payout-journal:", &(self.header.id, self.line_count)))
     }
 
     /// Returns the payment as the first run would have planned it.

@@ -47,7 +47,8 @@ fn execute_payout(
 /// Returns a batch that has paid `paid_rows` of `amounts`, and the directory with its manifest.
 fn build_batch(amounts: &[u64], paid_rows: &[usize]) -> (LedgerBatch, tempfile::TempDir) {
     let (mut batch, directory) = (LedgerBatch::default(), tempfile::tempdir().unwrap());
-    let schedule = Schedule::new(&build_rows(amounts), &batch, directory.path()).unwrap();
+    let schedule =
+        Schedule::new(&build_rows(amounts), &batch, &LedgerBatch::default(), directory.path()).unwrap();
     schedule.manifest.save(directory.path()).unwrap();
     assert!(paid_rows.iter().all(|row_index| execute_payout(&mut batch, &schedule, 0, *row_index)));
     (batch, directory)
@@ -65,8 +66,12 @@ fn edits_that_move_paid_rows_need_the_manifest() {
     ];
     for (amounts, expected, needs_manifest) in cases {
         let rows = build_rows(amounts);
-        assert_eq!(Schedule::new(&rows, &batch, directory.path()).unwrap().actions, expected);
-        let actions = Schedule::new(&rows, &batch, Path::new("missing")).map(|schedule| schedule.actions);
+        assert_eq!(
+            Schedule::new(&rows, &batch, &LedgerBatch::default(), directory.path()).unwrap().actions,
+            expected
+        );
+        let actions = Schedule::new(&rows, &batch, &LedgerBatch::default(), Path::new("missing"))
+            .map(|schedule| schedule.actions);
         assert_eq!(actions.ok().as_deref(), (!needs_manifest).then_some(expected));
     }
 }
@@ -78,9 +83,14 @@ fn file_that_lacks_or_changes_a_payment_is_refused() {
         ([1, 2, 13], "line 4: an earlier run paid 3 instead"),
         ([2, 3, 3], "no row has the payment of 1 to 0101"),
     ] {
-        let error = Schedule::new(&build_rows(&amounts), &batch, directory.path()).err().unwrap();
+        let error = Schedule::new(&build_rows(&amounts), &batch, &LedgerBatch::default(), directory.path())
+            .err()
+            .unwrap();
         assert!(error.to_string().contains(expected), "{error}");
-        assert!(Schedule::new(&build_rows(&amounts), &batch, Path::new("missing")).is_err());
+        assert!(
+            Schedule::new(&build_rows(&amounts), &batch, &LedgerBatch::default(), Path::new("missing"))
+                .is_err()
+        );
     }
 }
 
@@ -88,12 +98,23 @@ fn file_that_lacks_or_changes_a_payment_is_refused() {
 fn old_payments_are_imported_once_among_equal_rows() {
     let rows = build_rows(&[5, 5, 5, 5, 6]);
     let (batch, directory) = build_batch(&[5, 5, 5, 5, 6], &[1]);
-    let mut schedule = Schedule::new(&rows, &batch, directory.path()).unwrap();
+    let mut schedule = Schedule::new(&rows, &batch, &LedgerBatch::default(), directory.path()).unwrap();
     let old = OldPayments { paid: vec![build_payment(5); 2], unresolved: vec![build_payment(5)] };
     schedule.add_old_payments(&rows, old).unwrap();
     assert_eq!(schedule.actions, [Import, Skip, Hold, Pay, Pay]);
     let edited = OldPayments { paid: Vec::new(), unresolved: vec![build_payment(16)] };
     assert!(schedule.add_old_payments(&rows, edited).is_err());
+}
+
+#[test]
+fn unresolved_row_keeps_its_index_while_its_import_is_unfinished() {
+    let (unresolved, directory) = build_batch(&[5, 5, 6], &[1]);
+    let rows = build_rows(&[7, 6, 5, 5]);
+    let mut schedule = Schedule::new(&rows, &LedgerBatch::default(), &unresolved, directory.path()).unwrap();
+    let old = OldPayments { paid: vec![build_payment(6)], unresolved: vec![build_payment(5)] };
+    schedule.add_old_payments(&rows, old).unwrap();
+    assert_eq!((schedule.actions, schedule.indexes), (vec![Pay, Import, Hold, Pay], vec![0, 2, 1, 3]));
+    assert!(Schedule::new(&rows, &LedgerBatch::default(), &unresolved, Path::new("missing")).is_err());
 }
 
 #[test]
@@ -114,7 +135,9 @@ fn interleaved_runs_from_edited_files_never_pay_a_row_twice_or_skip_an_unpaid_on
                 _ => {}
             }
             let directory = directories[rng.random_range(0..2)].path();
-            if let Ok(schedule) = Schedule::new(&build_rows(&amounts), &batch, directory) {
+            if let Ok(schedule) =
+                Schedule::new(&build_rows(&amounts), &batch, &LedgerBatch::default(), directory)
+            {
                 let mut skipped: Vec<u64> =
                     schedule.list_rows(Skip).map(|row_index| amounts[row_index]).collect();
                 skipped.sort();
