@@ -30,7 +30,7 @@ pub struct Holding {
     pub face_price: Amount,
     /// The price of its last listing.
     pub listed_price: Amount,
-    /// The price of its last resale since its primary sale, or 0.
+    /// The price of its last resale to another account since its primary sale, or 0.
     pub resale_price: Amount,
 }
 
@@ -126,7 +126,11 @@ impl Holding {
                 ..
             } => self.listed_price = *price,
             Step::Receipt(ReceiptBody::Order { event, .. }) => {
-                self.resale_price = if entry.account == event.issuer { 0 } else { self.listed_price };
+                if entry.account == event.issuer {
+                    self.resale_price = 0;
+                } else if entry.account != entry.key.account {
+                    self.resale_price = self.listed_price;
+                }
             }
             Step::Receipt(body) => {
                 let seat = body

@@ -12,7 +12,7 @@ use crate::entries::{IndexedEntry, read_entries_from, read_listed_entries};
 use crate::holdings::{Holding, read_holdings, read_listings};
 use crate::key_search::KeySearch;
 use crate::postings::PostingKey;
-use crate::progress::Progress;
+use crate::progress::{LogCut, Progress};
 use crate::returns::attach_return_codes;
 use crate::sale_amounts::attach_sale_amounts;
 use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
@@ -57,6 +57,8 @@ pub struct IndexStatus {
     /// Indexed by shard.
     pub shards: Vec<ShardProgress>,
     pub gaps: Vec<Gap>,
+    /// Every block in `gaps` has an earlier ledger time. It is 0 without gaps.
+    pub complete_from_ms: u64,
 }
 
 /// Holds one connection per concurrent caller, so callers bound their concurrency.
@@ -108,7 +110,8 @@ impl IndexReader {
     pub fn get_status(&self) -> Result<IndexStatus, IndexError> {
         self.read_snapshot(|connection, progress| {
             let end_cursor = progress.build_cursor(connection, progress.cut.entry_count)?;
-            Ok(IndexStatus { end_cursor, shards: progress.cut.shards, gaps: progress.cut.gaps })
+            let LogCut { shards, gaps, ordered_from_ms, .. } = progress.cut;
+            Ok(IndexStatus { end_cursor, shards, gaps, complete_from_ms: ordered_from_ms })
         })
     }
 

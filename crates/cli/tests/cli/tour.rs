@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::json;
 
-use crate::support::{Background, Shell, expect_success, lock_machine};
+use crate::support::{Background, Shell, create_command, expect_success, lock_machine, wait_until};
 
 #[test]
 fn commands_cover_a_tour_from_the_presale_to_the_refunds() {
@@ -107,4 +107,36 @@ fn check_statement(shell: &Shell) {
         list_rows(&["--since-ms", &resale[0], "--until-ms", &resale[0]]),
         [rows[0].clone(), resale.clone()]
     );
+}
+
+#[test]
+fn refund_pays_the_last_resale_between_two_accounts_although_the_indexer_had_stopped() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--no-indexer"]);
+    let indexer = Background::start(shell.0, &["indexer", "--listen", "127.0.0.1:0"]);
+    for name in ["promoter", "alice", "bob"] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount 10000"));
+    }
+    shell.run("ticket issue --from promoter --event 1 --count 1 --price 100");
+    shell.run("ticket set-rules --from promoter --event 1 --refund-policy resale-price");
+    shell.run("ticket buy promoter/1 --from alice --max-total 100");
+    wait_until("the index has the sale", || {
+        let output = create_command(shell.0, &["statement", "alice"]).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("delivery")
+    });
+    drop(indexer);
+    for (seller, buyer, price) in [("alice", "bob", 150), ("bob", "alice", 500), ("alice", "alice", 9000)] {
+        shell.run(&format!("ticket list promoter/1/1 --from {seller} --price {price}"));
+        shell.run(&format!(
+            "ticket buy promoter/1 --from {buyer} --seller {seller} --seats 1 --max-total {price}"
+        ));
+    }
+    shell.run("ticket cancel-event --from promoter --event 1");
+    let (balance, refund) = (shell.get_balance("alice"), "ticket refund-event --from promoter --event 1");
+    shell.expect_error(&format!("{refund} --timeout 5"), "nothing was refunded");
+    let _indexer = Background::start(shell.0, &["indexer", "--listen", "127.0.0.1:0"]);
+    shell.run(refund);
+    assert_eq!(shell.get_balance("alice"), balance + 500);
 }

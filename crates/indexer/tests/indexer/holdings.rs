@@ -94,6 +94,26 @@ fn listings_are_cheapest_first_and_holdings_have_their_resale_price() {
 }
 
 #[test]
+fn purchase_from_oneself_keeps_the_resale_price() {
+    let (harness, ticket) = (Harness::new(1), build_ticket(1, 0));
+    let mut entries = build_sale(0, ticket, ISSUER, 1);
+    for (number, seller, price) in [(10, 1, 300), (20, 2, 9000)] {
+        entries.push(build_request(number, seller, Operation::ListTicket { ticket, price }, Settled));
+        let hops = build_sale(number + 1, ticket, seller, 2).into_iter();
+        entries.extend(
+            hops.map(|hop| Entry { key: RequestKey { account: build_account(2), ..hop.key }, ..hop }),
+        );
+    }
+    harness.append_block(0, vec![], entries);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    assert_eq!(
+        harness.open_reader().list_holdings(ticket.event, None, 9).unwrap().holdings[0].resale_price,
+        300
+    );
+}
+
+#[test]
 fn database_of_an_older_indexer_has_no_listings_until_it_has_caught_up() {
     let harness = Harness::new(1);
     append_market(&harness);

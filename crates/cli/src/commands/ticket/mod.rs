@@ -1,5 +1,6 @@
 //! `mojave ticket`.
 
+mod final_prices;
 mod gate;
 mod refund_event;
 mod sale;

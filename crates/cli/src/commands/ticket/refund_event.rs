@@ -15,6 +15,7 @@ use mojave_types::{
 use serde_json::json;
 
 use super::EventNumberArgument;
+use super::final_prices::wait_for_final_prices;
 use super::sale::read_sale;
 use crate::commands::indexer::DatabaseArgument;
 use crate::session::{NetworkArguments, Session};
@@ -125,7 +126,6 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     let session = &network.connect()?;
     let (issuer, secret_key) = session.names.load_signer(&arguments.from)?;
     let event = EventId { issuer, number: arguments.event.event_number };
-    let pays_resale_price = read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice);
     let index =
         IndexReader::open(location, session.client.network()).context("the holders come from the index")?;
     session.synchronize_id_clock(issuer);
@@ -133,13 +133,20 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
         session,
         event,
         secret_key,
-        pays_resale_price,
+        pays_resale_price: false,
         refunded_count: 0,
         recalled_seats: BTreeSet::new(),
         failure_counts: BTreeMap::new(),
     };
     let timeout = Duration::from_micros(session.client.get_timeout());
-    let (mut unpaid_count, mut progressed_at) = (refund.count_unpaid_tickets()?, Instant::now());
+    let mut unpaid_count = refund.count_unpaid_tickets()?;
+    // The event is cancelled now, so its policy is final.
+    refund.pays_resale_price =
+        read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice);
+    if refund.pays_resale_price && unpaid_count > 0 {
+        wait_for_final_prices(&session.client, &index, event)?;
+    }
+    let mut progressed_at = Instant::now();
     while unpaid_count > 0 {
         refund.run_pass(&index)?;
         let previous_count = std::mem::replace(&mut unpaid_count, refund.count_unpaid_tickets()?);

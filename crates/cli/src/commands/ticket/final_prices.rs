@@ -1,0 +1,67 @@
+//! Waits until the index has every resale of a cancelled event. A refund at an outdated price could not be corrected.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use mojave_client::Client;
+use mojave_indexer::{FeedFilter, IndexReader};
+use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, Query, ReceiptBody, Step};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Calls `is_done` until it holds. Returns false if it does not within `timeout`.
+fn poll_until(timeout: Duration, mut is_done: impl FnMut() -> Result<bool>) -> Result<bool> {
+    let started_at = Instant::now();
+    while !is_done()? {
+        if started_at.elapsed() >= timeout {
+            return Ok(false);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(true)
+}
+
+pub fn wait_for_final_prices(client: &Client, index: &IndexReader, event: EventId) -> Result<()> {
+    let timeout = Duration::from_micros(client.get_timeout());
+    // The ledger time of the event's first entry, if that entry has created it.
+    let (mut cursor, mut created_at_ms) = (None, None);
+    // A shard may resell until the cancellation has settled, which the ledger's row of the event does not show.
+    let has_settled = poll_until(timeout, || {
+        loop {
+            let page = index.list_filtered_changes(FeedFilter::Event(event), cursor, MAX_PAGE_SIZE.into())?;
+            for indexed in &page.entries {
+                if let Step::Request { operation: Operation::IssueTickets { .. }, .. } = indexed.entry.step {
+                    created_at_ms.get_or_insert(indexed.ledger_time_ms);
+                } else if indexed.entry.step == Step::Receipt(ReceiptBody::Cancellation { event }) {
+                    return Ok(true);
+                } else {
+                    created_at_ms.get_or_insert(0);
+                }
+            }
+            cursor = page.next_cursor;
+            if page.entries.is_empty() {
+                return Ok(false);
+            }
+        }
+    })?;
+    ensure!(
+        has_settled,
+        "the index lacks the settled cancellation after {timeout:?}, so it may lack resales; nothing was refunded. Check \
+         the indexer and the shards, and repeat the command. Cancel an event of protocol 1 once more"
+    );
+    for shard in client.network().shards() {
+        let height = client.read_shard(shard, Query::Header).wait()?.height;
+        ensure!(
+            poll_until(timeout, || Ok(index.get_status()?.shards[shard.index()].height >= height))?,
+            "the index lacks block {height} of shard {shard} after {timeout:?}, so it may lack resales; nothing was \
+             refunded. Check the indexer, and repeat the command"
+        );
+    }
+    let complete_from_ms = index.get_status()?.complete_from_ms;
+    ensure!(
+        created_at_ms.unwrap_or(0) >= complete_from_ms,
+        "the index has skipped blocks before the ledger time {complete_from_ms}, so it may lack resales; nothing was \
+         refunded. Pass a --database without gaps, or use `mojave ticket recall`"
+    );
+    Ok(())
+}
