@@ -119,12 +119,13 @@ export class Ledger {
     }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
     const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
-    const { genesis, leads } = await transport.fetchNetwork(timeoutMs);
+    const { genesis, leads, restores } = await transport.fetchNetwork(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
     }
-    const ledger = new Ledger(transport, network instanceof Network ? network : new Network(genesis), timeoutMs);
+    const pinned = network instanceof Network ? network : new Network(genesis);
+    const ledger = new Ledger(transport, pinned.withReportedRestores(restores), timeoutMs);
     ledger.#idClock.updateLeads(leads);
     return ledger;
   }

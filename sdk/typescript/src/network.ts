@@ -5,12 +5,12 @@ import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
 import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { AccountId, Digest } from "./operations.js";
+import { parseCuts, type RestoreDocument, Restores } from "./restores.js";
 import type { Outcome } from "./views.js";
 import * as wire from "./wire.js";
 
 const CERTIFICATE_CACHE_SIZE = 1024;
 const MAX_MERKLE_DEPTH = 32;
-const EPOCHS_PER_GENERATION = 1_000_000_000;
 
 export function computeNetworkId(genesis: Uint8Array): Digest {
   return hashTagged("mojave/genesis:", genesis);
@@ -56,13 +56,13 @@ export class Network {
   readonly recordRetentionMs: number;
   readonly maxIdLeadMs: number;
   readonly #genesis: wire.Genesis;
-  readonly #restoredHeights: bigint[][];
+  #restores: Restores;
   /** By certificate, oldest first. */
   readonly #certifiedHeaders = new Map<string, wire.BlockHeader>();
 
   /** `restoredHeights` has, for each restore of the network, the last block that it has kept of each shard. */
   constructor(genesis: Uint8Array, restoredHeights: bigint[][] = []) {
-    this.#restoredHeights = restoredHeights;
+    this.#restores = new Restores([restoredHeights.map((heights) => ({ heights, timesMs: [] }))]);
     this.id = computeNetworkId(genesis);
     this.#genesis = decodeValue(wire.genesis, viewBytes(genesis));
     this.registrar = this.#genesis.registrar;
@@ -80,18 +80,33 @@ export class Network {
     const text = readFileSync(path, "utf8").replace(/"(?:[^"\\]|\\.)*"|\d+/g, wrapInteger);
     const genesis = JSON.parse(text, (_, value) => (value?.integer ? BigInt(value.integer) : value));
     if (genesis.format_version !== 1n) throw new RangeError(`format_version must be 1, got ${genesis.format_version}`);
-    const restoredHeights = (genesis.restores ?? []).map((restore: { heights: bigint[] }) => restore.heights);
-    return new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }), restoredHeights);
+    const network = new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }));
+    network.#restores = new Restores([parseCuts(genesis.restores ?? [], genesis.committees.length)]);
+    return network;
+  }
+
+  /** Returns a copy that also refuses what `restores`, from a gateway's /v1/network, have discarded. */
+  withReportedRestores(restores: readonly RestoreDocument[]): Network {
+    const network = new Network(encodeValue(wire.genesis, this.#genesis));
+    try {
+      network.#restores = this.#restores.addCuts(parseCuts(restores, this.#genesis.committees.length));
+    } catch {
+      throw new LedgerError("invalid_response", "the response to /v1/network has malformed restores");
+    }
+    return network;
+  }
+
+  /** Only the signatures are cached, because a restore may become known later. */
+  #getCertifiedHeader(certificate: string): wire.BlockHeader {
+    const header = this.#certifiedHeaders.get(certificate) ?? this.#verifyCertificate(certificate);
+    if (this.#restores.isDiscarded(header)) throw new RangeError("a restore of the network has discarded the block");
+    return header;
   }
 
   #verifyCertificate(text: string): wire.BlockHeader {
     const { header, descendants, signers, signatures } = decodeValue(wire.certificate, parseHex(text));
     const committee = this.#genesis.committees[header.shard]?.validators;
     if (!committee) throw new RangeError(`shard ${header.shard} is not in genesis`);
-    const laterRestores = this.#restoredHeights.slice(Math.floor(Number(header.epoch) / EPOCHS_PER_GENERATION));
-    if (laterRestores.some((heights) => header.height > (heights[header.shard] ?? 0))) {
-      throw new RangeError("a restore of the network has discarded the block");
-    }
     const quorum = 2 * Math.floor((committee.length - 1) / 3) + 1;
     const members = committee.filter((_, index) => (signers >>> index) & 1);
     if (members.length !== quorum || signatures.length !== quorum || signers >= 2 ** committee.length) {
@@ -109,6 +124,7 @@ export class Network {
     ) {
       throw new RangeError("a signature in the certificate is invalid");
     }
+    this.#restores.addCertifiedHeader(header);
     this.#certifiedHeaders.set(text, header);
     for (const oldest of this.#certifiedHeaders.keys()) {
       if (this.#certifiedHeaders.size <= CERTIFICATE_CACHE_SIZE) break;
@@ -128,13 +144,13 @@ export class Network {
 
   /** Returns the ledger time that `certificate` proves. */
   verifyLedgerTimeMs(certificate: string): number {
-    return checkProof(() => Number(this.#verifyCertificate(certificate).ledger_time_ms));
+    return checkProof(() => Number(this.#getCertifiedHeader(certificate).ledger_time_ms));
   }
 
   /** Verifies the two parts of a proof. Each certificate's signatures are checked once. */
   verifyEntry(certificate: string, provenEntry: string): Outcome {
     return checkProof(() => {
-      const header = this.#certifiedHeaders.get(certificate) ?? this.#verifyCertificate(certificate);
+      const header = this.#getCertifiedHeader(certificate);
       const reader = new Reader(parseHex(provenEntry));
       const { sender, request_id, digest, status, seats } = wire.entry.read(reader);
       const leaf = reader.data.subarray(0, reader.offset);

@@ -5,6 +5,7 @@ import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
 import type { LedgerLead } from "./id-clock.js";
 import type { Digest } from "./operations.js";
+import type { RestoreDocument } from "./restores.js";
 import { computeResponseTimeoutMs, RetryTimer, TRANSIENT_CODES } from "./retry.js";
 
 const AMOUNT_FIELDS = new Set([
@@ -143,13 +144,20 @@ export class Transport {
   }
 
   /** Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once. */
-  async fetchNetwork(timeoutMs: number): Promise<{ genesis: Buffer; leads: LedgerLead[] }> {
-    const { genesis, ledger_leads: leads = [] } = await repeatCall(
-      new RetryTimer(timeoutMs),
-      new Set(["unavailable"]),
-      () => this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[] }>("/v1/network", timeoutMs),
+  async fetchNetwork(
+    timeoutMs: number,
+  ): Promise<{ genesis: Buffer; leads: LedgerLead[]; restores: RestoreDocument[] }> {
+    const {
+      genesis,
+      ledger_leads: leads = [],
+      restores = [],
+    } = await repeatCall(new RetryTimer(timeoutMs), new Set(["unavailable"]), () =>
+      this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[]; restores?: RestoreDocument[] }>(
+        "/v1/network",
+        timeoutMs,
+      ),
     );
-    if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads };
+    if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads, restores };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
   }
 

@@ -20,6 +20,16 @@ pub struct Network {
     genesis: Encoded,
     /// The shards whose ledger time is ahead of the gateway's clock. It is empty unless a clock is or was wrong.
     ledger_leads: Vec<LedgerLead>,
+    /// The restores in the gateway's genesis.json, oldest first. The network id does not cover them.
+    restores: Vec<Restore>,
+}
+
+/// The last block that a restore has kept of each shard. Certificates of later blocks of earlier generations are invalid.
+#[derive(Serialize, ToSchema)]
+pub struct Restore {
+    heights: Vec<u64>,
+    /// The ledger times of those blocks. It is empty for a restore of the release with protocol 3.
+    shard_times_ms: Vec<u64>,
 }
 
 /// The request ids of accounts in `buckets` should have the ledger time of `certificate`.
@@ -41,6 +51,10 @@ pub async fn get_network(services: State) -> Json<Network> {
         certificate: Encoded::new(&certified.certificate),
         buckets: certified.lead.buckets.iter().map(|bucket| bucket.0).collect(),
     });
+    let restores = genesis.restores.iter().map(|restore| Restore {
+        heights: restore.heights.iter().map(|height| height.0).collect(),
+        shard_times_ms: restore.shard_times_ms.clone(),
+    });
     Json(Network {
         network_id: Digest(network.id),
         name: genesis.name.clone(),
@@ -49,6 +63,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         fee_bps: genesis.parameters.fee_bps,
         genesis: Encoded::new(genesis),
         ledger_leads: leads.collect(),
+        restores: restores.collect(),
     })
 }
 

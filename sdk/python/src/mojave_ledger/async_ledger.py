@@ -97,7 +97,7 @@ class AsyncLedger(BaseLedger):
             actual_id = compute_network_id(genesis)
             if actual_id != network_id:
                 raise LedgerError("wrong_network", f"the gateway serves network {actual_id}, expected {network_id}")
-            network = network if isinstance(network, Network) else Network(genesis)
+            network = (network if isinstance(network, Network) else Network(genesis))._with_reported_restores(document)
             id_clock = IdClock(network)
             id_clock.update_leads(document)
             return cls(transport, network, id_clock, timeout_s)

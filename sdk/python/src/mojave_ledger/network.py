@@ -1,5 +1,6 @@
 """A pinned network, and the verification of outcomes against its committees."""
 
+import copy
 import functools
 import hashlib
 import json
@@ -7,11 +8,12 @@ import os
 import struct
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from . import _wire
 from ._codec import Reader, convert_json, decode_value, encode_value, read_value
 from ._ed25519 import verify_signature
+from ._restores import Cut, Restores, parse_cuts
 from .errors import LedgerError
 from .operations import Digest
 from .signing import build_signed_message
@@ -19,7 +21,6 @@ from .views import Outcome
 
 _CERTIFICATE_CACHE_SIZE = 1024
 _MAX_MERKLE_DEPTH = 32
-_EPOCHS_PER_GENERATION = 1_000_000_000
 
 
 def compute_network_id(genesis: bytes) -> Digest:
@@ -49,7 +50,7 @@ class Network:
     """
 
     def __init__(self, genesis: bytes, restored_heights: Sequence[Sequence[int]] = ()) -> None:
-        self._restored_heights = restored_heights
+        self._restores = Restores([Cut(heights, []) for heights in restored_heights])
         self.id: Digest = compute_network_id(genesis)
         self._genesis = decode_value(_wire.Genesis, genesis)
         self.registrar = self._genesis.registrar
@@ -57,10 +58,19 @@ class Network:
         self.fee_bps = self._genesis.parameters.fee_bps
         self.created_at_ms = self._genesis.created_at_ms
         self.parameters = self._genesis.parameters
-        self._get_certified_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
+        self._get_signed_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
 
-    def __reduce__(self) -> tuple[type[Self], tuple[bytes, Sequence[Sequence[int]]]]:
-        return type(self), (encode_value(self._genesis), self._restored_heights)
+    def __reduce__(self) -> tuple[type[Self], tuple[bytes], dict[str, Restores]]:
+        return type(self), (encode_value(self._genesis),), {"_restores": self._restores}
+
+    def _with_reported_restores(self, document: dict[str, Any]) -> Self:
+        """Returns a copy that also refuses what the restores in a response to /v1/network have discarded."""
+        network = copy.deepcopy(self)
+        try:
+            network._restores.add_cuts(parse_cuts(document, len(self._genesis.committees)))
+        except (KeyError, TypeError, ValueError):
+            raise LedgerError("invalid_response", "the response to /v1/network has malformed restores") from None
+        return network
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -69,19 +79,24 @@ class Network:
         if document.get("format_version") != 1:
             raise ValueError(f"format_version must be 1, got {document.get('format_version')}")
         try:
-            restored_heights = [restore["heights"] for restore in document.get("restores", [])]
-            return cls(encode_value(convert_json(_wire.Genesis, document)), restored_heights)
+            network = cls(encode_value(convert_json(_wire.Genesis, document)))
+            network._restores.add_cuts(parse_cuts(document, len(network._genesis.committees)))
+            return network
         except KeyError as error:
             raise ValueError(f"{path} has no field {error}") from None
+
+    def _get_certified_header(self, certificate: bytes) -> _wire.BlockHeader:
+        # Only the signatures are cached, because a restore may become known later.
+        header = self._get_signed_header(certificate)
+        if self._restores.is_discarded(header):
+            raise ValueError("a restore of the network has discarded the block")
+        return header
 
     def _verify_certificate(self, data: bytes) -> _wire.BlockHeader:
         certificate = decode_value(_wire.Certificate, data)
         header = certificate.header
         if header.shard >= len(self._genesis.committees):
             raise ValueError(f"shard {header.shard} is not in genesis")
-        later_restores = self._restored_heights[header.epoch // _EPOCHS_PER_GENERATION :]
-        if any(header.height > heights[header.shard] for heights in later_restores):
-            raise ValueError("a restore of the network has discarded the block")
         committee = self._genesis.committees[header.shard].validators
         quorum = 2 * ((len(committee) - 1) // 3) + 1
         signers = [validator for index, validator in enumerate(committee) if certificate.signers >> index & 1]
@@ -96,6 +111,7 @@ class Network:
         for signer, signature in zip(signers, certificate.signatures, strict=True):
             if not verify_signature(bytes.fromhex(signer.public_key), message, bytes.fromhex(signature)):
                 raise ValueError("a signature in the certificate is invalid")
+        self._restores.add_certified_header(header)
         return header
 
     def verify_ledger_time_ms(self, certificate: bytes) -> int:
