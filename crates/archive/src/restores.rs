@@ -1,4 +1,7 @@
-//! The restores of the network, as its archivers have recorded them. A copy of genesis from before one is outdated.
+//! The restores of the network, which the archive records in two steps.
+//!
+//! A *start record* precedes the first vote of a generation, and keeps later restores from using its number. The signed
+//! list of restores precedes its first segment. A copy of genesis from before that list is outdated.
 
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::Digest;
@@ -20,7 +23,30 @@ fn get_name(generation: usize, digest: Digest) -> String {
     format!("{DIRECTORY}/{generation:06}-{digest}")
 }
 
+fn get_start_record_name(generation: usize) -> String {
+    format!("started-{generation:06}")
+}
+
 impl Archive {
+    pub fn has_start_record(&self, generation: usize) -> Result<bool> {
+        match self.objects.read(&get_start_record_name(generation), 0) {
+            // Only the name counts.
+            Err(error) if error.is::<DamagedObject>() => Ok(true),
+            result => Ok(self.confirm_absence(result, Option::is_none)?.is_some()),
+        }
+    }
+
+    /// Writes the start record of this process's generation, unless it exists. It is empty and unsigned: a false one only
+    /// makes the next restore skip a number.
+    pub fn record_start(&self) -> Result<()> {
+        self.probe_reading()?;
+        let generation = self.objects.network.get_generation();
+        if !self.has_start_record(generation)? {
+            self.objects.write(&get_start_record_name(generation), Default::default())?;
+        }
+        Ok(())
+    }
+
     /// Returns the generation and the digest in each name, in descending order.
     fn list_restore_names(&self) -> Result<Vec<(usize, Digest)>> {
         let parse_object = |name: &str, _| {
@@ -42,7 +68,7 @@ impl Archive {
         Ok(Some(confirmed.ok_or(DamagedObject(name))?.value))
     }
 
-    /// Returns the restores of the newest genesis with which an archiver has run. They agree with this process's genesis as
+    /// Returns the restores of the newest genesis with which an archiver has stored a block. They agree with this process's genesis as
     /// far as both go.
     pub fn read_restores(&self) -> Result<Vec<Restore>> {
         let (own, mut newest) = (&self.objects.network.genesis.restores, None::<Vec<Restore>>);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
-use mojave_types::{Epoch, Height, MoveId, Network, ShardId, decode, encode, hash_value};
+use mojave_types::{BlockHeader, Epoch, Height, MoveId, Network, ShardId, decode, encode, hash_value};
 
 use crate::IndexError;
 use crate::chain::{Cursor, FeedChain};
@@ -141,7 +141,14 @@ impl Progress {
             return Err(IndexError::WrongNetwork { expected: network.id, actual: progress.network_id });
         }
         for (shard, tip) in network.shards().zip(&progress.cut.shards) {
-            if tip.height > network.get_last_kept_height(shard, tip.epoch.get_generation()) {
+            let ShardProgress { height, epoch, ledger_time_ms } = *tip;
+            if network.is_discarded(&BlockHeader {
+                shard,
+                height,
+                epoch,
+                ledger_time_ms,
+                ..Default::default()
+            }) {
                 progress.chain.lost_block = Some((shard, tip.height));
             }
         }

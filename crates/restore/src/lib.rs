@@ -39,25 +39,43 @@ fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Net
     Ok(Arc::new(Network::new(Genesis { restores, ..network.genesis.clone() })?))
 }
 
-/// Returns the network whose blocks are to be replayed. If another host or an interrupted run has begun a restore, it also
-/// returns that one.
+/// Returns the network whose blocks are to be replayed. If another host or an interrupted run has begun a restore, and no
+/// validator has started from it, it also returns that one.
 fn find_lost_network(
     location: &ArchiveLocation,
     own: Arc<Network>,
 ) -> Result<(Arc<Network>, Option<Restore>)> {
     let recorded = Archive::open(location, own.clone())?.read_restores();
     let recorded = recorded.with_context(|| format!("the archive {location} is not readable"))?;
+    let recorded_count = recorded.len();
     let mut restores = std::cmp::max_by_key(recorded, own.genesis.restores.clone(), Vec::len);
     let network = replace_restores(&own, restores.clone())?;
     let archive = Archive::open(location, network.clone())?;
     archive.probe_reading()?;
     let Some(last) = restores.pop() else { return Ok((network, None)) };
+    let generation = network.get_generation();
+    if generation == recorded_count
+        || !last.requires_start_record()
+        || archive.has_start_record(generation)?
+    {
+        return Ok((network, None));
+    }
     for (shard, height) in network.shards().zip(&last.heights) {
         if archive.find_last_height(shard)? > *height {
             return Ok((network, None));
         }
     }
     Ok((replace_restores(&own, restores)?, Some(last)))
+}
+
+/// Returns the number of the restore that follows `lost`. It skips the generations that have started, but that neither
+/// genesis nor an archived block knows.
+fn find_unused_generation(archive: &Archive, lost: &Network) -> Result<usize> {
+    let mut generation = lost.get_generation() + 1;
+    while archive.has_start_record(generation)? {
+        generation += 1;
+    }
+    Ok(generation)
 }
 
 /// Replays the archive up to its last consistent cut, and installs that state unless it discards too many blocks.
@@ -67,13 +85,18 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
     let (lost, begun) = find_lost_network(location, own)?;
-    let extend_restores =
-        |restore: Restore| replace_restores(&lost, [lost.genesis.restores.clone(), vec![restore]].concat());
+    let archive = Archive::open(location, lost.clone())?.with_retries();
+    let generation = find_unused_generation(&archive, &lost)?;
+    // A skipped generation gets the same cut, and so keeps no block.
+    let extend_restores = |restore: Restore| {
+        let mut restores = lost.genesis.restores.clone();
+        restores.resize(generation, restore);
+        replace_restores(&lost, restores)
+    };
     let newest = begun.clone().map_or(Ok(lost.clone()), extend_restores)?;
     let workspace = Workspace::create(&directory.0)?;
     let survivors = Survivors::open(directory, &validators, &newest, lost.get_generation())?;
 
-    let archive = Archive::open(location, lost.clone())?.with_retries();
     let limits = begun.as_ref().map(|restore| &restore.heights[..]);
     let (mut replayed, start) =
         snapshots::start_replay(&archive, &lost, &workspace, *snapshot_signer, limits)?;
@@ -85,8 +108,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let restore = replay.build_restore();
     ensure!(
         limits.is_none_or(|limits| limits == restore.heights),
-        "restore {} ends at the heights {:?}, but this archive reaches only {:?}",
-        lost.get_generation() + 1,
+        "restore {generation} ends at the heights {:?}, but this archive reaches only {:?}",
         limits.unwrap_or_default(),
         restore.heights
     );

@@ -20,6 +20,9 @@ pub enum ArchiveRequest {
     Announce(Announcement),
     /// Asks for the roots of all the shard's volumes.
     GetVolumes,
+    /// The answer to [`ArchiveReply::AwaitsStartRecord`]: the archive records the start of the generation with this id. It
+    /// gets no reply, and counts only on a connection with an archiver's credential.
+    ConfirmStart(Digest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,6 +54,8 @@ pub enum ArchiveReply {
         nodes: Vec<ProvenPages>,
     },
     Volumes(Vec<Digest>),
+    /// It precedes the backlog of a restored validator that waits for the start record of the generation with this id.
+    AwaitsStartRecord(Digest),
 }
 
 /// What one validator does not know to be in the archive.

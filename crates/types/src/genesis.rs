@@ -121,8 +121,11 @@ impl Genesis {
         require((1..=BUCKET_COUNT).contains(&shard_count), || {
             format!("the shard count must be 1 to {BUCKET_COUNT}, got {shard_count}")
         })?;
-        require(self.restores.iter().all(|restore| restore.heights.len() == shard_count), || {
-            format!("each of restores must have {shard_count} heights, one per shard")
+        let has_all_shards = |restore: &Restore| {
+            restore.heights.len() == shard_count && [0, shard_count].contains(&restore.shard_times_ms.len())
+        };
+        require(self.restores.iter().all(has_all_shards), || {
+            format!("each of restores must have {shard_count} heights and shard_times_ms, one per shard")
         })?;
         let size = self.committees[0].validators.len();
         require(size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size), || {

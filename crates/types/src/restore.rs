@@ -3,6 +3,8 @@
 //! A restore keeps the keys and the network id, so the blocks that it discards still have valid signatures. The epoch
 //! in a header tells them from the new blocks of the same heights.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use serde::{Deserialize, Serialize};
@@ -12,13 +14,45 @@ use crate::{BlockHeader, Epoch, Height, Network, ShardId, hash_value};
 /// Generation g starts at epoch g times this. An epoch takes at least one block and a move, so none has as many.
 const EPOCHS_PER_GENERATION: u64 = 1_000_000_000;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Restore {
     /// The last block that the restore has kept, indexed by shard.
     pub heights: Vec<Height>,
     /// The earliest time among those blocks. Whatever was executed before it is kept.
     pub ledger_time_ms: u64,
+    /// The time of each of those blocks. It is empty in a restore of the release with protocol 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shard_times_ms: Vec<u64>,
+}
+
+impl Restore {
+    /// Returns whether its validators certify only after the archive has recorded their start. Those of the release with
+    /// protocol 3 do not wait, so its restores always count as started.
+    pub fn requires_start_record(&self) -> bool {
+        !self.shard_times_ms.is_empty()
+    }
+}
+
+/// Without `shard_times_ms` it has its released encoding, which generation ids hash. Otherwise an empty list precedes it,
+/// which `heights` never is.
+impl BorshSerialize for Restore {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.shard_times_ms.is_empty() {
+            BorshSerialize::serialize(&(Vec::<Height>::new(), &self.shard_times_ms), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.heights, self.ledger_time_ms), writer)
+    }
+}
+
+impl BorshDeserialize for Restore {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut heights, mut shard_times_ms) = (Vec::<Height>::deserialize_reader(reader)?, Vec::new());
+        if heights.is_empty() {
+            (shard_times_ms, heights) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(Self { heights, ledger_time_ms: u64::deserialize_reader(reader)?, shard_times_ms })
+    }
 }
 
 impl Epoch {
@@ -60,9 +94,21 @@ impl Network {
         generations.take_while(|generation| self.get_last_kept_height(shard, *generation) < height).count()
     }
 
+    /// Returns whether a restore has discarded the block of `header`. A generation that genesis does not know yet is valid.
     #[inline]
     pub fn is_discarded(&self, header: &BlockHeader) -> bool {
-        header.height > self.get_last_kept_height(header.shard, header.epoch.get_generation())
+        let (shard, generation) = (header.shard.index(), header.epoch.get_generation());
+        // Ledger time never falls, so a later time at a kept height is that of validators that ran from old disks.
+        let is_after_cut = |restore: &Restore| {
+            restore.heights.get(shard).is_some_and(|height| header.height > *height)
+                || restore.shard_times_ms.get(shard).is_some_and(|time_ms| header.ledger_time_ms > *time_ms)
+        };
+        let restores = &self.genesis.restores;
+        // A generation has no block at or below its first cut, unless the restore that made it is not in genesis.
+        let is_before_start = (generation.checked_sub(1).and_then(|index| restores.get(index)))
+            .and_then(|restore| restore.heights.get(shard))
+            .is_some_and(|height| header.height <= *height);
+        is_before_start || restores.iter().skip(generation).any(is_after_cut)
     }
 }
 
@@ -75,7 +121,7 @@ mod tests {
     fn build_network(heights: &[u64]) -> Network {
         let restores = heights
             .iter()
-            .map(|height| Restore { heights: vec![Height(*height)], ledger_time_ms: 0 })
+            .map(|height| Restore { heights: vec![Height(*height)], ..Restore::default() })
             .collect();
         Network::new(Genesis { restores, ..build_genesis(1, 4) }).unwrap()
     }
@@ -86,6 +132,32 @@ mod tests {
         assert_eq!([first.id, original.compute_generation_id()], [original.id; 2]);
         assert_ne!(first.compute_generation_id(), original.id);
         assert_ne!(first.compute_generation_id(), other.compute_generation_id());
+    }
+
+    #[test]
+    fn restore_without_shard_times_keeps_its_released_encoding() {
+        let released = Restore { heights: vec![Height(5)], ledger_time_ms: 7, shard_times_ms: Vec::new() };
+        assert_eq!(hex::encode(crate::encode(&released)), "0100000005000000000000000700000000000000");
+        let restores =
+            vec![released.clone(), Restore { shard_times_ms: vec![9], ..released.clone() }, released];
+        assert_eq!(crate::decode::<Vec<Restore>>(&crate::encode(&restores)).unwrap(), restores);
+    }
+
+    #[test]
+    fn block_at_a_kept_height_is_discarded_if_its_time_or_generation_is_later() {
+        let restore = Restore { heights: vec![Height(5)], ledger_time_ms: 70, shard_times_ms: vec![70] };
+        let network = Network::new(Genesis { restores: vec![restore; 2], ..build_genesis(1, 4) }).unwrap();
+        for (generation, ledger_time_ms, expected) in
+            [(0, 70, false), (0, 71, true), (1, 70, true), (3, 71, false)]
+        {
+            let epoch = Epoch(generation * EPOCHS_PER_GENERATION);
+            let header = BlockHeader { height: Height(4), epoch, ledger_time_ms, ..BlockHeader::default() };
+            assert_eq!(
+                network.is_discarded(&header),
+                expected,
+                "generation {generation} at {ledger_time_ms} ms"
+            );
+        }
     }
 
     #[test]

@@ -1,18 +1,21 @@
 //! Stores again the blocks that a validator cannot read back, because they are missing, damaged or confirmed by a key
-//! that is no longer valid. A repair only adds segments, so a false report costs requests but never a block.
+//! that is no longer valid. A repair only adds segments of the archived chain, so a false report costs requests but never
+//! a block.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use borsh::BorshDeserialize;
 use mojave_types::archive::{Announcement, Backlog, ConfirmedBlocks};
-use mojave_types::{Height, ValidatorId};
+use mojave_types::{BlockHeader, Height, ValidatorId};
 
 use super::committee::Committee;
 use super::shard::ShardContext;
 use crate::objects::ignore_damage;
+use crate::restores::OutdatedGenesis;
 use crate::segments::SegmentName;
 
 /// A repair follows once a validator has reported the same height for this long. Each of its reports that is of no use
@@ -70,6 +73,52 @@ fn may_repair(context: &ShardContext, height: Height) -> bool {
     height.0 < context.repair_end_height.load(Ordering::Relaxed)
 }
 
+/// Fails if `blocks`, from `first_height`, contradict an archived block. Validators that were started from old disks
+/// certify such blocks.
+fn require_archived_chain(context: &ShardContext, first_height: Height, blocks: &[Vec<u8>]) -> Result<()> {
+    let (segments, headers) = (context.get_segments(), decode_headers(blocks)?);
+    let (Some(first), Some(last)) = (headers.first(), headers.last()) else { return Ok(()) };
+    let generation = last.epoch.get_generation();
+    ensure!(generation <= context.get_network().get_generation(), OutdatedGenesis(generation));
+    let read_headers = |height: Height| -> Result<Vec<BlockHeader>> {
+        let segment = ignore_damage(segments.read_blocks(height, &|_| true))?;
+        decode_headers(&segment.map(|segment| segment.blocks).unwrap_or_default())
+    };
+    let is_consistent = |archived: &BlockHeader| match archived.height {
+        height if height < first_height => archived.compute_hash() == first.parent,
+        height if height <= last.height => *archived == headers[(height - first_height) as usize],
+        height if height == last.height + 1 => archived.parent == last.compute_hash(),
+        // No hash spans a gap, but ledger time never falls.
+        _ => archived.ledger_time_ms >= last.ledger_time_ms,
+    };
+    // These are the predecessor, the overlapping blocks and the next block that the archive has.
+    let mut next_height = Some((first_height - 1).max(Height(1)));
+    while let Some(height) = next_height {
+        let archived = read_headers(height)?;
+        for (offset, header) in archived.iter().enumerate() {
+            ensure!(
+                header.height == height + offset as u64 && is_consistent(header),
+                "blocks {first_height} to {} of the validators are not on the archived chain; only `mojave restore` can \
+                 take a ledger back",
+                last.height
+            );
+            if header.height > last.height {
+                return Ok(());
+            }
+        }
+        next_height = match archived.len() as u64 {
+            0 if height < first_height => Some(first_height),
+            0 => segments.find_next_start(height)?,
+            block_count => Some(height + block_count),
+        };
+    }
+    Ok(())
+}
+
+fn decode_headers(blocks: &[Vec<u8>]) -> Result<Vec<BlockHeader>> {
+    blocks.iter().map(|block| Ok(BlockHeader::deserialize(&mut block.as_slice())?)).collect()
+}
+
 /// Repairs from `first_height` up to an intact segment of this archiver. Returns whether it stored any block.
 fn repair_blocks(
     context: &ShardContext,
@@ -106,6 +155,7 @@ fn repair_blocks(
         if segment.is_empty() {
             break;
         }
+        require_archived_chain(context, height, &segment)?;
         context.publish_segment(height, &segment)?;
         context.has_repaired.store(true, Ordering::Relaxed);
         context.count_repaired_blocks(segment.len() as u64);

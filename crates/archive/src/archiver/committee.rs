@@ -30,6 +30,8 @@ pub struct Committee {
     backlogs: BTreeMap<ValidatorId, Backlog>,
     /// Each member's last list of the shard's volumes.
     volume_lists: BTreeMap<ValidatorId, Vec<Digest>>,
+    /// The members that wait for the start record of this process's generation.
+    starting_members: BTreeSet<ValidatorId>,
 }
 
 pub fn create_endpoint(
@@ -65,6 +67,7 @@ impl Committee {
             timeout: MIN_TIMEOUT,
             backlogs: BTreeMap::new(),
             volume_lists: BTreeMap::new(),
+            starting_members: BTreeSet::new(),
         })
     }
 
@@ -88,6 +91,11 @@ impl Committee {
                     Ok(ServerMessage::Archive(ArchiveReply::Volumes(roots))) => {
                         self.volume_lists.insert(from, roots);
                     }
+                    Ok(ServerMessage::Archive(ArchiveReply::AwaitsStartRecord(generation_id)))
+                        if generation_id == self.network.compute_generation_id() =>
+                    {
+                        self.starting_members.insert(from);
+                    }
                     Ok(message) if reply.is_none() => reply = extract(from, message),
                     _ => {}
                 }
@@ -106,6 +114,19 @@ impl Committee {
         self.send_to_all(ArchiveRequest::GetBacklog);
         self.receive_reply(duration, |_, _| None::<()>)?;
         Ok(std::mem::take(&mut self.backlogs))
+    }
+
+    /// If a member waits for the start record, writes that with `record_start` and tells those that wait.
+    pub fn confirm_start(&mut self, record_start: impl FnOnce() -> Result<()>) -> Result<()> {
+        let members = std::mem::take(&mut self.starting_members);
+        if !members.is_empty() {
+            record_start()?;
+            let request = ArchiveRequest::ConfirmStart(self.network.compute_generation_id());
+            let frame = encode(&ClientMessage::Archive(request));
+            members.into_iter().for_each(|id| self.endpoint.send(Peer::Validator(id), Lane::Data, &frame));
+            self.endpoint.flush();
+        }
+        Ok(())
     }
 
     /// Returns the number of members that have answered an `ArchiveRequest::GetVolumes`.

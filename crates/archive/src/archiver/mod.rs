@@ -9,6 +9,7 @@ mod shard;
 mod volume_copies;
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -70,9 +71,10 @@ fn prepare_backlog_round(
     let (network, credential) = (context.get_network().clone(), Some(context.credential.clone()));
     let weak_quorum = network.committee_size.weak_quorum();
     let mut committee = Committee::connect(network, context.shard, credential, emulation)?;
-    let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context));
+    let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context.clone()));
     Ok(move || {
         let backlogs = committee.collect_backlogs(BACKLOG_INTERVAL)?;
+        committee.confirm_start(|| context.archive.record_start())?;
         // One failure must not block the other work.
         volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))?;
         task.record_result(backlogs.len() >= weak_quorum);
@@ -81,14 +83,14 @@ fn prepare_backlog_round(
 }
 
 /// If the location is empty, validators must offer again whatever they still have.
-fn check_marker(archive: &Archive, announcer: &Announcer, credential: &ClientCredential) -> Result<()> {
+fn check_marker(archive: &Archive, announcer: &Announcer, has_recorded_restores: &AtomicBool) -> Result<()> {
     if archive.create_marker()? {
         tracing::warn!(
             location = %archive.location,
             "starting a new archive; if this network had one before, copy its objects here"
         );
+        has_recorded_restores.store(false, Ordering::Relaxed);
         archive.objects.network.validators().for_each(|id| announcer.send(id, Announcement::NewArchive));
-        archive.record_restores(credential)?;
     }
     Ok(())
 }
@@ -105,9 +107,14 @@ pub fn run_archiver(
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
     archive.probe_writing()?;
-    archive.record_restores(&credential)?;
+    // Until validators have started, a restore can be undone, so it is recorded with the first segment of its generation.
+    match network.genesis.restores.last() {
+        Some(restore) if !restore.requires_start_record() => archive.record_restores(&credential)?,
+        _ => archive.require_current_genesis()?,
+    }
+    let has_recorded_restores = Arc::new(AtomicBool::new(false));
     let announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
-    check_marker(&archive, &announcer, &credential)?;
+    check_marker(&archive, &announcer, &has_recorded_restores)?;
     let (sender, fatal_errors) = mpsc::channel();
     for shard in network.shards() {
         let context = Arc::new(ShardContext::new(
@@ -116,6 +123,7 @@ pub fn run_archiver(
             announcer.clone(),
             shard,
             status.clone(),
+            has_recorded_restores.clone(),
         ));
         let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
         let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
@@ -132,7 +140,7 @@ pub fn run_archiver(
         if let Ok(error) = fatal_errors.recv_timeout(MARKER_CHECK_INTERVAL) {
             return Err(error);
         }
-        let result = check_marker(&archive, &announcer, &credential);
+        let result = check_marker(&archive, &announcer, &has_recorded_restores);
         store_task.record_result(result.inspect_err(|error| tracing::warn!("{error:#}; retrying")).is_ok());
     }
 }

@@ -1,7 +1,7 @@
 //! What the two threads of a shard share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::Result;
 use mojave_monitor::ServiceStatus;
@@ -23,6 +23,8 @@ pub struct ShardContext {
     pub repair_end_height: AtomicU64,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
+    /// Whether the archive has the restores of genesis. All shards share it.
+    has_recorded_restores: Arc<AtomicBool>,
 }
 
 impl ShardContext {
@@ -32,6 +34,7 @@ impl ShardContext {
         announcer: Announcer,
         shard: ShardId,
         status: ServiceStatus,
+        has_recorded_restores: Arc<AtomicBool>,
     ) -> Self {
         let context = Self {
             status,
@@ -41,6 +44,7 @@ impl ShardContext {
             shard,
             repair_end_height: 0.into(),
             has_repaired: false.into(),
+            has_recorded_restores,
         };
         // An alert on an increase needs the sample before it.
         context.count_repaired_blocks(0);
@@ -68,6 +72,13 @@ impl ShardContext {
 
     /// Stores verified `blocks`, and tells the shard's validators to read them back.
     pub fn publish_segment(&self, first_height: Height, blocks: &[Vec<u8>]) -> Result<()> {
+        let network = self.get_network();
+        if !self.has_recorded_restores.load(Ordering::Relaxed)
+            && network.find_generation(self.shard, first_height) == network.get_generation()
+        {
+            self.archive.record_restores(&self.credential)?;
+            self.has_recorded_restores.store(true, Ordering::Relaxed);
+        }
         let id = self.get_segments().store_segment(&self.credential, first_height, blocks)?;
         let members = self.get_network().validators().filter(|validator| validator.shard == self.shard);
         members.for_each(|validator| self.announcer.send(validator, Announcement::Segment(id)));

@@ -244,7 +244,11 @@ fn repeated_genesis_command_keeps_the_restores() {
     deployment.run_command(command);
     let mut genesis = load_network(&path).unwrap().genesis.clone();
     let heights = vec![mojave_types::Height(5); genesis.committees.len()];
-    genesis.restores.push(mojave_types::Restore { heights, ledger_time_ms: genesis.created_at_ms });
+    genesis.restores.push(mojave_types::Restore {
+        heights,
+        ledger_time_ms: genesis.created_at_ms,
+        ..Default::default()
+    });
     let expected = genesis.clone();
     genesis.committees[0].validators[0].address = "127.0.0.1:1".into();
     mojave_node::save_genesis(&path, &genesis).unwrap();

@@ -15,7 +15,7 @@ impl Executor {
     }
 
     /// Returns whether the state is restored and has no block yet.
-    pub(super) fn awaits_first_block(&self) -> bool {
+    pub fn awaits_first_block(&self) -> bool {
         self.ownership.epoch > self.block.header.epoch
     }
 

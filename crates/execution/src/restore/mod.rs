@@ -98,8 +98,9 @@ impl Replay {
     /// Returns the restore that keeps exactly the replayed blocks.
     pub fn build_restore(&self) -> Restore {
         let headers = self.shards.iter().map(|progress| &progress.header);
-        let ledger_time_ms = headers.clone().map(|header| header.ledger_time_ms).min().unwrap_or_default();
-        Restore { heights: headers.map(|header| header.height).collect(), ledger_time_ms }
+        let shard_times_ms: Vec<_> = headers.clone().map(|header| header.ledger_time_ms).collect();
+        let ledger_time_ms = shard_times_ms.iter().copied().min().unwrap_or_default();
+        Restore { heights: headers.map(|header| header.height).collect(), ledger_time_ms, shard_times_ms }
     }
 
     /// Returns them oldest first.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock};
-use mojave_types::archive::ArchiveRequest;
+use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into,
 };
@@ -19,6 +19,7 @@ use super::jobs::JobThreads;
 use super::metrics::Sample;
 use super::monitor::Monitor;
 use super::protocol::Protocol;
+use super::start_gate::StartGate;
 
 /// The capacity that the encoding buffer keeps between messages.
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -45,6 +46,7 @@ pub(super) struct EventLoop {
     monitor: Option<Monitor>,
     disk_watch: DiskWatch,
     channel_watch: ChannelWatch,
+    start_gate: StartGate,
     buffer: Vec<u8>,
 }
 
@@ -56,6 +58,7 @@ impl EventLoop {
         jobs: JobThreads,
         monitor: Option<Monitor>,
         disk_watch: DiskWatch,
+        start_gate: StartGate,
     ) -> Self {
         Self {
             endpoint,
@@ -67,6 +70,7 @@ impl EventLoop {
             monitor,
             disk_watch,
             channel_watch: ChannelWatch::default(),
+            start_gate,
             buffer: Vec::new(),
         }
     }
@@ -88,6 +92,10 @@ impl EventLoop {
             }
             if let Err(reason) = self.apply_effects(now) {
                 return Ok(reason);
+            }
+            // After a restart, the log may hold the first block.
+            if !self.start_gate.is_open() && !self.protocol.get_validator().awaits_first_block() {
+                self.start_gate.open();
             }
             self.apply_revocations();
             self.endpoint.flush();
@@ -122,16 +130,18 @@ impl EventLoop {
     }
 
     fn receive_frames(&mut self) -> Result<()> {
-        let Self { endpoint, protocol, clock, .. } = self;
+        let Self { endpoint, protocol, clock, start_gate, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
         let mut arrival_time = None;
         let mut malformed_clients = Vec::<ClientId>::new();
         let mut announcements = Vec::new();
+        let (mut backlog_clients, mut confirming_clients) = (Vec::new(), Vec::new());
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
+                Event::Frame { from: Peer::Validator(_), .. } if !start_gate.is_open() => {}
                 Event::Frame { from: Peer::Validator(from), bytes } => match decode(bytes) {
                     Ok(message) => protocol.handle_peer_message(from, message, now),
                     Err(error) => tracing::debug!(%from, %error, "dropped a frame"),
@@ -140,7 +150,18 @@ impl EventLoop {
                     Ok(ClientMessage::Archive(ArchiveRequest::Announce(announcement))) => {
                         announcements.push((client, announcement))
                     }
-                    Ok(message) => protocol.handle_client_message(client, message, now),
+                    Ok(ClientMessage::Archive(ArchiveRequest::ConfirmStart(generation_id))) => {
+                        confirming_clients
+                            .extend((generation_id == start_gate.generation_id).then_some(client))
+                    }
+                    Ok(message) => {
+                        if matches!(message, ClientMessage::Archive(ArchiveRequest::GetBacklog))
+                            && !start_gate.is_open()
+                        {
+                            backlog_clients.push(Peer::Client(client));
+                        }
+                        protocol.handle_client_message(client, message, now)
+                    }
                     Err(_) => malformed_clients.push(client),
                 },
                 Event::Disconnected(Peer::Client(client)) => {
@@ -154,6 +175,13 @@ impl EventLoop {
         {
             protocol.get_validator().handle_announcement(announcement);
         }
+        if confirming_clients.into_iter().any(|client| endpoint.is_archiver(client)) {
+            start_gate.open();
+        }
+        if !backlog_clients.is_empty() {
+            let reply = ServerMessage::Archive(ArchiveReply::AwaitsStartRecord(start_gate.generation_id));
+            self.send_message(backlog_clients, Lane::Data, &reply);
+        }
         for client in malformed_clients {
             self.send_message([Peer::Client(client)], Lane::Data, &ServerMessage::Malformed);
         }
@@ -163,6 +191,7 @@ impl EventLoop {
     fn apply_effects(&mut self, now: Micros) -> Result<(), StopReason> {
         for effect in self.protocol.poll_effects(now) {
             match effect {
+                Effect::SendPeer { .. } if !self.start_gate.is_open() => {}
                 Effect::SendPeer { shard, to, message } => {
                     let peers = to.iter().map(|index| Peer::Validator(ValidatorId { shard, index }));
                     self.send_message(peers, message.lane(), &message);

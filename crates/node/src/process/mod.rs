@@ -11,6 +11,7 @@ mod monitor;
 mod protocol;
 mod resources;
 mod sockets;
+mod start_gate;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -34,6 +35,7 @@ use self::monitor::Monitor;
 use self::protocol::Protocol;
 use self::resources::Resources;
 use self::sockets::{bind_listener, dial_regular_peers, fit_limits_to_descriptors};
+use self::start_gate::StartGate;
 use crate::store::open_data_directory;
 use crate::{Behavior, ValidatorKeys};
 
@@ -126,8 +128,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let config = Config { network, id, secret_key, coin_secret, tuning, seed: rand::random() };
     let clock = Clock::new();
     let mut validator = Validator::open(config.clone(), storage, clock.now());
-    if let Some(archive) = archive {
-        let archive = Arc::new(archive);
+    let archive = archive.map(Arc::new);
+    if let Some(archive) = archive.clone() {
         archive.probe_in_background();
         validator.attach_archive(archive);
     }
@@ -149,13 +151,15 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         is_first_start, ?min_turn_interval,
         account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
+    let start_gate = StartGate::start(&config.network, validator.awaits_first_block(), archive)?;
     let protocol: Box<dyn Protocol> = if has_faults {
         Box::new(FaultyValidator::new(validator, config, options.behavior, lines))
     } else {
         Box::new(validator)
     };
     let disk_watch = DiskWatch::open(&options.data_directory)?;
-    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch).run(&input_receiver)?;
+    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate)
+        .run(&input_receiver)?;
     tracing::info!("stopped");
     Ok(reason)
 }

@@ -158,7 +158,7 @@ impl ClientService {
                 read_pages(client, root, key, context)
             }
             // The shell passes those of archivers to `Validator::handle_announcement`.
-            ClientMessage::Archive(ArchiveRequest::Announce(_)) => {}
+            ClientMessage::Archive(ArchiveRequest::Announce(_) | ArchiveRequest::ConfirmStart(_)) => {}
             ClientMessage::Archive(ArchiveRequest::GetVolumes) => {
                 self.queries.push(client, ClientQuery::Volumes, now);
             }

@@ -244,6 +244,11 @@ impl Validator {
         self.consensus.set_clock_offset(offset_us, now);
     }
 
+    /// Returns whether the state is restored and has no block of the new generation.
+    pub fn awaits_first_block(&self) -> bool {
+        self.pipeline.executor().awaits_first_block()
+    }
+
     pub fn get_system_config(&self) -> (Epoch, &SystemConfig) {
         (self.system_config.0, &self.system_config.1)
     }

@@ -66,7 +66,11 @@ fn declare_restore(shell: &Shell) {
     let path = shell.0.join("mojave-network/genesis.json");
     let mut genesis = mojave_node::load_network(&path).unwrap().genesis.clone();
     let heights = vec![mojave_types::Height::MAX; genesis.committees.len()];
-    genesis.restores.push(mojave_types::Restore { heights, ledger_time_ms: genesis.created_at_ms });
+    genesis.restores.push(mojave_types::Restore {
+        heights,
+        ledger_time_ms: genesis.created_at_ms,
+        ..Default::default()
+    });
     mojave_node::save_genesis(path, &genesis).unwrap();
 }
 

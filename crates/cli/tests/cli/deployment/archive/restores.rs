@@ -2,6 +2,7 @@
 
 mod archive_errors;
 mod data_directories;
+mod generations;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
