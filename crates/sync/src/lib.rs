@@ -31,6 +31,7 @@ mod store;
 mod writes;
 
 pub use config::{Config, Tuning};
+pub use download::DiskBudget;
 pub use flusher::FlushRequest;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use fuzz_chunks::CHUNKS;

@@ -7,7 +7,7 @@ use mojave_types::{Certificate, Height, Micros, MoveTask, ValidatorId};
 use crate::catalog::Catalog;
 use crate::checkpoint::Snapshot;
 use crate::config::Config;
-use crate::download::Downloader;
+use crate::download::{DiskBudget, Downloader};
 use crate::flusher::{FlushRequest, Flusher};
 use crate::ingestion::IngestionResult;
 use crate::message::{Message, Subject};
@@ -87,6 +87,29 @@ impl SyncService {
     /// number grows only while a move makes progress.
     pub fn count_moved_bytes(&self) -> u64 {
         self.server.count_exported_bytes() + self.downloader.staged_bytes
+    }
+
+    /// Returns the size of the buckets that are moving in, as far as their manifests have arrived.
+    pub fn estimate_incoming_bytes(&self) -> u64 {
+        let find_size_bytes = |id| {
+            self.downloader.get_size_bytes(Subject::Move(id)).or_else(|| {
+                Some(
+                    self.catalog
+                        .copies
+                        .get(&id)?
+                        .manifest
+                        .iter()
+                        .map(|chunk| u64::from(chunk.size_bytes))
+                        .sum(),
+                )
+            })
+        };
+        self.stager.list_ids().filter_map(find_size_bytes).sum()
+    }
+
+    /// Limits what downloads write from now until the next call.
+    pub fn set_disk_budget(&mut self, budget: DiskBudget) {
+        self.downloader.set_disk_budget(budget, &mut self.outbox);
     }
 
     /// Stores the changes atomically with their certificate, and keeps a snapshot.

@@ -1,5 +1,7 @@
 //! What a validator stops doing as its disk fills, so that no write fails.
 
+use mojave_sync::DiskBudget;
+
 use crate::message::PeerMessage;
 
 /// The reserve for the log, a flush and a volume, besides twice the state for compaction and state sync.
@@ -10,6 +12,26 @@ const BASE_RESERVE_BYTES: u64 = 1 << 30;
 pub struct DiskSpace {
     pub available_bytes: u64,
     pub capacity_bytes: u64,
+}
+
+impl DiskSpace {
+    fn compute_reserve_bytes(self, state_bytes: u64) -> u64 {
+        compute_needed_bytes(state_bytes).min(self.capacity_bytes / 5)
+    }
+
+    /// A move must leave half a reserve more than the state needs with its `incoming_bytes`, so that the shard keeps
+    /// accepting requests. An urgent download may continue until the validator pauses.
+    pub(crate) fn compute_download_budget(self, state_bytes: u64, incoming_bytes: u64) -> DiskBudget {
+        let future_reserve_bytes = self.compute_reserve_bytes(state_bytes.saturating_add(incoming_bytes));
+        DiskBudget {
+            optional_bytes: self.available_bytes.saturating_sub(future_reserve_bytes / 2 * 3),
+            urgent_bytes: self.available_bytes.saturating_sub(self.compute_reserve_bytes(state_bytes) / 4),
+        }
+    }
+}
+
+fn compute_needed_bytes(state_bytes: u64) -> u64 {
+    BASE_RESERVE_BYTES.saturating_add(state_bytes.saturating_mul(2))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,8 +55,8 @@ impl DiskGuard {
     /// `state_bytes` is the size of the live state.
     pub fn update(&mut self, space: DiskSpace, state_bytes: u64) {
         let DiskSpace { available_bytes, capacity_bytes } = space;
-        let needed_bytes = BASE_RESERVE_BYTES.saturating_add(state_bytes.saturating_mul(2));
-        let reserve_bytes = needed_bytes.min(capacity_bytes / 5);
+        let (needed_bytes, reserve_bytes) =
+            (compute_needed_bytes(state_bytes), space.compute_reserve_bytes(state_bytes));
         let thresholds = [
             (DiskPressure::Paused, reserve_bytes / 4),
             (DiskPressure::Refusing, reserve_bytes),
@@ -72,5 +94,28 @@ impl DiskGuard {
     /// A paused validator still serves its volumes, which may be the last copies.
     pub fn accepts_message(&self, message: &PeerMessage) -> bool {
         self.pressure < DiskPressure::Paused || matches!(message, PeerMessage::Volume(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn move_that_uses_its_whole_budget_causes_no_refusal() {
+        for (capacity_mib, available_mib) in [(120, 45), (120, 57), (100_000, 3000), (100_000, 30_000)] {
+            let space =
+                DiskSpace { available_bytes: available_mib << 20, capacity_bytes: capacity_mib << 20 };
+            let fits = |size_bytes: &u64| {
+                space.compute_download_budget(0, *size_bytes).optional_bytes >= *size_bytes
+            };
+            let size_bytes = (1..=available_mib).map(|mib| mib << 20).take_while(fits).last().unwrap();
+            let mut guard = DiskGuard::default();
+            guard.update(
+                DiskSpace { available_bytes: space.available_bytes - size_bytes, ..space },
+                size_bytes,
+            );
+            assert!(guard.pressure < DiskPressure::Refusing, "{space:?}");
+        }
     }
 }

@@ -27,6 +27,21 @@ use crate::pacer::{Direction, Pacer};
 /// With more to download than this, the links of the first f+1 exporters would be the limit.
 const MAX_EXPORTER_BACKLOG_BYTES: u64 = 8 << 20;
 
+/// How many more bytes downloads may write to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskBudget {
+    /// For a bucket whose move can still wait or be aborted.
+    pub optional_bytes: u64,
+    /// For a snapshot or a bucket without which execution cannot continue.
+    pub urgent_bytes: u64,
+}
+
+impl DiskBudget {
+    fn get_bytes(&self, is_urgent: bool) -> u64 {
+        if is_urgent { self.urgent_bytes } else { self.optional_bytes }
+    }
+}
+
 pub struct Downloader {
     config: Arc<Config>,
     transfers: BTreeMap<Subject, Transfer>,
@@ -36,6 +51,9 @@ pub struct Downloader {
     ingesting_bytes: Option<usize>,
     /// The size of all chunks of buckets that were received or found in the store.
     pub staged_bytes: u64,
+    disk_budget: DiskBudget,
+    /// Whether the budget was used up for a download at its last update.
+    lacks_disk_space: bool,
 }
 
 impl Downloader {
@@ -48,7 +66,32 @@ impl Downloader {
             next_serial: 0,
             ingesting_bytes: None,
             staged_bytes: 0,
+            disk_budget: DiskBudget { optional_bytes: u64::MAX, urgent_bytes: u64::MAX },
+            lacks_disk_space: false,
         }
+    }
+
+    pub fn set_disk_budget(&mut self, budget: DiskBudget, outbox: &mut Outbox) {
+        let lacked_disk_space = self.lacks_disk_space;
+        self.lacks_disk_space =
+            self.transfers.values().any(|transfer| budget.get_bytes(transfer.is_urgent) == 0);
+        if self.lacks_disk_space && !lacked_disk_space {
+            tracing::warn!(?budget, "a download waits for disk space; free some, or abort the move");
+        }
+        if std::mem::replace(&mut self.disk_budget, budget) != budget && !self.transfers.is_empty() {
+            outbox.schedule_poll(0);
+        }
+    }
+
+    /// Returns the known size of a running download.
+    pub fn get_size_bytes(&self, subject: Subject) -> Option<u64> {
+        self.transfers.get(&subject).map(|transfer| transfer.size_bytes)
+    }
+
+    /// Returns the limits on all requested and unwritten chunks, for a download that is not urgent and one that is.
+    fn compute_buffer_limits(&self) -> [usize; 2] {
+        let buffer_bytes = self.config.tuning.max_buffered_bytes as u64;
+        [false, true].map(|is_urgent| self.disk_budget.get_bytes(is_urgent).min(buffer_bytes) as usize)
     }
 
     pub fn start(&mut self, download: Download, now: Micros) {
@@ -122,8 +165,9 @@ impl Downloader {
         now: Micros,
     ) -> Option<Vec<u8>> {
         let was_requested = self.requests.record_reply(from, (subject, index), now);
-        let has_room = was_requested || self.count_held_bytes() < self.config.tuning.max_buffered_bytes;
-        let transfer = self.transfers.get_mut(&subject).filter(|_| has_room)?;
+        let (held_bytes, limits) = (self.count_held_bytes(), self.compute_buffer_limits());
+        let transfer = (self.transfers.get_mut(&subject))
+            .filter(|transfer| was_requested || held_bytes < limits[usize::from(transfer.is_urgent)])?;
         let size_bytes = bytes.len() as u64;
         match transfer.accept_chunk(from, index, bytes, now) {
             ChunkVerdict::Accepted { relayed_copy } => {
@@ -183,10 +227,13 @@ impl Downloader {
         let is_batch_open =
             self.get_batch_deadline().is_some_and(|deadline| !outbox.poll_timer(deadline, now));
         let buffer_bytes = self.config.tuning.max_buffered_bytes;
-        let is_buffer_full = self.count_held_bytes() >= buffer_bytes / 2;
+        let (held_bytes, limits) = (self.count_held_bytes(), self.compute_buffer_limits());
         let works: Vec<Work> = (self.transfers.values_mut())
             .filter(|transfer| !(is_batch_open && transfer.is_deferrable() && transfer.is_received()))
-            .filter_map(|transfer| transfer.take_work(buffer_bytes.div_ceil(6), is_buffer_full))
+            .filter_map(|transfer| {
+                let is_buffer_full = held_bytes >= limits[usize::from(transfer.is_urgent)] / 2;
+                transfer.take_work(buffer_bytes.div_ceil(6), is_buffer_full)
+            })
             .collect();
         let chunks = works.iter().flat_map(|work| &work.runs).flat_map(|run| &run.chunks);
         self.ingesting_bytes = (!works.is_empty()).then(|| chunks.map(Vec::len).sum());
@@ -195,7 +242,10 @@ impl Downloader {
 
     /// Returns the downloads that the job has completed.
     pub fn finish_works(&mut self, results: Vec<WorkResult>, now: Micros) -> Vec<Subject> {
-        self.ingesting_bytes = None;
+        let written_bytes = self.ingesting_bytes.take().unwrap_or(0) as u64;
+        for budget_bytes in [&mut self.disk_budget.optional_bytes, &mut self.disk_budget.urgent_bytes] {
+            *budget_bytes = budget_bytes.saturating_sub(written_bytes);
+        }
         let mut completed = Vec::new();
         for WorkResult { subject, serial, are_held, is_complete } in results {
             if let Some(transfer) =
@@ -240,6 +290,7 @@ impl Downloader {
     /// A download may request less than half of the buffer, so one with slow sources does not stop the rest.
     fn request_chunks(&mut self, pacer: &mut Pacer, now: Micros, outbox: &mut Outbox) {
         let buffer_bytes = self.config.tuning.max_buffered_bytes;
+        let limits = self.compute_buffer_limits();
         let mut requested_sizes = self.requests.count_requested_bytes();
         let mut used_bytes = self.count_held_bytes() + requested_sizes.values().sum::<usize>();
         for (is_urgent, is_relayed) in [(true, false), (false, false), (false, true)] {
@@ -249,7 +300,7 @@ impl Downloader {
                 let requested_bytes = requested_sizes.entry(*subject).or_default();
                 // A relay's own pacer limits its replies, and a request may wait there in vain.
                 while !transfer.chunks.unrequested.is_empty()
-                    && used_bytes < buffer_bytes
+                    && used_bytes < limits[usize::from(is_urgent)]
                     && *requested_bytes <= buffer_bytes * 3 / 8
                     && (is_relayed || pacer.poll_credit(Direction::Download, now, outbox))
                     && let Some(request) = match is_relayed {

@@ -1,6 +1,6 @@
 //! Exporting and staging buckets.
 
-use mojave_sync::Tuning;
+use mojave_sync::{DiskBudget, Tuning};
 use mojave_types::storage::Partition;
 use mojave_types::{Attestation, Height, ManifestId, MoveId, MoveTask, ValidatorId, ValidatorSet};
 
@@ -319,4 +319,30 @@ fn small_buckets_are_downloaded_from_their_exporters_in_similar_shares() {
     let count_chunks = |index| cluster.sent_chunks.iter().filter(|(from, ..)| from.index.0 == index).count();
     assert_eq!([0, 2].map(count_chunks), [0, 0]);
     assert!(count_chunks(1).abs_diff(count_chunks(3)) <= cluster.sent_chunks.len() / 4);
+}
+
+#[test]
+fn staging_stays_within_the_disk_budget_until_it_grows_or_the_bucket_is_required() {
+    for is_required in [false, true] {
+        let mut cluster = Cluster::new(4, create_tuning(), 1);
+        let (exports, id) = (Exports::new(&mut cluster, &[3000]), get_id(DESTINATION, 0));
+        let set_budget = |cluster: &mut Cluster, optional_bytes| {
+            cluster.call(id, |service, _| {
+                service.set_disk_budget(DiskBudget { optional_bytes, urgent_bytes: u64::MAX })
+            })
+        };
+        set_budget(&mut cluster, 10_000);
+        cluster.set_tasks(&[id], Height(5), &exports.list_stage_tasks(false));
+        cluster.run_for(30 * SECOND);
+        let service = &cluster.get_node(id).service;
+        let moved_bytes = service.count_moved_bytes();
+        assert!((1..12_000).contains(&moved_bytes), "{moved_bytes} bytes are staged");
+        assert!(service.estimate_incoming_bytes() > 30_000);
+        if is_required {
+            cluster.set_tasks(&[id], Height(6), &exports.list_stage_tasks(true));
+        } else {
+            set_budget(&mut cluster, u64::MAX);
+        }
+        exports.wait_for_staging(&mut cluster, &[id]);
+    }
 }

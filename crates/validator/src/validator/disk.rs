@@ -1,4 +1,4 @@
-//! Applies the pressure on the disk to requests, repairs and ledger time.
+//! Applies the pressure on the disk to requests, repairs, downloads and ledger time.
 
 use mojave_execution::StoreReads;
 use mojave_types::{ClientId, ClientMessage, Micros, OverloadCause};
@@ -10,7 +10,10 @@ use crate::disk_space::{DiskPressure, DiskSpace};
 impl Validator {
     /// A shell calls it several times per second under load, and otherwise before each poll.
     pub fn set_disk_space(&mut self, space: DiskSpace) {
-        self.disk.update(space, self.pipeline.executor().estimate_state_bytes());
+        let state_bytes = self.pipeline.executor().estimate_state_bytes();
+        self.disk.update(space, state_bytes);
+        self.sync
+            .set_disk_budget(space.compute_download_budget(state_bytes, self.sync.estimate_incoming_bytes()));
         self.sealed.volumes.may_repair = self.disk.pressure < DiskPressure::Refusing;
         self.mempool.needs_periodic_blocks = self.disk.pressure == DiskPressure::Refusing;
     }
