@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail};
 use mojave_execution::{Replay, RestoredShard};
@@ -16,11 +18,15 @@ const BACKUP_PREFIX: &str = "before-restore-";
 const STAGING_NAME: &str = "restore.partial";
 /// A data directory without this file counts as lost.
 const IDENTITY_NAME: &str = "identity";
+/// It deletes `$0` at the end of its input. A service manager sends its signal to this process too.
+const CLEANUP_SCRIPT: &str = r#"trap '' HUP INT TERM; read -r _; exec rm -rf -- "$0""#;
 
 /// The temporary directory of a restore. It keeps a second one off the host.
 pub struct Workspace {
     path: PathBuf,
-    _lock: File,
+    /// A failed write ends this process without a destructor, and running validators may need the space. So another process
+    /// deletes the directory, and holds the lock until then.
+    cleanup_process: Child,
 }
 
 impl Workspace {
@@ -34,7 +40,9 @@ impl Workspace {
         }
         let path = directory.join(STAGING_NAME);
         remove_directory(&path)?;
-        Ok(Self { path, _lock: lock })
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", CLEANUP_SCRIPT]).arg(&path).stdin(Stdio::piped()).stdout(lock).process_group(0);
+        Ok(Self { path, cleanup_process: command.spawn().context("cannot start /bin/sh")? })
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -44,8 +52,8 @@ impl Workspace {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
-        // The next restore deletes what is left.
-        _ = remove_directory(&self.path);
+        // The wait closes its input. The next restore deletes what is left.
+        _ = self.cleanup_process.wait();
     }
 }
 

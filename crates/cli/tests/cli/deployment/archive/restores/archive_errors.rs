@@ -86,3 +86,17 @@ fn restore_lists_a_request_whose_next_hop_it_executes_again() {
     let line: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!(line["key"], serde_json::json!(fixture.requests[1].request.key));
 }
+
+#[test]
+fn snapshot_that_dies_at_a_write_leaves_no_files() {
+    let mut fixture = Fixture::create(false);
+    fixture.restart_archiver("");
+    wait_until("the archive has its marker", || {
+        list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
+    });
+    // The first file that exceeds the limit ends the process with a signal.
+    let mut process =
+        fixture.start_script("snapshot", &format!(r#"ulimit -c 0; ulimit -f 1; exec "$0" {SNAPSHOT}"#));
+    assert_eq!(process.child.wait().unwrap().code(), None);
+    wait_until("its files are deleted", || !fixture.get_path("h1/restore.partial").exists());
+}
