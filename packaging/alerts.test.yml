@@ -238,6 +238,33 @@ tests:
           - { labels: '{alertname="MojaveArchiveRepaired"}', value: 1 }
           - { labels: '{alertname="MojaveArchiveGap"}', value: 1 }
 
+  - name: a store that loses a block which no validator has, after an overdue snapshot
+    interval: 5s
+    input_series:
+      - { series: mojave_archiver_losses_total, values: 0x12 1x24 }
+      - { series: mojave_archiver_missing_height, values: 0x12 70x24 }
+      - { series: mojave_archiver_snapshot_height, values: 50x37 }
+      - { series: mojave_archiver_snapshot_lag_seconds, values: 200000x37 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="MojaveArchiveDamaged"}', value: 1 }
+          - { labels: '{alertname="MojaveRestoreIncomplete"}', value: 1 }
+          - { labels: '{alertname="MojaveSnapshotOverdue"}', value: 1 }
+
+  - name: a gap that was known before, and that a snapshot covers
+    interval: 5s
+    input_series:
+      - { series: mojave_archiver_losses_total, values: 1x37 }
+      - { series: mojave_archiver_missing_height, values: 30x37 }
+      - { series: mojave_archiver_snapshot_height, values: 50x37 }
+      - { series: mojave_archiver_snapshot_lag_seconds, values: 90000x37 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+
   - name: a planner that cannot read the control state
     interval: 5s
     input_series:

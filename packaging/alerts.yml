@@ -33,15 +33,30 @@ groups:
         annotations:
           summary: The archiver or its store has failed, so the disk grows.
       - alert: MojaveArchiveRepaired
-        expr: 'increase({__name__=~"mojave_(archiver)_repaired_blocks_total"}[5m]) > 0'
+        expr: increase(mojave_archiver_repaired_blocks_total[5m]) > 0
         labels: { severity: warning }
         annotations:
           summary: The store has lost blocks that validators still had. Run `mojave archive verify`, since it may have lost older ones.
       - alert: MojaveArchiveGap
-        expr: '{__name__=~"mojave_(archiver)_gaps_total"} > 0'
+        expr: mojave_archiver_gaps_total > 0
         labels: { severity: critical }
         annotations:
           summary: No validator has had a block that the archive lacks. A restore cannot pass it. Restart the archiver to clear this.
+      - alert: MojaveArchiveDamaged
+        expr: increase(mojave_archiver_losses_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Blocks are missing or damaged in the archive. `mojave archive verify` names them. Copy them back from a backup.
+      - alert: MojaveRestoreIncomplete
+        expr: mojave_archiver_missing_height > mojave_archiver_snapshot_height
+        labels: { severity: critical }
+        annotations:
+          summary: The archive lacks a block after its newest snapshot, so a restore would lose every later one.
+      - alert: MojaveSnapshotOverdue
+        expr: mojave_archiver_snapshot_lag_seconds > 2 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "`mojave archive snapshot` has not succeeded for two days. Keep the last snapshot from being deleted."
       - alert: MojaveVolumesUnarchived
         expr: mojave_unarchived_volumes > 0
         for: 10m

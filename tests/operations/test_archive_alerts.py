@@ -47,6 +47,12 @@ def test_segment_that_is_lost_before_its_second_read(deployment: Deployment) -> 
     deployment.expect_alerts("ArchiveRepaired")
 
 
+def test_segment_that_is_lost_after_its_second_read(deployment: Deployment) -> None:
+    start_archived_network(deployment, "--deletion-delay-s 0")
+    delete_segments(deployment)
+    deployment.expect_alerts("ArchiveDamaged", "RestoreIncomplete")
+
+
 def test_location_that_becomes_empty(deployment: Deployment) -> None:
     start_archived_network(deployment)
     shutil.rmtree(next(deployment.root.glob("archive/*")))

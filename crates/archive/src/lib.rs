@@ -9,6 +9,7 @@ mod location;
 mod objects;
 mod restores;
 mod s3;
+mod scrubbing;
 mod segments;
 mod snapshots;
 #[cfg(feature = "testing")]

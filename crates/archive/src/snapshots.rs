@@ -139,13 +139,31 @@ impl Archive {
 
     /// Returns a finished snapshot of `ledger_time_ms` that `signer` has signed.
     pub fn find_snapshot(&self, ledger_time_ms: u64, signer: PublicKey) -> Result<Option<Snapshot>> {
+        self.search_manifests(ledger_time_ms, |confirmed| confirmed.archiver.key == Some(signer))
+    }
+
+    /// Returns the newest finished snapshot of any signer that no restore has discarded.
+    pub(crate) fn find_newest_snapshot(&self) -> Result<Option<Snapshot>> {
+        let is_kept = |confirmed: &Confirmed<Snapshot>| {
+            !confirmed.value.headers.iter().any(|header| self.objects.network.is_discarded(header))
+        };
+        let mut results =
+            self.list_snapshot_times()?.into_iter().map(|time_ms| self.search_manifests(time_ms, is_kept));
+        results.find_map(Result::transpose).transpose()
+    }
+
+    fn search_manifests(
+        &self,
+        ledger_time_ms: u64,
+        is_accepted: impl Fn(&Confirmed<Snapshot>) -> bool,
+    ) -> Result<Option<Snapshot>> {
         let directory = format!("{}/manifest", get_directory(ledger_time_ms));
         for digest in self.objects.list_objects(&directory, |name, _| name.parse::<Digest>().ok())? {
             let bytes =
                 ignore_damage(self.objects.read(&format!("{directory}/{digest}"), MAX_MANIFEST_BYTES))?;
             let confirmed: Option<Confirmed<Snapshot>> =
                 bytes.and_then(|bytes| decode_confirmed(&self.objects.network, DIRECTORY, &bytes));
-            if let Some(confirmed) = confirmed.filter(|confirmed| confirmed.archiver.key == Some(signer)) {
+            if let Some(confirmed) = confirmed.filter(&is_accepted) {
                 return Ok(Some(confirmed.value));
             }
         }

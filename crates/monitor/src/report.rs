@@ -59,7 +59,7 @@ impl Report {
         *self.get_value(name, help, true, labels) += count as f64;
     }
 
-    fn encode_metrics(mut self, service: &str) -> String {
+    pub fn encode_metrics(mut self, service: &str) -> String {
         self.set_gauge("ready", "1 if the service can do its job now.", vec![], self.problems.is_empty());
         let release = vec![("release", env!("CARGO_PKG_VERSION").to_owned())];
         self.set_gauge("build_info", "Always 1.", release, 1);

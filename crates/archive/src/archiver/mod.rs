@@ -1,5 +1,5 @@
-//! The archiver. Per shard, one thread follows the blocks, and another stores whatever validators report as unarchived.
-//! It keeps no state outside the archive.
+//! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, and a
+//! third scrubs the stored blocks. It keeps no state outside the archive.
 
 mod announcer;
 mod block_repairs;
@@ -17,7 +17,7 @@ use anyhow::Result;
 use mojave_monitor::{ServiceStatus, Task};
 use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::archive::Announcement;
-use mojave_types::{ClientCredential, CredentialError, ShardId};
+use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
 use self::block_repairs::BlockRepairs;
@@ -28,6 +28,7 @@ use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
 use crate::confirmation::authenticate_archiver;
 use crate::restores::OutdatedGenesis;
+use crate::scrubbing::{SCRUB_INTERVAL, Scrubber};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
@@ -82,6 +83,25 @@ fn prepare_backlog_round(
     })
 }
 
+/// Returns one round of the search for lost blocks.
+fn prepare_scrub_round(
+    context: Arc<ShardContext>,
+    status: &ServiceStatus,
+    task: Task,
+) -> impl FnMut() -> Result<()> + Send + use<> {
+    let (mut scrubber, mut end_height) =
+        (Scrubber::new(context.archive.clone(), context.shard, status.clone()), 0);
+    task.record_result(true);
+    move || {
+        std::thread::sleep(SCRUB_INTERVAL);
+        let follower_height = context.repair_end_height.load(Ordering::Relaxed);
+        end_height = if follower_height == u64::MAX { end_height } else { follower_height };
+        scrubber.run_round(Height(end_height))?;
+        task.record_result(true);
+        Ok(())
+    }
+}
+
 /// If the location is empty, validators must offer again whatever they still have.
 fn check_marker(archive: &Archive, announcer: &Announcer, has_recorded_restores: &AtomicBool) -> Result<()> {
     if archive.create_marker()? {
@@ -128,6 +148,14 @@ pub fn run_archiver(
         let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
         let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
         spawn_worker("blocks", shard, task, sender.clone(), move || follower.follow_blocks())?;
+        let task = status.add_task(format!("scrub_blocks_{shard}"), Duration::MAX);
+        spawn_worker(
+            "scrub",
+            shard,
+            task.clone(),
+            sender.clone(),
+            prepare_scrub_round(context.clone(), status, task),
+        )?;
         // A round lasts as long as the copy of a volume does.
         let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);
         let run_round = prepare_backlog_round(context, emulation, task.clone())?;

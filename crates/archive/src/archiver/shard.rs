@@ -1,4 +1,4 @@
-//! What the two threads of a shard share.
+//! What the threads of a shard share.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

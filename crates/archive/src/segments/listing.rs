@@ -90,6 +90,18 @@ impl Segments<'_> {
         Ok(None)
     }
 
+    /// Lists the group of `height`. Returns its first height from there that no name has, and the start of the next group.
+    /// It ignores format 1, whose names do not state their last heights.
+    pub fn find_unlisted_height(&self, mut height: Height) -> Result<(Option<Height>, Height)> {
+        let last_height = Format::V2.get_last_height(height);
+        for name in self.list_group(Format::V2, Format::V2.get_group(height))?.iter() {
+            if self.holds_block(name, height) {
+                height = self.get_last_kept_height(name) + 1;
+            }
+        }
+        Ok(((height <= last_height).then_some(height), last_height + 1))
+    }
+
     /// Returns the lowest height above `height` at which a segment starts.
     pub fn find_next_start(&self, height: Height) -> Result<Option<Height>> {
         let find_start =

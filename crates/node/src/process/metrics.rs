@@ -148,7 +148,8 @@ mod tests {
         let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
         let names: Vec<_> = words.filter(|word| word.starts_with("mojave_") && *word != "mojave_").collect();
         assert!(!names.is_empty());
-        for name in names {
+        // The archiver's tests check its own.
+        for name in names.into_iter().filter(|name| !name.starts_with("mojave_archiver_")) {
             assert!(text.contains(&format!("\n{name}{{")), "{name} is not in {text}");
         }
     }

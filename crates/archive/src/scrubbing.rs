@@ -1,0 +1,160 @@
+//! Finds blocks that the store has lost after validators deleted their copies, and a snapshot that is overdue.
+//!
+//! Listings find a missing segment, and reads a damaged one. Each passes over the archive at a bounded pace, and starts at
+//! a random height, so that restarts starve no part.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use borsh::BorshDeserialize;
+use mojave_monitor::ServiceStatus;
+use mojave_types::archive::ConfirmedBlocks;
+use mojave_types::{BlockHeader, Height, ShardId};
+
+use crate::archive::Archive;
+use crate::objects::ignore_damage;
+
+pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
+const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const MAX_READS_PER_ROUND: usize = 8;
+/// A round reads no further segment from this size on.
+const TARGET_ROUND_BYTES: usize = 32 << 20;
+const MAX_MISSING_HEIGHTS: usize = 1024;
+
+pub(crate) struct Scrubber {
+    archive: Arc<Archive>,
+    shard: ShardId,
+    status: ServiceStatus,
+    /// Where the listings continue.
+    listing_height: Option<Height>,
+    /// What the current pass of the reads has left. Its end is fixed, since the archive may grow faster than they advance.
+    unread_heights: Option<Range<Height>>,
+    /// One of each gap that was found, in the order of their next checks.
+    missing_heights: VecDeque<Height>,
+    snapshot_check_at: Instant,
+}
+
+impl Scrubber {
+    pub fn new(archive: Arc<Archive>, shard: ShardId, status: ServiceStatus) -> Self {
+        let (missing_heights, snapshot_check_at) = (VecDeque::new(), Instant::now());
+        let scrubber = Self {
+            archive,
+            shard,
+            status,
+            listing_height: None,
+            unread_heights: None,
+            missing_heights,
+            snapshot_check_at,
+        };
+        // An alert on an increase needs the sample before it.
+        scrubber.count_losses(0);
+        scrubber
+    }
+
+    fn count_losses(&self, loss_count: u64) {
+        let help = "Ranges of blocks that were found missing or damaged in the store.";
+        self.status.add_count("losses", help, vec![("shard", self.shard.to_string())], loss_count);
+    }
+
+    fn set_gauge(&self, name: &'static str, help: &'static str, value: u64) {
+        self.status.set_gauge(name, help, vec![("shard", self.shard.to_string())], value as f64);
+    }
+
+    /// Checks some of the blocks below `end_height`, all of which were stored.
+    pub fn run_round(&mut self, end_height: Height) -> Result<()> {
+        let result = if end_height > Height(1) { self.check_blocks(end_height) } else { Ok(()) };
+        let result = result.and(self.check_snapshot());
+        let height = self.missing_heights.iter().max().map_or(0, |height| height.0);
+        self.set_gauge(
+            "missing_height",
+            "The newest block that is known to be missing or damaged, or 0.",
+            height,
+        );
+        result
+    }
+
+    fn read_blocks(&self, height: Height) -> Result<Option<ConfirmedBlocks>> {
+        let result = self.archive.get_segments(self.shard).read_blocks(height, &|_| true);
+        self.archive.confirm_absence(ignore_damage(result), Option::is_none)
+    }
+
+    /// Reads the segment with block `height`, and records a gap if there is none. Returns the height after that segment or
+    /// gap, and the size of the blocks.
+    fn check_segment(&mut self, height: Height, end_height: Height) -> Result<(Height, usize)> {
+        if let Some(ConfirmedBlocks { blocks, .. }) = self.read_blocks(height)? {
+            return Ok((height + blocks.len() as u64, blocks.iter().map(Vec::len).sum()));
+        }
+        let next_height = self.archive.get_segments(self.shard).find_next_start(height)?;
+        let last_height = next_height.unwrap_or(end_height).min(end_height) - 1;
+        // A shorter segment may start inside a damaged one, so only the last height of a gap is the same from any start.
+        if !self.missing_heights.contains(&last_height) && self.missing_heights.len() < MAX_MISSING_HEIGHTS {
+            tracing::error!(first_height = %height, %last_height, "blocks are missing or damaged in the archive");
+            self.missing_heights.push_back(last_height);
+            self.count_losses(1);
+            self.snapshot_check_at = Instant::now();
+        }
+        Ok((last_height + 1, 0))
+    }
+
+    fn check_blocks(&mut self, end_height: Height) -> Result<()> {
+        while let Some(&height) = self.missing_heights.front() {
+            if self.read_blocks(height)?.is_none() {
+                self.missing_heights.rotate_left(1);
+                break;
+            }
+            self.missing_heights.pop_front();
+        }
+        let choose_height = || Height(rand::random_range(1..end_height.0));
+        let height = self.listing_height.unwrap_or_else(choose_height);
+        let (gap_height, mut next_height) =
+            self.archive.get_segments(self.shard).find_unlisted_height(height)?;
+        if let Some(gap_height) = gap_height.filter(|height| *height < end_height)
+            && let (gap_end_height, 0) = self.check_segment(gap_height, end_height)?
+        {
+            next_height = gap_end_height;
+        }
+        self.listing_height = Some(if next_height < end_height { next_height } else { Height(1) });
+
+        let mut heights = self.unread_heights.clone().unwrap_or_else(|| choose_height()..end_height);
+        if heights.is_empty() {
+            heights = Height(1)..end_height;
+        }
+        let (mut read_count, mut round_bytes) = (0, 0);
+        while !heights.is_empty() && read_count < MAX_READS_PER_ROUND && round_bytes < TARGET_ROUND_BYTES {
+            let (next_height, size_bytes) = self.check_segment(heights.start, end_height.max(heights.end))?;
+            (heights.start, read_count, round_bytes) =
+                (next_height, read_count + 1, round_bytes + size_bytes);
+            self.unread_heights = Some(heights.clone());
+        }
+        Ok(())
+    }
+
+    fn check_snapshot(&mut self) -> Result<()> {
+        if Instant::now() < self.snapshot_check_at {
+            return Ok(());
+        }
+        let snapshot = self.archive.find_newest_snapshot()?;
+        let height = snapshot.and_then(|snapshot| Some(snapshot.headers.get(self.shard.index())?.height));
+        let next_blocks = height.map(|height| self.read_blocks(height + 1)).transpose()?.flatten();
+        let next_header =
+            next_blocks.map(|segment| BlockHeader::deserialize(&mut segment.blocks[0].as_slice()));
+        let now_ms = mojave_network::read_wall_clock() / 1000;
+        let age_ms =
+            next_header.transpose()?.map_or(0, |header| now_ms.saturating_sub(header.ledger_time_ms));
+        self.set_gauge(
+            "snapshot_height",
+            "The last block in the newest snapshot, or 0.",
+            height.unwrap_or_default().0,
+        );
+        self.set_gauge(
+            "snapshot_lag_seconds",
+            "The age of the first block after the newest snapshot, or 0.",
+            age_ms / 1000,
+        );
+        self.snapshot_check_at = Instant::now() + SNAPSHOT_CHECK_INTERVAL;
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! The archiver's search for blocks that the store has lost.
+
+use std::io::Write;
+
+use mojave_monitor::ServiceStatus;
+
+use super::*;
+use crate::scrubbing::Scrubber;
+
+fn read_metric(status: &ServiceStatus, name: &str) -> u64 {
+    let text = status.build_report().encode_metrics("archiver");
+    let line = text.lines().find(|line| line.starts_with(&format!("mojave_archiver_{name}{{"))).unwrap();
+    line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64
+}
+
+fn create_scrubber(fixture: &Fixture, status: &ServiceStatus) -> Scrubber {
+    fixture.archive.create_marker().unwrap();
+    let archive = Archive::open(&fixture.archive.location, fixture.network.clone()).unwrap();
+    Scrubber::new(Arc::new(archive), SHARD, status.clone())
+}
+
+#[test]
+fn lost_segment_is_reported_until_it_is_stored_again() {
+    const END_HEIGHT: Height = Height(81);
+    let (fixture, status) = (Fixture::new(), ServiceStatus::default());
+    let (blocks, mut scrubber) = (fixture.build_blocks(1..END_HEIGHT.0), create_scrubber(&fixture, &status));
+    let store_pair = |index: usize| fixture.store_blocks(2 * index as u64 + 1, &blocks[2 * index..][..2]);
+    let ids: Vec<_> = (0..40).map(store_pair).collect();
+    let mut run_rounds = |round_count| {
+        (0..round_count).for_each(|_| scrubber.run_round(END_HEIGHT).unwrap());
+        ["missing_height", "losses_total"].map(|name| read_metric(&status, name))
+    };
+    assert_eq!(run_rounds(6), [0, 0]);
+    let mut loss_count = 0;
+    for (index, is_deleted) in [0, 17, 39].into_iter().flat_map(|index| [(index, true), (index, false)]) {
+        let path = fixture.get_segment_path(ids[index]);
+        if is_deleted { std::fs::remove_file(path) } else { std::fs::write(path, "damaged") }.unwrap();
+        loss_count += 1;
+        // A listing covers all segments of a group, and the reads of a round cover 8.
+        assert_eq!(run_rounds(if is_deleted { 2 } else { 6 }), [ids[index].last_height.0, loss_count]);
+        store_pair(index);
+        assert_eq!(run_rounds(1), [0, loss_count]);
+    }
+}
+
+#[test]
+fn newest_snapshot_is_reported_with_the_age_of_the_next_block() {
+    let (fixture, status) = (Fixture::new(), ServiceStatus::default());
+    let read_gauges = || {
+        create_scrubber(&fixture, &status).run_round(Height(1)).unwrap();
+        (read_metric(&status, "snapshot_height"), read_metric(&status, "snapshot_lag_seconds") > 0)
+    };
+    let blocks = fixture.build_blocks(1..4);
+    fixture.store_blocks(1, &blocks[..2]);
+    assert_eq!(read_gauges(), (0, false));
+    let mut writer =
+        fixture.archive.create_snapshot(vec![BlockHeader { height: Height(2), ..Default::default() }]);
+    writer.write_all(b"state").unwrap();
+    writer.finish(&create_credential(&fixture.network, "operator", true)).unwrap();
+    assert_eq!(read_gauges(), (2, false));
+    fixture.store_blocks(3, &blocks[2..]);
+    assert_eq!(read_gauges(), (2, true));
+}
