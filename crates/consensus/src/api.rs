@@ -90,6 +90,8 @@ pub trait PayloadSource {
 pub enum ItemTime {
     Creation(u64),
     Expiry(u64),
+    /// The item depends on an expiry that only the state knows.
+    Current,
 }
 
 /// One closed block with payload. After 1,024 rounds without payload there is one without batches.

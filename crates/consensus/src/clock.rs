@@ -22,12 +22,22 @@ pub(crate) struct Clock {
     jump: Micros,
     hold_end: Micros,
     has_warned: bool,
+    /// The newest durable time at the start, if the wall clock was far past it and has not been stepped since.
+    stop_time_ms: Option<u64>,
 }
 
 impl Clock {
     pub fn new(timing: &Timing) -> Self {
         let (max_jump, confirmation_timeout) = (timing.max_clock_jump, timing.clock_confirmation_timeout);
-        Self { max_jump, confirmation_timeout, offset_us: 0, jump: 0, hold_end: 0, has_warned: false }
+        Self {
+            max_jump,
+            confirmation_timeout,
+            offset_us: 0,
+            jump: 0,
+            hold_end: 0,
+            has_warned: false,
+            stop_time_ms: None,
+        }
     }
 
     fn get_wall_time(&self, now: Micros) -> Micros {
@@ -49,6 +59,7 @@ impl Clock {
     /// Compares the wall clock with the newest time that was durable at the start.
     pub fn observe_start(&mut self, durable_time_ms: u64, now: Micros) {
         self.set_jump(self.compute_lead(durable_time_ms, now));
+        self.stop_time_ms = (self.jump > 0).then_some(durable_time_ms);
         self.restart_timeout(now);
     }
 
@@ -56,6 +67,7 @@ impl Clock {
         let step_us = offset_us.saturating_sub(std::mem::replace(&mut self.offset_us, offset_us));
         self.set_jump(self.get_unconfirmed_jump(now).saturating_add_signed(step_us));
         if step_us.unsigned_abs() > self.max_jump {
+            self.stop_time_ms = None;
             self.restart_timeout(now);
             self.warn_once();
         }
@@ -90,6 +102,18 @@ impl Clock {
 
     pub fn get_unconfirmed_times(&self, now: Micros) -> Range<u64> {
         self.get_timestamp_ms(now)..self.get_wall_time_ms(now)
+    }
+
+    pub fn get_stop_time_ms(&self) -> Option<u64> {
+        self.stop_time_ms
+    }
+
+    /// Returns how long the timestamps need to reach `time_ms`, unless the wall clock is stepped or confirmed.
+    pub fn compute_delay(&self, time_ms: u64, now: Micros) -> Micros {
+        let time = time_ms.saturating_mul(MICROS_PER_MS);
+        let wall_delay = time.saturating_sub(self.get_wall_time(now));
+        let held_time = self.get_wall_time(now).saturating_sub(self.get_unconfirmed_jump(now));
+        time.saturating_sub(held_time).min(wall_delay.max(self.hold_end.saturating_sub(now)))
     }
 
     fn compute_lead(&self, time_ms: u64, now: Micros) -> Micros {

@@ -21,6 +21,7 @@ mod restore;
 mod routing;
 mod sealed_lookup;
 mod shard_row;
+mod shard_timer;
 mod snapshot;
 mod system_row;
 mod version_reports;

@@ -34,6 +34,8 @@ pub struct VersionHistory {
     versions: VecDeque<Version>,
     /// The work of the queries since `take_read_row_count`.
     read_row_count: u64,
+    /// Holds are read as of this time, if ledger time is earlier.
+    pub min_hold_time_ms: u64,
 }
 
 fn get_page_size(limit: u16) -> usize {
@@ -123,7 +125,7 @@ impl VersionHistory {
             }
         }
         let get_time_ms = |reader: &RowReader<'_>, account| {
-            get_account_time_ms(reader.state, parameters, ledger_time_ms, account)
+            get_account_time_ms(reader.state, parameters, ledger_time_ms, account).max(self.min_hold_time_ms)
         };
         let reader = &mut RowReader { state, height };
         Some(match *query {

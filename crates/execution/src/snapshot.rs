@@ -1,7 +1,7 @@
-//! When a shard takes a snapshot. Every validator chooses the same heights.
+//! When a shard takes a snapshot. Every validator chooses the same heights. Times are those of the `ShardTimer`.
 
 use mojave_state::State;
-use mojave_types::{BlockHeader, Network, Parameters, ShardId};
+use mojave_types::{Network, Parameters, ShardId};
 
 use crate::block::ExecutedBlock;
 use crate::moves::{IdAges, get_step_ms};
@@ -12,7 +12,7 @@ const MAX_WRITE_LOG_BYTES: u64 = 192 << 20;
 /// What happened since the last snapshot. It is deterministic, and never stored because each snapshot resets it.
 #[derive(Default)]
 pub struct SnapshotSchedule {
-    /// The ledger time of the first commit. Counting from the snapshot instead would make all shards of an idle
+    /// The time of the first commit. Counting from the snapshot instead would make all shards of an idle
     /// network flush as soon as it wakes up.
     start_time_ms: Option<u64>,
     entry_count: u64,
@@ -29,7 +29,7 @@ pub fn get_interval_index(network: &Network, shard: ShardId, time_ms: u64) -> u6
 }
 
 impl SnapshotSchedule {
-    /// Returns the ledger time of a snapshot that even an idle shard takes.
+    /// Returns the time of a snapshot that even an idle shard takes.
     pub fn get_deadline_ms(&self) -> Option<u64> {
         self.deadline_ms
     }
@@ -44,24 +44,24 @@ impl SnapshotSchedule {
         self.id_ages.add_block(parameters, block);
     }
 
-    /// Returns whether a snapshot is due after `header`, the last of a commit.
-    pub fn finish_commit(&mut self, network: &Network, header: &BlockHeader, state: &State) -> bool {
+    /// Returns whether a snapshot is due after the last block of a commit at `timer_ms`.
+    pub fn finish_commit(&mut self, network: &Network, shard: ShardId, timer_ms: u64, state: &State) -> bool {
         let State { journal, seals, .. } = state;
-        let (parameters, ledger_time_ms) = (&network.genesis.parameters, header.ledger_time_ms);
+        let parameters = &network.genesis.parameters;
         if journal.is_snapshot_requested() {
             // A shorter delay would make all shards of a plan flush at once.
-            self.deadline_ms.get_or_insert(ledger_time_ms.saturating_add(parameters.snapshot_interval_ms));
+            self.deadline_ms.get_or_insert(timer_ms.saturating_add(parameters.snapshot_interval_ms));
         }
         if seals.is_residue_seal_due() {
             // The other moves of its plan may switch meanwhile, and share the seal.
-            let deadline_ms = ledger_time_ms.saturating_add(get_step_ms(parameters));
+            let deadline_ms = timer_ms.saturating_add(get_step_ms(parameters));
             self.deadline_ms = Some(deadline_ms.min(self.deadline_ms.unwrap_or(u64::MAX)));
         }
-        let start_time_ms = *self.start_time_ms.get_or_insert(ledger_time_ms);
-        let get_index = |time_ms| get_interval_index(network, header.shard, time_ms);
-        get_index(ledger_time_ms) > get_index(start_time_ms)
+        let start_time_ms = *self.start_time_ms.get_or_insert(timer_ms);
+        let get_index = |time_ms| get_interval_index(network, shard, time_ms);
+        get_index(timer_ms) > get_index(start_time_ms)
             || self.entry_count >= parameters.snapshot_interval_entries
-            || self.deadline_ms.is_some_and(|deadline_ms| ledger_time_ms >= deadline_ms)
+            || self.deadline_ms.is_some_and(|deadline_ms| timer_ms >= deadline_ms)
             || journal.write_log.get_finished_bytes() >= MAX_WRITE_LOG_BYTES
     }
 }

@@ -1,5 +1,7 @@
 //! What can happen to a node or to the links between nodes.
 
+use mojave_types::Micros;
+
 /// An index of the simulated processes. Twins are two nodes with one validator id.
 pub type NodeIndex = usize;
 
@@ -16,6 +18,8 @@ pub enum Fault {
     SetIsolated(NodeIndex, bool),
     /// Installs a release that supports the latest protocol, and restarts the node if it ran an older one.
     Upgrade(NodeIndex),
+    /// Steps the wall clock to this many microseconds behind the node's right time. Ledger time may already be ahead of it.
+    SetClockLag(NodeIndex, Micros),
     SaveBackup(NodeIndex),
     /// Like `Wipe`, it crashes the node first and leaves it down.
     RestoreBackup(NodeIndex),

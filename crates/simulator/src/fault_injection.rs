@@ -29,6 +29,7 @@ impl Cluster {
             Fault::SetIsolated(node, true) => self.links.isolated.extend([node]),
             Fault::SetIsolated(node, false) => self.links.isolated.retain(|isolated| *isolated != node),
             Fault::Upgrade(node) => self.upgrade_node(node)?,
+            Fault::SetClockLag(node, lag) => self.nodes[node].set_clock_lag(lag, &mut self.agenda),
             Fault::SaveBackup(node) => self.nodes[node].backup = self.nodes[node].disk.clone(),
             Fault::RestoreBackup(node) => {
                 self.crash_node(node)?;

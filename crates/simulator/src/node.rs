@@ -36,6 +36,9 @@ pub struct Node {
     coalition: Coalition,
     behavior: Option<Behavior>,
     clock_offset: Micros,
+    clock_lag: Micros,
+    /// The `clock_lag` at the start of the process, whose monotonic clock continues from there.
+    initial_clock_lag: Micros,
     rng: ChaCha20Rng,
     process: Option<Process>,
     poll_timer: PollTimer,
@@ -74,6 +77,8 @@ impl Node {
             crash_after_job_count: None,
             config,
             clock_offset,
+            clock_lag: 0,
+            initial_clock_lag: 0,
             rng,
             process: None,
             poll_timer: PollTimer::default(),
@@ -97,7 +102,22 @@ impl Node {
         let config = Config { seed: self.rng.random(), ..self.config.clone() };
         let adversary =
             self.behavior.map(|behavior| Adversary::new(behavior, &config, self.coalition.clone()));
-        self.process = Some(Process::start(config, &self.disk, adversary, agenda.now + self.clock_offset));
+        self.initial_clock_lag = self.clock_lag;
+        self.process = Some(Process::start(config, &self.disk, adversary, self.get_local_time(agenda)));
+        self.wake(agenda);
+    }
+
+    fn get_local_time(&self, agenda: &Agenda) -> Micros {
+        agenda.now + self.clock_offset - self.initial_clock_lag
+    }
+
+    pub fn set_clock_lag(&mut self, lag: Micros, agenda: &mut Agenda) {
+        self.clock_lag = lag;
+        let (offset_us, local_time) =
+            (self.initial_clock_lag as i64 - lag as i64, self.get_local_time(agenda));
+        if let Some(process) = &mut self.process {
+            process.validator.set_clock_offset(offset_us, local_time);
+        }
         self.wake(agenda);
     }
 
@@ -206,6 +226,7 @@ impl Node {
     /// Runs one turn of the event loop, and returns the effects other than jobs.
     pub fn poll(&mut self, agenda: &mut Agenda) -> Vec<Effect> {
         let is_due = self.poll_timer.fire(agenda.now) && !self.is_paused;
+        let local_time = self.get_local_time(agenda);
         let Some(process) = self.process.as_mut().filter(|_| is_due) else { return Vec::new() };
         if process.busy_until > agenda.now {
             self.poll_timer.request(process.busy_until, Event::PollNode(self.index), agenda);
@@ -213,7 +234,7 @@ impl Node {
         }
         let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
         let (mut effects, deadline) =
-            forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, self.clock_offset));
+            forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, local_time));
         let (node, incarnation) = (self.index, self.incarnation);
         if let Some(time) = deadline {
             self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);
@@ -241,6 +262,6 @@ impl Node {
     }
 
     pub fn get_status(&self, agenda: &Agenda) -> Option<ValidatorStatus> {
-        Some(self.process.as_ref()?.validator.get_status(agenda.now + self.clock_offset))
+        Some(self.process.as_ref()?.validator.get_status(self.get_local_time(agenda)))
     }
 }

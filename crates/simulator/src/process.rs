@@ -129,9 +129,8 @@ impl Process {
         &mut self,
         usage: &mut Usage,
         now: Micros,
-        clock_offset: Micros,
+        local_time: Micros,
     ) -> (Vec<Effect>, Option<Micros>) {
-        let local_time = now + clock_offset;
         let (mut meter, initial_log_end) = (CpuMeter::start(), self.log.get_end());
         for thread in self.job_threads.values_mut() {
             while let Some(completion) = thread.take_completion(now) {
@@ -164,7 +163,7 @@ impl Process {
         }
         self.newest_signature = effects.iter().filter_map(find_signature).chain(self.newest_signature).max();
         let deadlines = [
-            deadline.map(|deadline| deadline.saturating_sub(clock_offset)),
+            deadline.map(|deadline| now.saturating_add(deadline).saturating_sub(local_time)),
             self.job_threads.values().filter_map(JobThread::next_deadline).min(),
             (!self.inputs.is_empty()).then_some(now),
         ];

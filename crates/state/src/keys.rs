@@ -159,6 +159,10 @@ impl RowKey {
         Self::for_seals().get_successor()
     }
 
+    pub(crate) fn for_volume_lifetimes() -> Self {
+        Self::for_residues().get_successor()
+    }
+
     pub fn for_event(partition: Partition, event: EventId) -> Self {
         Self::for_table(partition, EVENT_TABLE).append_event(event)
     }
@@ -229,6 +233,10 @@ impl RowKey {
 
     pub fn for_sale_forecast() -> Self {
         Self::for_system_state().get_successor()
+    }
+
+    pub fn for_shard_timer() -> Self {
+        Self::for_expiry_ticks().get_successor()
     }
 
     pub fn for_expiry_ticks() -> Self {

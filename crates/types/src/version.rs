@@ -126,6 +126,10 @@ pub struct ProtocolConfig {
     pub has_tentative_blocks: bool,
     /// Whether first receipts and the records of transfers leave out a digest that follows from their other fields.
     pub omits_implied_digests: bool,
+    /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
+    pub has_shard_timer: bool,
+    /// Whether a volume with records of a bucket that has left outlasts a jump of this shard's ledger time.
+    pub keeps_volumes_of_moved_buckets: bool,
     /// Whether a payout whose money returns frees its slot. Otherwise the slot stays paid.
     pub frees_returned_payouts: bool,
     /// Whether a payout of 0 uses a state unit only if it stores a new page. Otherwise each one does.
@@ -167,6 +171,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_state_quotas: false,
     has_tentative_blocks: false,
     omits_implied_digests: false,
+    has_shard_timer: false,
+    keeps_volumes_of_moved_buckets: false,
     frees_returned_payouts: false,
     charges_payout_pages: false,
     repays_escrow_advances: false,
@@ -200,6 +206,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_state_quotas: false,
     has_tentative_blocks: false,
     omits_implied_digests: false,
+    has_shard_timer: false,
+    keeps_volumes_of_moved_buckets: false,
     frees_returned_payouts: false,
     charges_payout_pages: false,
     repays_escrow_advances: false,
@@ -227,6 +235,8 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
 
 const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
+    has_shard_timer: true,
+    keeps_volumes_of_moved_buckets: true,
     frees_returned_payouts: true,
     charges_payout_pages: true,
     repays_escrow_advances: true,

@@ -64,7 +64,8 @@ pub(crate) fn list_item_times(batch: &Batch) -> Vec<ItemTime> {
         match item {
             Item::Request(signed) => {
                 times.push(ItemTime::Creation(signed.request.key.id.timestamp_ms()));
-                times.extend(signed.request.expires_at_ms.map(ItemTime::Expiry));
+                times.extend(signed.request.list_expiries_ms().map(ItemTime::Expiry));
+                times.extend(signed.request.operation.uses_hold().then_some(ItemTime::Current));
             }
             // An order that it carries must not find a sale closed that had opened before the order was sent.
             Item::Bundle(bundle) => times.push(ItemTime::Creation(bundle.certificate.header.ledger_time_ms)),

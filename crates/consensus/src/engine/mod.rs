@@ -215,6 +215,18 @@ impl Consensus {
         self.clock.get_unconfirmed_times(now)
     }
 
+    /// Returns the times in milliseconds that have passed since a long stop, if the wall clock is right. It ends before
+    /// the time of any block that is not proposed yet.
+    pub fn find_downtime(&self, now: Micros) -> Option<Range<u64>> {
+        let margin_ms = self.context.timeouts.get_stall_duration() / 1000;
+        Some(self.clock.get_stop_time_ms()?..self.clock.get_wall_time_ms(now).saturating_sub(margin_ms))
+    }
+
+    /// Returns the value of `now` from which the timestamps of own vertices are at least `time_ms`.
+    pub fn find_timestamp_time(&self, time_ms: u64, now: Micros) -> Micros {
+        now.saturating_add(self.clock.compute_delay(time_ms, now))
+    }
+
     /// Returns the measured round trip within the committee, which follows delays of any length.
     pub fn get_round_trip(&self) -> Micros {
         self.context.timeouts.round_trip()

@@ -93,6 +93,7 @@ impl TimeRequirements {
             ItemTime::Creation(time_ms) if time_ms <= self.wall_time_ms => {
                 time_ms.saturating_sub(self.stall_duration_ms)
             }
+            ItemTime::Current => self.wall_time_ms.saturating_sub(self.stall_duration_ms),
             _ => 0,
         }
     }

@@ -58,7 +58,8 @@ impl Executor {
         self.position.as_deref()
     }
 
-    /// Returns the ledger time from which the state needs another block, even an empty one.
+    /// Returns the ledger time from which the shard's own work needs another block, even an empty one. While ledger time
+    /// stands still, only its distance from the newest header's time has a meaning.
     pub fn get_tick_deadline_ms(&self) -> Option<u64> {
         if self.awaits_first_block()
             || self.channels.has_work()
@@ -67,12 +68,20 @@ impl Executor {
         {
             return Some(self.get_header().ledger_time_ms);
         }
-        self.destination
-            .get_staging_deadline_ms()
-            .into_iter()
-            .chain(self.snapshots.get_deadline_ms())
-            .chain(self.block.expiry_ticks.get_next_time_ms())
-            .min()
+        let deadlines = [self.destination.get_staging_deadline_ms(), self.snapshots.get_deadline_ms()];
+        deadlines.into_iter().flatten().min().map(|time_ms| self.timer.convert_to_ledger_time_ms(time_ms))
+    }
+
+    /// Returns the ledger time from which reads need another block in order to see that a hold has ended.
+    pub fn get_hold_end_ms(&self) -> Option<u64> {
+        self.block.expiry_ticks.get_next_time_ms()
+    }
+
+    /// Reports that the validator was stopped during `times_ms`, if its clock is right. Ledger time waits for a request
+    /// to confirm that. Until one is executed, reads omit the holds that have ended by then.
+    pub fn set_downtime(&mut self, times_ms: Option<Range<u64>>) {
+        let times_ms = times_ms.filter(|times_ms| self.entry_time_ms <= times_ms.start);
+        self.history.min_hold_time_ms = times_ms.map_or(0, |times_ms| times_ms.end);
     }
 
     /// Returns how many rows requests and queries have read. It wraps around.

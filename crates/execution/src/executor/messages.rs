@@ -121,8 +121,10 @@ impl Executor {
             Message::Abort { id, route } if route.source == self.shard => source.abort_move(state, id),
             Message::Abort { id, route } => destination.discard_moves(state, route.bucket, MoveId(id.0 + 1)),
             Message::Manifest { id, route, manifest, exporters } => {
-                let started_at_ms =
-                    self.protocol.scales_staging_grace.then_some(self.block.header.ledger_time_ms);
+                let started_at_ms = self
+                    .protocol
+                    .scales_staging_grace
+                    .then_some(self.timer.get_time_ms(self.block.header.ledger_time_ms));
                 destination.start_staging(state, id, route, manifest, exporters, started_at_ms);
             }
             Message::Ready { id } => source.start_catch_up(id),

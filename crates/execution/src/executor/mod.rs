@@ -28,6 +28,7 @@ use crate::moves::{MigrationDestination, MigrationSource, create_residues, route
 use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
+use crate::shard_timer::ShardTimer;
 use crate::snapshot::{SnapshotSchedule, get_interval_index};
 use crate::system_row::{SystemRow, load_sale_forecast, write_sale_forecast};
 use crate::version_reports::VersionReports;
@@ -63,9 +64,12 @@ pub struct Executor {
     load: LoadMeter,
     version_reports: VersionReports,
     cancellations: CancellationQueue,
+    timer: ShardTimer,
     snapshots: SnapshotSchedule,
     history: VersionHistory,
     preloads: PreloadQueue,
+    /// The ledger time of the newest block with entries, or of the snapshot that it was opened on.
+    entry_time_ms: u64,
 
     // The remaining fields are empty between commits.
     finished_blocks: Vec<ExecutedBlock>,
@@ -87,6 +91,8 @@ impl Executor {
         let seals = Seals::load(&network, shard, &*store);
         let expiry_ticks = ExpiryTicks::load(&*store);
         let mut executor = Self {
+            timer: ShardTimer::load(&*store),
+            entry_time_ms: header.ledger_time_ms,
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -181,6 +187,9 @@ impl Executor {
         let previous_ms = self.block.header.ledger_time_ms;
         let ledger_time_ms = previous_ms.max(timestamp_ms);
         self.block.header.ledger_time_ms = ledger_time_ms;
+        if self.protocol.has_shard_timer {
+            self.timer.observe_commit(timestamp_ms, ledger_time_ms);
+        }
         let period_ms = self.network.genesis.parameters.record_retention_ms.max(1);
         let period_count = ledger_time_ms / period_ms - previous_ms / period_ms;
         if period_count > 0 {
@@ -189,6 +198,10 @@ impl Executor {
         if self.protocol.counts_late_records {
             self.state.expire_late_sizes(previous_ms, ledger_time_ms, period_ms);
         }
+    }
+
+    fn get_timer_ms(&self) -> u64 {
+        self.timer.get_time_ms(self.block.header.ledger_time_ms)
     }
 
     /// Loads into the CPU cache what the hops of `items` on this shard and their routing will read.
@@ -264,13 +277,14 @@ impl Executor {
     }
 
     fn execute_attestation(&mut self, author: ValidatorIndex, attestation: Attestation) {
+        let timer_ms = self.get_timer_ms();
         let Self { network, state, channels, .. } = self;
         match attestation {
             Attestation::Exported { id, manifest } => {
                 self.source.count_export(state, channels, network.committee_size, author, id, manifest);
             }
             Attestation::Staged { id } => {
-                self.destination.count_staged_copy(network, &self.block.header, author, id);
+                self.destination.count_staged_copy(network, self.block.header.eligible, timer_ms, author, id);
             }
             Attestation::Sealed { height, root } => {
                 if state.seals.count_attestation(author, height, root) >= network.committee_size.quorum() {
@@ -302,14 +316,8 @@ impl Executor {
                 self.finish_full_block();
                 self.create_hop_executor().accept_parked_receipt(receipt);
             }
-            let ledger_time_ms = self.block.header.ledger_time_ms;
-            self.destination.advance_move(
-                &mut self.state,
-                &mut self.channels,
-                self.protocol,
-                ledger_time_ms,
-                id,
-            );
+            let timer_ms = self.get_timer_ms();
+            self.destination.advance_move(&mut self.state, &mut self.channels, self.protocol, timer_ms, id);
         }
         self.source.advance_moves(&mut self.state, &mut self.channels, &self.network.genesis.parameters);
     }
@@ -338,6 +346,9 @@ impl Executor {
         self.source.capture_changed_rows(&mut self.state, &mut self.channels);
         let block = self.block.finish_block(&mut self.state, &mut self.channels);
         self.snapshots.count_block(&self.network.genesis.parameters, &block);
+        if !block.entries.is_empty() {
+            self.entry_time_ms = block.header.ledger_time_ms;
+        }
         self.finished_blocks.push(block);
         self.publish_version();
     }
@@ -352,9 +363,11 @@ impl Executor {
 
     /// Runs after the last block of a commit.
     fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
-        let header = self.block.get_finished_header();
+        let (header, timer_ms) = (self.block.get_finished_header(), self.get_timer_ms());
         let exported = self.source.start_exports(header.height);
-        if exported.is_empty() && !self.snapshots.finish_commit(&self.network, header, &self.state) {
+        if exported.is_empty()
+            && !self.snapshots.finish_commit(&self.network, self.shard, timer_ms, &self.state)
+        {
             return None;
         }
         if self.protocol.leaves_residues {
@@ -371,6 +384,7 @@ impl Executor {
         system.write_row(&self.network, self.shard, &mut self.state);
         self.control.iter().for_each(|control| write_sale_forecast(&mut self.state, &control.sales));
         self.block.expiry_ticks.write_row(&mut self.state);
+        self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;
         let row = ShardRow {
             header: header.clone(),
@@ -399,7 +413,10 @@ impl Executor {
         live_partitions.dedup();
         let mut record_watermarks_ms = Vec::new();
         if self.protocol.seals_records {
-            let interval_index = get_interval_index(&self.network, self.shard, header.ledger_time_ms);
+            let interval_index = get_interval_index(&self.network, self.shard, timer_ms);
+            if self.protocol.keeps_volumes_of_moved_buckets {
+                seals.update_volume_lifetimes(buckets, &self.network.genesis.parameters, interval_index);
+            }
             seals.start_if_due(buckets, header, interval_index, retention_ms);
             record_watermarks_ms = seals.write_row(journal, &live_partitions);
         }

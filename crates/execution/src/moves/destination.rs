@@ -7,13 +7,14 @@ use mojave_state::keys::{RowKey, decode_row};
 use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BlockHeader, BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters,
-    ProtocolConfig, Receipt, ShardEvent, ValidatorIndex, ValidatorSet, encode,
+    BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, ProtocolConfig,
+    Receipt, ShardEvent, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::{Channels, Message};
 
+/// Its times are those of the `ShardTimer`.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Phase {
     /// `Ready` is sent at `deadline_ms`, which is set once a quorum has staged the copy.
@@ -152,11 +153,12 @@ impl MigrationDestination {
     pub fn count_staged_copy(
         &mut self,
         network: &Network,
-        header: &BlockHeader,
+        eligible: ValidatorSet,
+        now_ms: u64,
         author: ValidatorIndex,
         id: MoveId,
     ) {
-        let (now_ms, size) = (header.ledger_time_ms, network.committee_size);
+        let size = network.committee_size;
         let Some(incoming) = self.moves.get_mut(&id) else { return };
         let (copy_ms, previous_deadline_ms) = match incoming.phase {
             Phase::Downloading { started_at_ms } => (now_ms - started_at_ms, None),
@@ -170,7 +172,7 @@ impl MigrationDestination {
         let after_grace_ms = now_ms.saturating_add(network.genesis.parameters.staging_grace_ms);
         let deadline_ms = if incoming.attesters == size.members() {
             now_ms
-        } else if header.eligible.is_subset(incoming.attesters) {
+        } else if eligible.is_subset(incoming.attesters) {
             after_grace_ms.min(previous_deadline_ms.unwrap_or(u64::MAX))
         } else {
             previous_deadline_ms.unwrap_or(after_grace_ms.max(now_ms + copy_ms / 2))
@@ -247,12 +249,12 @@ impl MigrationDestination {
         state: &mut State,
         channels: &mut Channels,
         protocol: &ProtocolConfig,
-        ledger_time_ms: u64,
+        timer_ms: u64,
         id: MoveId,
     ) {
         let Some(incoming) = self.moves.get_mut(&id) else { return };
         let source = incoming.route.source;
-        if incoming.get_deadline_ms().is_some_and(|deadline_ms| ledger_time_ms >= deadline_ms) {
+        if incoming.get_deadline_ms().is_some_and(|deadline_ms| timer_ms >= deadline_ms) {
             incoming.phase = Phase::Ready;
             channels.send_message(state, source, Message::Ready { id });
             if protocol.switches_on_staging {

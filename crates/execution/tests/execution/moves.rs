@@ -379,3 +379,23 @@ fn issued_seats_count_as_load_shortly_before_their_sale_opens() {
         test.verify_history();
     }
 }
+
+#[test]
+fn grace_period_ends_while_ledger_time_stands_still() {
+    for (version, expected) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+        let mut test = TestNetwork::with_protocol(3, version);
+        let id = test.start_move(BUCKET, 2);
+        test.commit(2, vec![Item::Tick]);
+        test.clock_lags_ms[2] = 540_000;
+        assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+        test.commit_from(2, [0, 1, 2].map(attest).to_vec());
+        let mut is_required_after = |duration_ms| {
+            test.now_ms += duration_ms;
+            test.commit(2, vec![Item::Tick]);
+            test.restart_secondary(2);
+            matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { is_required: true, .. }])
+        };
+        assert_eq!([200, 200].map(&mut is_required_after), [false, expected]);
+    }
+}

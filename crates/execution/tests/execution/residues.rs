@@ -107,3 +107,14 @@ fn aborted_move_keeps_its_frozen_records_available() {
     assert_eq!(network.submit(&requests[0]).unwrap().step, Step::Replay);
     network.test.verify_history();
 }
+
+#[test]
+fn residue_is_sealed_while_ledger_time_stands_still() {
+    let mut network = create_network();
+    send_requests(&mut network, 10, 0);
+    network.test.clock_lags_ms[0] = 540_000;
+    move_bucket(&mut network, 2);
+    network.test.now_ms += 1000;
+    network.test.commit(0, vec![Item::Tick]);
+    assert!(network.has_pending_seal(0));
+}

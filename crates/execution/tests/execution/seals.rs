@@ -341,3 +341,30 @@ fn run_random_seals(snapshot_interval_entries: u64) -> usize {
     );
     unavailable_count
 }
+
+/// Returns the volume count of shard 0 before, and at the end of, `interval_count` snapshot intervals after a jump.
+fn count_volumes_after_clock_jump(protocol_version: ProtocolVersion, interval_count: usize) -> [usize; 2] {
+    let parameters = Parameters { record_retention_ms: 600_000, ..Parameters::default() };
+    let test =
+        TestNetwork::from_genesis(Genesis { parameters, protocol_version, ..build_test_genesis(3, 24) });
+    let mut network = SealingNetwork { test, volumes: MemoryDisk::default().open().volumes };
+    network.sign_transfers();
+    network.seal(0);
+    network.test.move_bucket(network.test.get_wallet(0).bucket(), 2);
+    let count_volumes = |test: &mut TestNetwork| test.get_executor(0).borrow_sealed().get_volumes().len();
+    let initial_count = count_volumes(&mut network.test);
+    network.test.now_ms += 2 * DAY_MS;
+    network.test.clock_lags_ms[1..].fill(2 * DAY_MS);
+    for _ in 0..interval_count {
+        network.test.wait_for_snapshots();
+        network.test.restart_secondary(0);
+    }
+    [initial_count, count_volumes(&mut network.test)]
+}
+
+#[test]
+fn clock_jump_deletes_no_volume_of_a_bucket_that_has_left() {
+    assert_eq!(count_volumes_after_clock_jump(ProtocolVersion::V3, 2), [1, 0]);
+    assert_eq!(count_volumes_after_clock_jump(ProtocolVersion::V4, 40), [1, 1]);
+    assert_eq!(count_volumes_after_clock_jump(ProtocolVersion::V4, 90), [1, 0]);
+}

@@ -4,6 +4,7 @@
 //! table. Every later snapshot therefore has the same frozen rows, from which each validator builds the same volume.
 //! The records are *sealed*, and leave the state, once 2f+1 validators have attested to that volume.
 
+mod lifetimes;
 mod residues;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use mojave_types::storage::{Partition, StateReader};
 use mojave_types::volume::{SealSource, SealTask, SealedRange, Volume};
 use mojave_types::{BlockHeader, BucketId, Height, Network, ShardId, ValidatorIndex, encode};
 
+use self::lifetimes::Lifetimes;
 use self::residues::Residues;
 use crate::bucket::BucketTable;
 use crate::journal::Journal;
@@ -64,6 +66,8 @@ pub struct Seals {
     catch_up_ms: Option<u64>,
     #[borsh(skip)]
     residues: Residues,
+    #[borsh(skip)]
+    lifetimes: Lifetimes,
 }
 
 /// Returns the row of `partition` through which a witness of an id in `range` is verified.
@@ -84,7 +88,7 @@ impl Seals {
             ..Self::default()
         };
         let seals = store.get(RowKey::for_seals().as_bytes()).map_or(initial, |row| decode_row(&row));
-        Self { residues: Residues::load(store), ..seals }
+        Self { residues: Residues::load(store), lifetimes: Lifetimes::load(store), ..seals }
     }
 
     /// Returns false only if no bucket has frozen the ids of `time_ms`.
@@ -127,7 +131,9 @@ impl Seals {
         let is_new_interval = std::mem::replace(&mut self.interval_index, interval_index) != interval_index;
         self.interval_count = self.interval_count.saturating_add(is_new_interval.into());
         if self.volumes.first().is_some_and(|volume| volume.end_ms <= watermark_ms) {
-            Arc::make_mut(&mut self.volumes).retain(|volume| volume.end_ms > watermark_ms);
+            let is_needed =
+                |volume: &Volume| volume.end_ms > watermark_ms || self.lifetimes.is_retained(volume.height);
+            Arc::make_mut(&mut self.volumes).retain(is_needed);
         }
         let get_unsealed_bytes = |bucket| buckets[bucket].summary.record_bytes.iter().sum::<u64>();
         self.catch_up_ms = self.catch_up_ms.map(|start_ms| start_ms.max(watermark_ms)).filter(|start_ms| {
@@ -223,11 +229,12 @@ impl Seals {
         let Some(PendingSeal { task, source_bytes, retained_partitions, .. }) = self.pending.take() else {
             return residue_ranges;
         };
-        let (height, end_ms) = (task.height, task.end_ms);
+        let (height, end_ms, mut is_shared) = (task.height, task.end_ms, false);
         for (&SealSource { bucket, partition, start_ms }, size_bytes) in task.sources.iter().zip(source_bytes)
         {
             let range = SealedRange { start_ms, end_ms, shard, root };
             if !buckets.is_active(bucket) || buckets[bucket].partition != partition {
+                is_shared = true;
                 residue_ranges.extend(self.finish_residue(partition, range).map(|range| (bucket, range)));
                 continue;
             }
@@ -242,6 +249,7 @@ impl Seals {
         }
         retained_partitions.into_iter().for_each(|partition| journal.drop_partition(partition));
         Arc::make_mut(&mut self.volumes).push(Volume { height, end_ms, root });
+        self.lifetimes.insert_volume(height, is_shared);
         if !residue_ranges.is_empty() {
             // It drops their partitions.
             journal.request_snapshot();
@@ -285,6 +293,7 @@ impl Seals {
         self.bounds.retain(|partition, _| live_partitions.binary_search(partition).is_ok());
         journal.write_log.append(&RowKey::for_seals(), Some(&encode(self)));
         self.residues.write_row(journal);
+        self.lifetimes.write_row(journal);
         self.bounds.iter().map(|(partition, bounds)| (*partition, bounds.sealed_before_ms)).collect()
     }
 }

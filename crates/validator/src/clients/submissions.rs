@@ -76,8 +76,12 @@ impl ClientService {
         if !self.watches.has_capacity(client) {
             return Err(OverloadCause::ConnectionLimit.into());
         }
-        // It would settle at the held time, although it may have expired.
-        if request.request.expires_at_ms.is_some_and(|time_ms| context.unconfirmed_times.contains(&time_ms)) {
+        // It would settle at the held time, although it, its token or its hold may have expired.
+        let unconfirmed_times = &context.unconfirmed_times;
+        if !unconfirmed_times.is_empty()
+            && (request.request.operation.uses_hold()
+                || request.request.list_expiries_ms().any(|time_ms| unconfirmed_times.contains(&time_ms)))
+        {
             return Err(OverloadCause::NotReady.into());
         }
         context.executor.check_admission(request)

@@ -8,8 +8,9 @@ mod throttle;
 
 use std::sync::Arc;
 
+use mojave_consensus::Consensus;
 use mojave_execution::Executor;
-use mojave_types::{Micros, ProtocolVersion};
+use mojave_types::{Height, Micros, ProtocolVersion};
 use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
@@ -19,15 +20,22 @@ use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::outbox::Outbox;
 
+const MIN_HOLD_TICK_BACKOFF: Micros = 50_000;
+const MAX_HOLD_TICK_BACKOFF: Micros = 15_000_000;
+
 pub(crate) struct Mempool {
     config: Arc<Config>,
     pub admission: Admission,
     pub protocol_queue: ProtocolQueue,
-    /// The ledger time at which the executed state needs another block.
-    tick_deadline_ms: Option<u64>,
+    /// The executed height, and when it was reached.
+    height: (Height, Micros),
+    /// How long after that the shard's own work needs another block. Ledger time may be ahead of every clock, so this
+    /// is compared with none.
+    tick_delay_ms: Option<u64>,
+    /// The ledger time at which a hold ends, and the least delay of a tick for it after `height`.
+    hold_end: Option<(u64, Micros)>,
     /// Whether every snapshot interval needs a block. History only expires as ledger time advances.
     pub needs_periodic_blocks: bool,
-    ledger_time_ms: u64,
     /// The supported version of this validator, while the executed state has recorded another.
     unreported_version: Option<ProtocolVersion>,
     /// The earliest time for another tick or report.
@@ -41,39 +49,52 @@ impl Mempool {
             config,
             unreported_version: None,
             protocol_queue: ProtocolQueue::default(),
-            tick_deadline_ms: None,
+            height: (Height::MAX, 0),
+            tick_delay_ms: None,
+            hold_end: None,
             needs_periodic_blocks: false,
-            ledger_time_ms: 0,
             next_tick_at: 0,
         }
     }
 
     pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
         self.admission.throttle.follow_execution(executor, now);
-        self.ledger_time_ms = executor.get_header().ledger_time_ms;
         let reported = executor.get_reported_version(self.config.id.index);
         self.unreported_version =
             Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);
-        self.tick_deadline_ms =
-            self.unreported_version.map(|_| 0).or_else(|| executor.get_tick_deadline_ms());
+        let header = executor.get_header();
+        let measure_delay_ms = |time_ms: u64| time_ms.saturating_sub(header.ledger_time_ms);
+        self.tick_delay_ms = self
+            .unreported_version
+            .map(|_| 0)
+            .or_else(|| executor.get_tick_deadline_ms().map(measure_delay_ms));
+        if self.height.0 == header.height {
+            return;
+        }
+        // If this clock is ahead of the others, its tick has not ended the hold, and nor would another at once.
+        let has_ticked = self.next_tick_at > std::mem::replace(&mut self.height, (header.height, now)).1;
+        let previous =
+            self.hold_end.filter(|(end_ms, _)| has_ticked && Some(*end_ms) == executor.get_hold_end_ms());
+        let backoff = previous
+            .map_or(0, |(_, backoff)| (2 * backoff).clamp(MIN_HOLD_TICK_BACKOFF, MAX_HOLD_TICK_BACKOFF));
+        self.hold_end = executor.get_hold_end_ms().map(|end_ms| (end_ms, backoff));
     }
 
-    fn get_tick_time(&self) -> Option<Micros> {
+    fn get_tick_time(&self, consensus: &Consensus, now: Micros) -> Option<Micros> {
         let interval_ms = self.config.network.genesis.parameters.snapshot_interval_ms;
-        let periodic_ms = self.needs_periodic_blocks.then(|| self.ledger_time_ms.saturating_add(interval_ms));
-        Some(
-            self.tick_deadline_ms
-                .into_iter()
-                .chain(periodic_ms)
-                .min()?
-                .saturating_mul(1000)
-                .max(self.next_tick_at),
-        )
+        let delays_ms =
+            self.tick_delay_ms.into_iter().chain(self.needs_periodic_blocks.then_some(interval_ms));
+        let work_time =
+            delays_ms.min().map(|delay_ms| self.height.1.saturating_add(delay_ms.saturating_mul(1000)));
+        let hold_time = self
+            .hold_end
+            .map(|(end_ms, backoff)| consensus.find_timestamp_time(end_ms, now).max(self.height.1 + backoff));
+        Some(work_time.into_iter().chain(hold_time).min()?.max(self.next_tick_at))
     }
 
     /// Queues a tick or a version report if the executed state needs a block. Only a validator that is ready calls it.
-    pub fn push_due_tick(&mut self, commit_time: CommitTime, now: Micros) {
-        if self.get_tick_time().is_some_and(|tick_at| tick_at <= now) {
+    pub fn push_due_tick(&mut self, consensus: &Consensus, commit_time: CommitTime, now: Micros) {
+        if self.get_tick_time(consensus, now).is_some_and(|tick_at| tick_at <= now) {
             match self.unreported_version {
                 Some(version) => self.protocol_queue.push_version_report(version),
                 None => self.protocol_queue.push_tick(),
@@ -82,8 +103,8 @@ impl Mempool {
         }
     }
 
-    pub fn poll(&mut self, is_ready: bool, outbox: &mut Outbox, now: Micros) {
+    pub fn poll(&mut self, is_ready: bool, consensus: &Consensus, outbox: &mut Outbox, now: Micros) {
         self.admission.poll(outbox, now);
-        outbox.schedule_poll(self.get_tick_time().filter(|_| is_ready));
+        outbox.schedule_poll(self.get_tick_time(consensus, now).filter(|_| is_ready));
     }
 }

@@ -299,6 +299,7 @@ impl Validator {
     /// Returns the client service, and the other components as far as it may use them.
     fn borrow_clients(&mut self, now: Micros) -> (&mut ClientService, ClientContext<'_>) {
         let can_read_state = self.can_read_state();
+        self.pipeline.state.executor.set_downtime(self.consensus.find_downtime(now));
         let context = ClientContext {
             executor: &mut self.pipeline.state.executor,
             chain: &self.pipeline.chain,

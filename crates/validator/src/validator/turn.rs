@@ -55,7 +55,7 @@ impl Validator {
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
 
-        self.mempool.poll(self.readiness.is_ready, &mut self.outbox, now);
+        self.mempool.poll(self.readiness.is_ready, &self.consensus, &mut self.outbox, now);
         if self.readiness.is_ready {
             self.relay.poll(self.pipeline.executor(), &mut self.outbox, now);
         }
@@ -168,7 +168,7 @@ impl Validator {
 
     fn poll_consensus(&mut self, now: Micros) {
         if self.readiness.is_ready {
-            self.mempool.push_due_tick(self.commit_time, now);
+            self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
         let mut payload = Payload {
             mempool: &mut self.mempool,

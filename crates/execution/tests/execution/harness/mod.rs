@@ -166,6 +166,7 @@ impl TestNetwork {
             return;
         }
         assert_eq!(primary.get_tick_deadline_ms(), secondary.get_tick_deadline_ms());
+        assert_eq!(primary.get_hold_end_ms(), secondary.get_hold_end_ms());
         assert_eq!(primary.list_move_tasks(ValidatorIndex(1)), secondary.list_move_tasks(ValidatorIndex(1)));
     }
 
@@ -252,11 +253,9 @@ impl TestNetwork {
                 }
                 has_progressed |= self.attest(shard);
                 let ledger_time_ms = self.now_ms - self.clock_lags_ms[usize::from(shard)];
-                if self
-                    .get_executor(shard)
-                    .get_tick_deadline_ms()
-                    .is_some_and(|time_ms| time_ms <= ledger_time_ms)
-                {
+                let executor = self.get_executor(shard);
+                let deadlines = [executor.get_tick_deadline_ms(), executor.get_hold_end_ms()];
+                if deadlines.into_iter().flatten().any(|time_ms| time_ms <= ledger_time_ms) {
                     self.commit(shard, vec![Item::Tick]);
                     has_progressed = true;
                 }

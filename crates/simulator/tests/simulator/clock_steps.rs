@@ -1,0 +1,135 @@
+//! Holds, scan tokens and timers after long stops and after corrections of the clocks.
+
+use mojave_simulator::{Fault, get_account_id, get_key_name};
+use mojave_types::testing::derive_key;
+use mojave_types::{
+    Amount, Answer, EventId, Micros, Operation, Query, RejectCode, ScanPermit, SeatChoice, SeatRange,
+    ShardId, SignedRequest, Status, TicketId, TicketTerms,
+};
+
+use crate::support::{SECOND, Script, TestResult};
+
+const MINUTE: Micros = 60 * SECOND;
+
+fn set_clock_lags(script: &mut Script, lag: Micros) -> TestResult {
+    let node_count = 4 * script.get_network().shard_count();
+    (0..node_count).try_for_each(|node| script.inject_fault(Fault::SetClockLag(node, lag)))
+}
+
+fn stop_shard_for(script: &mut Script, duration: Micros) -> TestResult {
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.run_for(duration)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Start(node)))?;
+    script.run_until("readiness", |world| (0..4).all(|node| world.is_ready(node)))
+}
+
+/// Holds 7 of account 0 for account 5 until `until`, and returns the capture.
+fn hold_funds(script: &mut Script, until: Micros) -> Result<SignedRequest, String> {
+    let hold =
+        script.sign(0, Operation::HoldFunds { to: get_account_id(5), amount: 7, until_ms: until / 1000 });
+    script.settle(&hold)?;
+    Ok(script
+        .sign(5, Operation::CaptureFunds { payer: get_account_id(0), hold: hold.request.key.id, amount: 7 }))
+}
+
+fn read_held_amount(script: &mut Script) -> Result<Amount, String> {
+    match script.read(Query::Reserves(get_account_id(0)))?.answer {
+        Answer::Reserves(reserves) => Ok(reserves.holds.iter().map(|hold| hold.amount).sum()),
+        answer => Err(format!("expected reserves, got {answer:?}")),
+    }
+}
+
+/// Submits a request with an old id, and confirms the wall clock 5 s later.
+fn submit_before_confirmation(script: &mut Script, signed: SignedRequest) -> Result<Status, String> {
+    script.submit(signed.clone());
+    script.run_for(5 * SECOND)?;
+    script.transfer(1, 5, 1)?;
+    Ok(script.wait_for_outcome(signed.request.key)?.status())
+}
+
+#[test]
+fn hold_that_ended_during_a_long_stop_is_not_captured() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 5 * MINUTE;
+    let capture = hold_funds(&mut script, until)?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    assert_eq!(submit_before_confirmation(&mut script, capture)?, Status::Rejected(RejectCode::HoldNotFound));
+    Ok(())
+}
+
+#[test]
+fn token_that_expired_during_a_long_stop_redeems_no_ticket() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let (seller, terms) = (get_account_id(1), TicketTerms { face_price: 1, royalty_bps: 0, resale_cap: 1 });
+    let range = SeatRange { first_seat: 0, seat_count: 1, terms, opens_at_ms: 0 };
+    script.settle(&script.sign(1, Operation::IssueTickets { event_number: 0, range }))?;
+    let event = EventId { issuer: seller, number: 0 };
+    script.settle(
+        &script.sign(0, Operation::Purchase { seller, event, seats: SeatChoice::Any(1), max_total: 1 }),
+    )?;
+    let permit = ScanPermit {
+        holder: get_account_id(0),
+        ticket: TicketId { event, seat: 0 },
+        scanner: get_account_id(5),
+        expires_at_ms: (script.get_time() + MINUTE) / 1000,
+    };
+    let token = Box::new(permit.sign(script.get_network(), &derive_key(&get_key_name(0, 0))));
+    let scan = script.sign(5, Operation::ScanTicket { token, gate: 1 });
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    assert_eq!(submit_before_confirmation(&mut script, scan)?, Status::Rejected(RejectCode::TokenExpired));
+    Ok(())
+}
+
+#[test]
+fn idle_shard_shows_no_hold_that_ended_during_a_long_stop_and_stays_quiet() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    for minute_count in [5, 60] {
+        let until = script.get_time() + minute_count * MINUTE;
+        hold_funds(&mut script, until)?;
+    }
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    let height = script.get_height(ShardId(0));
+    script.run_for(20 * SECOND)?;
+    assert_eq!((read_held_amount(&mut script)?, script.get_height(ShardId(0))), (7, height));
+    Ok(())
+}
+
+#[test]
+fn hold_ends_on_time_after_slow_clocks_are_corrected() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    set_clock_lags(&mut script, 5 * MINUTE)?;
+    stop_shard_for(&mut script, SECOND)?;
+    set_clock_lags(&mut script, 0)?;
+    let until = script.get_time() + 2 * SECOND;
+    hold_funds(&mut script, until)?;
+    script.run_for(5 * SECOND)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    Ok(())
+}
+
+#[test]
+fn one_fast_clock_orders_few_blocks_for_a_hold() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    script.transfer(0, 5, 1)?;
+    let until = script.get_time() + SECOND;
+    (1..4).try_for_each(|node| script.inject_fault(Fault::SetClockLag(node, 5 * MINUTE)))?;
+    hold_funds(&mut script, until)?;
+    let height = script.get_height(ShardId(0));
+    script.run_for(MINUTE)?;
+    let block_count = script.get_height(ShardId(0)).0 - height.0;
+    assert!(block_count <= 20, "{block_count} blocks");
+    Ok(())
+}
+
+#[test]
+fn move_ends_without_one_validator_while_ledger_time_stands_still() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    script.transfer(0, 1, 1)?;
+    set_clock_lags(&mut script, 9 * MINUTE)?;
+    script.restart(4..8)?;
+    script.inject_fault(Fault::SetStopped(7, true))?;
+    script.start_move(0, 0, 1);
+    script.run_for(MINUTE)?;
+    assert_eq!(script.get_count(mojave_simulator::Counter::Moves), 1);
+    Ok(())
+}
