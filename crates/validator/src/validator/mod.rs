@@ -216,6 +216,12 @@ impl Validator {
                 self.consensus.observe_client_time(signed.request.key.id.timestamp_ms(), now)
             }
             ClientMessage::SubmitPlan(signed) => {
+                // The connection may have another key than the plan. A revocation of the operator's key has no effect.
+                if signed.public_key != self.config.network.genesis.operator_key
+                    && self.get_system_config().1.revoked_credentials.contains_key(&signed.public_key)
+                {
+                    return;
+                }
                 self.consensus.observe_expiry_time(signed.plan.expires_at_ms, now)
             }
             _ => {}

@@ -1,7 +1,9 @@
 //! Reporting and activating protocol versions.
 
 use mojave_types::testing::derive_key;
-use mojave_types::{ClientMessage, Plan, PlanAction, ProtocolVersion};
+use mojave_types::{
+    Answer, BucketId, ClientMessage, Plan, PlanAction, ProtocolVersion, Query, ServerMessage,
+};
 use mojave_validator::HaltCause;
 
 use crate::committee::{Committee, get_validator_id};
@@ -57,4 +59,34 @@ fn outdated_validator_halts_at_each_start_and_resumes_after_its_upgrade() {
     }
     assert!(committee.get_status(3).is_ready);
     assert_eq!(committee.get_status(3).certified_height, committee.get_status(0).certified_height);
+}
+
+#[test]
+fn plan_of_a_revoked_planner_key_is_not_admitted_before_protocol_4() {
+    let mut committee = Committee::start(V2, [V2; 4]);
+    let pin = PlanAction::Pin { bucket: BucketId(0), is_pinned: true };
+    let build_revocation =
+        |name| PlanAction::RevokeCredential { key: derive_key(name).public_key(), expires_at_ms: u64::MAX };
+    let steps = [
+        ("planner", 0, pin.clone(), true),
+        ("operator", 0, build_revocation("operator"), true),
+        ("operator", 1, build_revocation("planner"), true),
+        ("planner", 2, pin, false),
+    ];
+    for (author, number, action, expects_verdict) in steps {
+        let plan = Plan { number, expires_at_ms: committee.now / 1000 + 60_000, action };
+        let (digest, signed) = (plan.compute_digest(), plan.sign(&committee.network, &derive_key(author)));
+        committee.send_message(0, ClientMessage::SubmitPlan(Box::new(signed)));
+        committee.run_for_ms(1000);
+        let height = committee.get_status(0).certified_height;
+        committee.send_message(0, ClientMessage::Read { id: 0, height, queries: vec![Query::Control] });
+        committee.run_for_ms(100);
+        let Some((_, ServerMessage::Answers { answers, .. })) = committee.replies.pop() else {
+            panic!("expected the answer to the read")
+        };
+        let [Answer::Control(view)] = &answers[..] else {
+            panic!("expected the control view, got {answers:?}")
+        };
+        assert_eq!(view.verdicts.iter().any(|verdict| verdict.digest == digest), expects_verdict, "{author}");
+    }
 }

@@ -47,7 +47,7 @@ pub fn wait_for_final_prices(client: &Client, index: &IndexReader, event: EventI
     ensure!(
         has_settled,
         "the index lacks the settled cancellation after {timeout:?}, so it may lack resales; nothing was refunded. Check \
-         the indexer and the shards, and repeat the command. Cancel an event of protocol 1 once more"
+         the indexer and the shards, and repeat the command"
     );
     for shard in client.network().shards() {
         let height = client.read_shard(shard, Query::Header).wait()?.height;
