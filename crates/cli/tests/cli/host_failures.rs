@@ -167,3 +167,28 @@ fn damaged_genesis_store_is_built_again_for_an_empty_disk() {
     let _host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
     wait_for_ready_counts(&shell, &[4]);
 }
+
+#[test]
+fn damaged_files_stay_until_the_validator_has_recovered() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_host(&shell, 1);
+    expect_success(shell.0, &INITIALIZE);
+    let data_directory = shell.0.join("mojave-network/validators/0-3/data");
+    fs::remove_file(data_directory.join("state/current")).unwrap();
+    let keys = [0, 1].map(|index| shell.0.join(format!("mojave-network/validators/0-{index}/validator.key")));
+    keys.iter().for_each(|key| fs::rename(key, key.with_extension("hidden")).unwrap());
+    let start_host = || Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
+    let mut host = start_host();
+    let copy_path = data_directory.join("damaged-1");
+    wait_until("the directory is reset", || copy_path.exists() && data_directory.join("identity").exists());
+    send_signal(host.child.id(), Signal::TERM);
+    host.wait();
+    assert!(copy_path.join("log").exists());
+
+    keys.iter().for_each(|key| fs::rename(key.with_extension("hidden"), key).unwrap());
+    let _host = start_host();
+    wait_until("the damaged files are deleted", || !copy_path.exists());
+    wait_for_ready_counts(&shell, &[4]);
+    assert!(!data_directory.join("unreplaced-1").exists());
+}

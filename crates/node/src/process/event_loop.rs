@@ -13,6 +13,7 @@ use mojave_types::{
 use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 
 use super::channel_watch::ChannelWatch;
+use super::copy_cleanup::CopyCleanup;
 use super::disk_watch::DiskWatch;
 use super::input::Input;
 use super::jobs::JobThreads;
@@ -75,12 +76,13 @@ impl EventLoop {
         }
     }
 
-    pub fn run(mut self, inputs: &Receiver<Input>) -> Result<StopReason> {
+    pub fn run(mut self, inputs: &Receiver<Input>, mut cleanup: CopyCleanup) -> Result<StopReason> {
         loop {
             let now = self.clock.now();
             self.follow_wall_clock(now);
             if let Some(space) = self.disk_watch.poll_space(now) {
                 self.protocol.get_validator().set_disk_space(space);
+                cleanup.poll(self.protocol.get_validator(), now);
             }
             for input in inputs.try_iter() {
                 match input {

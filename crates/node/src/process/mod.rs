@@ -1,6 +1,7 @@
 //! The validator process: its start-up, threads and shutdown.
 
 mod channel_watch;
+mod copy_cleanup;
 mod disk_watch;
 mod event_loop;
 mod faults;
@@ -25,6 +26,7 @@ use mojave_types::Network;
 use mojave_types::storage::{DiskCondition, Log};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 
+use self::copy_cleanup::CopyCleanup;
 use self::disk_watch::DiskWatch;
 use self::event_loop::EventLoop;
 pub use self::event_loop::StopReason;
@@ -159,7 +161,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     };
     let disk_watch = DiskWatch::open(&options.data_directory)?;
     let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate)
-        .run(&input_receiver)?;
+        .run(&input_receiver, CopyCleanup(disk.damaged_copies))?;
     tracing::info!("stopped");
     Ok(reason)
 }
