@@ -114,3 +114,17 @@ fn answer_to_another_query_is_never_returned() {
     assert!(matches!(world.wait(call), ClientEvent::Read { result: Err(ClientError::Timeout { .. }), .. }));
     assert_eq!(world.core.get_invalid_reply_counts().len(), 10);
 }
+
+#[test]
+fn header_of_a_discarded_block_ends_no_read() {
+    for (kept_time_ms, is_expected) in [(100, true), (99, false)] {
+        let mut world = World::new();
+        world.ledger_times_ms = [100; 2];
+        let (heights, shard_times_ms) = (vec![Height(5); 2], vec![kept_time_ms; 2]);
+        let restores = vec![Restore { heights, ledger_time_ms: kept_time_ms, shard_times_ms }];
+        let network = Network::new(Genesis { restores, ..world.network.genesis.clone() }).unwrap();
+        world.core = mojave_client::ClientCore::new(network.into(), Default::default(), [7; 32]);
+        let call = world.core.read_at(ShardId(0), Height(0), Query::Header, world.now).unwrap();
+        assert_eq!(matches!(world.wait(call), ClientEvent::Read { result: Ok(_), .. }), is_expected);
+    }
+}

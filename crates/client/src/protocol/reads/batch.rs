@@ -1,7 +1,7 @@
 //! One `Read` message: many queries at one height, asked of as few validators as can yield f+1 matches.
 
 use mojave_types::{
-    Answer, ClientMessage, Height, Micros, Query, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    Answer, ClientMessage, Height, Micros, Network, Query, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
 use super::series::AnswerSeries;
@@ -121,8 +121,8 @@ impl Batch {
         true
     }
 
-    /// Returns whether `answers` are about the queries, as far as their contents show.
-    pub fn is_answered_by(&self, answers: &[Answer]) -> bool {
+    /// Returns whether `answers` are about the queries, as far as their contents show. A discarded header is no answer.
+    pub fn is_answered_by(&self, answers: &[Answer], network: &Network) -> bool {
         let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
             (Query::Ticket { ticket, .. }, Answer::Ticket(found)) => {
                 found.is_none_or(|found| found.id == *ticket)
@@ -130,7 +130,9 @@ impl Batch {
             (Query::Accounts { bucket, .. }, Answer::Accounts { accounts, .. }) => {
                 accounts.iter().all(|(id, _)| id.bucket() == *bucket)
             }
-            (Query::Header, Answer::Header(header)) => header.shard == self.shard,
+            (Query::Header, Answer::Header(header)) => {
+                header.shard == self.shard && !network.is_discarded(header)
+            }
             (_, Answer::Refused(_)) => true,
             (Query::Account(_), _) => matches!(answer, Answer::Account(_)),
             (Query::Record { .. }, _) => matches!(answer, Answer::Record(_)),

@@ -229,7 +229,7 @@ impl Reads {
             return;
         }
         match answers {
-            Some(answers) if batch.is_answered_by(&answers) => {
+            Some(answers) if batch.is_answered_by(&answers, &context.network) => {
                 if let Some(answers) = batch.add_answers(from.index, answers, context) {
                     let height = batch.height;
                     return self.finish_batch(id, height, answers, context);
@@ -257,7 +257,7 @@ impl Reads {
     ) {
         self.resend_dropped(from, context);
         let Some(batch) = self.batches.get_mut(&id).filter(|batch| batch.shard == from.shard) else { return };
-        let is_valid = height >= batch.height && batch.is_answered_by(&answers);
+        let is_valid = height >= batch.height && batch.is_answered_by(&answers, &context.network);
         let Some(series) = batch.series.as_mut().filter(|_| is_valid) else {
             return context.report_invalid_reply(from);
         };
