@@ -1,8 +1,9 @@
 //! Reads that do not trust the archiver: they verify blocks against genesis.
 
 use anyhow::{Context, Result, anyhow, ensure};
+use borsh::BorshDeserialize;
 use mojave_types::archive::ConfirmedBlocks;
-use mojave_types::{AuthenticatedClient, CertifiedBlock, Height, Network, ShardId, decode};
+use mojave_types::{AuthenticatedClient, BlockHeader, CertifiedBlock, Height, Network, ShardId, decode};
 
 use super::Segments;
 use super::layout::{Format, SegmentName};
@@ -75,10 +76,39 @@ impl Segments<'_> {
 
     /// Returns the blocks from `height` to the end of a segment, or none if the archive lacks that height.
     fn read_segment_blocks(&self, height: Height, certificates: Certificates) -> Result<Vec<CertifiedBlock>> {
-        let verify_segment = |name: &SegmentName, segment: ConfirmedBlocks, _| {
-            self.verify_segment(name, height, &segment.blocks, certificates).map(Some)
+        let verify_segment = |name: &SegmentName, segment: ConfirmedBlocks, has_alternative| {
+            let blocks = self.verify_segment(name, height, &segment.blocks, certificates)?;
+            Ok(Some(if has_alternative { self.choose_earliest_chain(name, height, blocks) } else { blocks }))
         };
         Ok(self.search_segments(height, verify_segment)?.unwrap_or_default())
+    }
+
+    /// Returns `blocks`, which `name` has from `height` on, unless another segment has an earlier chain at those heights.
+    ///
+    /// Repairs of the release with protocol 3 stored the fork of validators that ran from old disks. Its blocks are later
+    /// than the archived ones, and its segments end no later than those that they overlap. So only a tie can select one.
+    fn choose_earliest_chain(
+        &self,
+        name: &SegmentName,
+        height: Height,
+        blocks: Vec<CertifiedBlock>,
+    ) -> Vec<CertifiedBlock> {
+        let listing = self.get_cached_listing(Format::V2, Format::V2.get_group(height)).unwrap_or_default();
+        let is_tie = |other: &&SegmentName| {
+            *other != name && other.last_height == name.last_height && self.holds_block(other, height)
+        };
+        let get_last_time_ms =
+            |blocks: &[CertifiedBlock]| blocks.last().map(|block| block.certificate.header.ledger_time_ms);
+        // An unreadable segment is no candidate, as in any search.
+        let read_chain = |other: &SegmentName| {
+            let segment = self.read_segment(other).ok()??;
+            let encoded = segment.blocks.get((height - other.first_height) as usize..)?;
+            let last_time_ms = BlockHeader::deserialize(&mut encoded.last()?.as_slice()).ok()?.ledger_time_ms;
+            let is_earlier = Some(last_time_ms) < get_last_time_ms(&blocks);
+            is_earlier.then(|| self.verify_segment(other, height, encoded, Certificates::Verify).ok())?
+        };
+        let earlier_chains = listing.iter().filter(is_tie).filter_map(read_chain);
+        earlier_chains.min_by_key(|chain| get_last_time_ms(chain)).unwrap_or(blocks)
     }
 
     /// Returns `height` and the heights at which the next segments of its group are expected to continue.

@@ -218,3 +218,25 @@ fn read_finishes_on_the_only_blocking_thread_of_another_runtime() {
     runtime.shutdown_background();
     assert_eq!(result.expect("the read must not wait for its own pool").unwrap().len(), 2);
 }
+
+#[test]
+fn stored_fork_of_old_disks_hides_no_block_of_the_earlier_chain() {
+    let fixture = Fixture::new();
+    let blocks = fixture.build_blocks(1..13);
+    let mut fork: Vec<CertifiedBlock> = blocks.iter().map(|block| decode(block).unwrap()).collect();
+    for index in 2..fork.len() {
+        let parent = fork[index - 1].certificate.header.compute_hash();
+        let header = BlockHeader { parent, ledger_time_ms: 1, ..fork[index].certificate.header.clone() };
+        fork[index].certificate = certify_header(&fixture.network, header);
+    }
+    let fork: Vec<_> = fork.iter().map(encode).collect();
+    for (chain, range) in
+        [(&blocks, 0..1), (&blocks, 0..4), (&blocks, 4..8), (&blocks, 8..12), (&fork, 1..4), (&fork, 4..8)]
+    {
+        fixture.store_blocks(range.start as u64 + 1, &chain[range]);
+    }
+    for index in 0..blocks.len() {
+        let verified = fixture.archive.read_verified_blocks(SHARD, Height(index as u64 + 1)).unwrap();
+        assert_eq!(Vec::from_iter(verified.iter().map(encode)), blocks[index..], "from index {index}");
+    }
+}
