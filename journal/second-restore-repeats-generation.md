@@ -27,4 +27,6 @@ before the others are restored, the restore must be run again on all. A copy of 
 
 **Tests.** `generation_without_an_archived_block_is_not_repeated` and
 `validators_that_cannot_write_to_the_archive_certify_only_after_the_archiver_has_recorded_their_start` in
-`crates/cli/tests/cli/deployment/archive/restores/generations.rs`.
+`crates/cli/tests/cli/deployment/archive/restores/generations.rs`. `crates/cli/tests/cli/format/restored_network.rs` opens a network that the executable of `b705c03`
+has restored, and restores it before and after the activation of protocol 4. With that executable itself, the same also passed after a rolling upgrade, after a
+restore that only upgraded hosts started, and after one whose blocks were never archived.

@@ -2,6 +2,7 @@
 
 mod killed_network;
 mod released_volumes;
+mod restored_network;
 
 use std::path::Path;
 use std::process::Command;

@@ -1,0 +1,45 @@
+//! A network that the release with protocol 3 has restored once, and has run since.
+//!
+//! Alice got 100 before the cut, 5,000 in a discarded block and 20 after the restore. Each payment has its proof.
+
+use mojave_fixtures::get_fixture_path;
+use mojave_types::ProtocolVersion;
+
+use super::{LOCALNET_ARGUMENTS, assert_disks_were_intact, read_archived_blocks, run_tar, stop_localnet};
+use crate::support::{Background, Shell, lock_machine, wait_until};
+
+#[test]
+fn restored_network_opens_and_is_restored_again_before_and_after_an_activation() {
+    let (_lock, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    run_tar(shell.0, &get_fixture_path(4, "restored-network.tar.xz"), &["--no-same-owner", "-x"]);
+    for generation in 1..=3 {
+        if generation > 1 {
+            assert_eq!(shell.run("restore --directory mojave-network")["generation"], generation);
+        }
+        shell.run("verify kept.json");
+        shell.run("verify restored.json");
+        shell.expect_error("verify discarded.json", "discarded");
+        let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
+        assert_eq!(shell.get_balance("alice"), 119 + generation);
+        if generation == 2 {
+            shell.run(&format!("protocol activate {}", ProtocolVersion::LATEST));
+        }
+        shell.run("transfer --from treasury --to alice --amount 1");
+        assert!(!read_archived_blocks(&shell).is_empty());
+        let audit = shell.run("audit --accounts");
+        assert_eq!(audit["held"], audit["supply"]);
+        let status = shell.run("status");
+        let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+        let location = mojave_archive::ArchiveLocation::Directory(shell.0.join("mojave-network/archive"));
+        let archive = mojave_archive::Archive::open(&location, network.clone()).unwrap();
+        wait_until("the archive has the transfer", || {
+            network.shards().all(|shard| {
+                Some(archive.find_last_height(shard).unwrap().0)
+                    >= status["shards"][shard.index()]["height"].as_u64()
+            })
+        });
+        stop_localnet(localnet);
+        assert_disks_were_intact(&shell);
+    }
+}
