@@ -160,6 +160,19 @@ mod tests {
         }
     }
 
+    /// `journal/rolled-back-fork-proof-stays-valid.md` shows why no verifier can pass it.
+    #[test]
+    #[should_panic(expected = "both blocks of height 4 are valid")]
+    fn only_one_of_two_certified_blocks_within_the_cut_is_valid() {
+        let restore = Restore { heights: vec![Height(5)], ledger_time_ms: 70, shard_times_ms: vec![70] };
+        let network = Network::new(Genesis { restores: vec![restore], ..build_genesis(1, 4) }).unwrap();
+        let is_valid = |ledger_time_ms| {
+            let header = BlockHeader { height: Height(4), ledger_time_ms, ..BlockHeader::default() };
+            certify_header(&network, header).prepare_verification(&network, &mut Default::default()).is_ok()
+        };
+        assert!(!(is_valid(50) && is_valid(60)), "both blocks of height 4 are valid");
+    }
+
     #[test]
     fn exactly_one_generation_has_a_valid_certificate_at_each_height() {
         // The third restore discards all of generation 2, and the end of generation 1.

@@ -31,6 +31,13 @@ def test_restore_that_the_gateway_reports_is_honored(gateway: Any, network: Any)
     assert NETWORK.verify_proof(PROOF).height == HEIGHT
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the network id does not cover restores")
+def test_restore_that_the_gateway_hides_is_honored(gateway: Any) -> None:
+    restored = mojave.Network(bytes.fromhex(VECTORS["genesis"]), [[0, HEIGHT - 1]])
+    with mojave.Ledger(gateway.url, restored.id) as ledger, pytest.raises(mojave.LedgerError, match="discarded"):
+        ledger.network.verify_proof(PROOF)
+
+
 def test_gateway_cannot_take_back_a_pinned_restore(gateway: Any) -> None:
     gateway.network_fields = {"restores": [{"heights": [0, HEIGHT]}] * 2}
     network = mojave.Network(bytes.fromhex(VECTORS["genesis"]), [[0, HEIGHT - 1]])
