@@ -8,6 +8,7 @@ mod installation;
 mod replayed_store;
 mod report;
 mod snapshots;
+mod stop_cause;
 mod survivors;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use mojave_types::{Genesis, Network, Restore};
 use self::installation::Workspace;
 pub use self::report::{Report, ShardReport};
 pub use self::snapshots::{ReplayStart, SnapshotReport, store_snapshot};
+pub use self::stop_cause::REPLAY_DEFECT;
 use self::survivors::Survivors;
 
 pub struct RestoreOptions {

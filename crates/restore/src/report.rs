@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::blocks::read_blocks;
 use crate::snapshots::ReplayStart;
+use crate::stop_cause::has_replay_defect;
 use crate::survivors::Survivors;
 
 #[derive(Debug, Serialize)]
@@ -45,6 +46,8 @@ pub struct Report {
     pub generation_id: String,
     pub start: ReplayStart,
     pub shards: Vec<ShardReport>,
+    /// Whether the replay has stopped although no lost block explains that.
+    pub has_replay_defect: bool,
     /// The receipts whose debit is recovered and whose credit follows in the first new blocks.
     pub receipt_count: usize,
     /// One line of JSON for each of them, if there is one.
@@ -162,6 +165,7 @@ pub fn build_report(
     receipts.iter().try_for_each(|receipt| receipt_file.write_line(receipt))?;
     Ok(Report {
         is_restored: false,
+        has_replay_defect: has_replay_defect(archive, network, replay)?,
         start,
         generation,
         generation_id: network.compute_generation_id().to_string(),

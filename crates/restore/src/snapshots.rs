@@ -16,6 +16,7 @@ use crate::ProgressSink;
 use crate::blocks::{read_blocks, replay_blocks};
 use crate::installation::Workspace;
 use crate::replayed_store::ReplayedStore;
+use crate::stop_cause::{REPLAY_DEFECT, has_replay_defect};
 
 /// The archiver stores each shard by itself, so a block may precede its dependencies in the archive by up to this time.
 const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -103,6 +104,10 @@ fn replay_archived_blocks(
             }
         }
         let Some((shard, height)) = blocked else { return Ok(()) };
+        ensure!(
+            !has_replay_defect(archive, network, &replayed.replay)?,
+            "block {height} of shard {shard} is archived, but {REPLAY_DEFECT}"
+        );
         ensure!(
             !is_last_attempt,
             "block {height} of shard {shard} depends on a block of another shard that the archive lacks, so a restore \

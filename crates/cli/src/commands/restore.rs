@@ -7,7 +7,9 @@ use anyhow::{Result, ensure};
 use mojave_archive::ArchiveLocation;
 use mojave_crypto::PublicKey;
 use mojave_node::deployment::HostDirectory;
-use mojave_restore::{ProgressSink, ReplayStart, Report, RestoreOptions, ShardReport, restore_host};
+use mojave_restore::{
+    ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport, restore_host,
+};
 use mojave_testbed::Progress;
 
 use super::archiver::choose_location;
@@ -60,7 +62,10 @@ pub fn run_replay<T>(replay: impl FnOnce(ProgressSink<'_>) -> Result<T>) -> Resu
     })
 }
 
-fn describe_shard(report: &ShardReport, required_intact_count: usize) -> Vec<String> {
+fn describe_shard(
+    report: &ShardReport,
+    &Report { required_intact_count, has_replay_defect, .. }: &Report,
+) -> Vec<String> {
     let ShardReport {
         shard, height, ledger_time_ms, archived_height, known_height, unreadable_height, ..
     } = *report;
@@ -69,6 +74,7 @@ fn describe_shard(report: &ShardReport, required_intact_count: usize) -> Vec<Str
     if archived_height > height {
         let cause = match unreadable_height.filter(|unreadable| *unreadable == height + 1) {
             Some(unreadable) => format!("block {unreadable} is missing or damaged in the archive"),
+            None if has_replay_defect => format!("block {} is archived, but {REPLAY_DEFECT}", height + 1),
             None => format!("block {} depends on a block that another shard has lost", height + 1),
         };
         lines.push(format!("  discards blocks {} to {archived_height}: {cause}", height + 1));
@@ -91,7 +97,7 @@ fn describe_shard(report: &ShardReport, required_intact_count: usize) -> Vec<Str
 
 fn describe_report(report: &Report) -> String {
     let mut lines = describe_start(&report.start);
-    lines.extend(report.shards.iter().flat_map(|shard| describe_shard(shard, report.required_intact_count)));
+    lines.extend(report.shards.iter().flat_map(|shard| describe_shard(shard, report)));
     if report.shards.iter().any(|shard| shard.may_have_later_blocks) {
         lines.push(
             "Unless all hosts together have enough intact directories and name no later block, settled payments may be \
