@@ -24,19 +24,23 @@ impl Replay {
     fn has_event_cause(&self, block: &CertifiedBlock, index: usize) -> bool {
         let header = &block.certificate.header;
         match &block.events[index] {
+            // A switch follows the copy of its bucket, and so the previous activation, also if a restore has made that.
+            ShardEvent::EpochStarted { moves } if header.shard == CONTROL_SHARD => {
+                moves.iter().all(|(_, route)| !self.switches.contains_key(&route.bucket))
+            }
             ShardEvent::EpochStarted { .. } => {
-                header.shard == CONTROL_SHARD
-                    || self.starts_generation(header)
-                    || self.get_header(CONTROL_SHARD).epoch >= header.epoch
+                self.starts_generation(header) || self.get_header(CONTROL_SHARD).epoch >= header.epoch
             }
             ShardEvent::BucketActivated { bucket, .. } => self.switches.get(bucket).is_some_and(|switch| {
                 self.get_header(switch.route.source).epoch >= switch.epoch
                     || switch.epoch.get_generation() < header.epoch.get_generation()
             }),
-            // The control shard starts a move only after the activation that ends the previous one.
+            // The control shard starts a move only after the activation that ends the previous one, unless a restore has ended it.
             ShardEvent::MoveStarted { route, .. } => {
                 let is_activation = |event: &ShardEvent| matches!(event, ShardEvent::BucketActivated { bucket, .. } if *bucket == route.bucket);
-                !self.switches.contains_key(&route.bucket) || block.events[..index].iter().any(is_activation)
+                let previous = self.switches.get(&route.bucket);
+                previous.is_none_or(|switch| switch.epoch.get_generation() < header.epoch.get_generation())
+                    || block.events[..index].iter().any(is_activation)
             }
             ShardEvent::EventCancelled { event, .. } => {
                 self.partial_cancellations.contains_key(event)

@@ -399,3 +399,64 @@ fn grace_period_ends_while_ledger_time_stands_still() {
         assert_eq!([200, 200].map(&mut is_required_after), [false, expected]);
     }
 }
+
+/// Restores between the switch of `BUCKET` and its activation. The control shard then moves it on, and pays an account of
+/// shard 2 in the commit that activates it there.
+fn move_again_before_restored_activation() -> TestNetwork {
+    let mut test = TestNetwork::new(3);
+    let [payer, _, to] = test.get_wallets();
+    advance_to_switch(&mut test);
+    let replay = test.replay_blocks(&[usize::MAX; 3], |count| count - 1);
+    test.restore_from(&replay);
+    test.commit(0, vec![Item::Tick]);
+    test.start_move(BUCKET, 1);
+    let payment = test.sign(payer, Operation::Transfer { to, amount: 5 });
+    assert_eq!(test.submit(&payment).unwrap().status, Saved);
+    assert!(test.relay(0, 2));
+    let mut blocks = test.shards[2].blocks.iter();
+    let is_activation = |event: &ShardEvent| matches!(event, ShardEvent::BucketActivated { .. });
+    assert_eq!(
+        blocks.find(|block| block.events.iter().any(is_activation)).unwrap().entries.iter().count(),
+        1
+    );
+    test.drain();
+    assert_eq!(test.find_active_shard(BUCKET), Some(1));
+    test
+}
+
+#[test]
+fn replay_passes_a_move_that_starts_before_the_activation_of_a_restored_one() {
+    for prefers_last_shard in [false, true] {
+        let test = move_again_before_restored_activation();
+        let replay =
+            test.replay_blocks(&[usize::MAX; 3], |count| if prefers_last_shard { count - 1 } else { 0 });
+        let heights: Vec<_> = test.shards.iter().map(|shard| Height(shard.blocks.len() as u64)).collect();
+        assert_eq!(replay.build_restore().heights, heights);
+    }
+}
+
+#[test]
+fn restore_at_any_cut_of_a_move_after_a_restored_one_activates_each_switch_once() {
+    let block_count = move_again_before_restored_activation().shards[2].blocks.len();
+    for limit in 0..=block_count {
+        let mut test = move_again_before_restored_activation();
+        let replay = test.replay_blocks(&[usize::MAX, usize::MAX, limit], |count| count - 1);
+        test.restore_from(&replay);
+        test.drain();
+        let (mut switched_ids, mut activated_ids) = (Vec::new(), Vec::new());
+        for block in test.shards.iter().flat_map(|shard| &shard.blocks) {
+            for event in &block.events {
+                match event {
+                    ShardEvent::EpochStarted { moves } if block.header.shard == CONTROL_SHARD => {
+                        switched_ids.extend(moves.iter().map(|(id, _)| *id))
+                    }
+                    ShardEvent::BucketActivated { id, .. } => activated_ids.push(*id),
+                    _ => {}
+                }
+            }
+        }
+        activated_ids.sort();
+        assert_eq!(activated_ids, switched_ids, "{limit} blocks of shard 2");
+        assert_eq!(test.get_balance(test.get_wallet(1)), INITIAL_BALANCE);
+    }
+}
