@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::PublicKey;
-use mojave_types::{Network, ProtocolVersion, ShardId, SystemConfig};
+use mojave_types::{MAX_REVOKED_CREDENTIALS, Network, ProtocolVersion, ShardId, SystemConfig};
 
 /// A revocation outlives its credential by this much ledger time, because validators judge an expiry by their own clocks.
 const REVOCATION_GRACE_MS: u64 = 24 * 3_600_000;
@@ -53,9 +53,19 @@ impl SystemControl {
 
     /// Prunes the revocations, and returns the configuration if it needs a new epoch.
     pub(crate) fn take_change(&mut self, ledger_time_ms: u64) -> Option<SystemConfig> {
+        let protocol = self.config.protocol_version.find_config();
+        let keeps_expired = protocol.is_some_and(|protocol| protocol.keeps_expired_revocations);
         let revocations = &mut self.config.revoked_credentials;
-        let is_obsolete =
-            |_: &_, expires_at_ms: &mut u64| !is_revocation_needed(*expires_at_ms, ledger_time_ms);
+        // The plan check has ensured that the excess has expired.
+        while keeps_expired
+            && revocations.len() > MAX_REVOKED_CREDENTIALS
+            && let Some((&key, _)) = revocations.iter().min_by_key(|(_, expires_at_ms)| **expires_at_ms)
+        {
+            revocations.remove(&key);
+        }
+        let is_obsolete = |_: &_, expires_at_ms: &mut u64| {
+            !keeps_expired && !is_revocation_needed(*expires_at_ms, ledger_time_ms)
+        };
         let pruned_count = revocations.extract_if(.., is_obsolete).count();
         (std::mem::take(&mut self.has_changed) || pruned_count > 0).then(|| self.config.clone())
     }

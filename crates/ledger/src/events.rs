@@ -9,7 +9,7 @@ use mojave_types::{
 
 use crate::managed_sale::ManagedSale;
 use crate::quotas::DAY_MS;
-use crate::rows::{CancellationQuota, EventRow, get_end_seat, get_seat_numbers};
+use crate::rows::{CancellationQuota, EventRow, SaleKey, get_end_seat, get_seat_numbers};
 use crate::seat_search::invalidate_bounds;
 use crate::state::{EventReader, LedgerState};
 use crate::step::{AddressedReceipt, Environment, require};
@@ -89,6 +89,9 @@ pub fn cancel_event(
     let is_global = environment.protocol.has_global_cancellation;
     if is_global {
         check_not_cancelled(state, event)?;
+        // The issuer may have moved here before the announcement arrives.
+        let is_announced: bool = state.load_sale_row(SaleKey::AnnouncedCancellation(event));
+        require(!is_announced, RejectCode::EventCancelled)?;
         let (quota, day_index) =
             (state.load_cancellation_quota(event.issuer), environment.ledger_time_ms / DAY_MS);
         let mut quota =
@@ -96,6 +99,9 @@ pub fn cancel_event(
         require(quota.used_count < MAX_CANCELLATIONS_PER_DAY, RejectCode::QuotaExceeded)?;
         quota.used_count += 1;
         state.write_cancellation_quota(event.issuer, quota);
+        if environment.protocol.rejects_repeated_cancellations {
+            state.write_sale_row(SaleKey::AnnouncedCancellation(event), &true);
+        }
     } else {
         require(!page.is_cancelled, RejectCode::EventCancelled)?;
     }

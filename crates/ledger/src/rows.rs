@@ -126,6 +126,8 @@ pub enum SaleKey {
     DailyUsage(AccountId),
     /// What the issuer has paid for refunds in place of the escrow, while recalls had that in transit.
     EscrowAdvance(EventId),
+    /// Whether the event's cancellation was sent to all shards.
+    AnnouncedCancellation(EventId),
 }
 
 impl SaleKey {
@@ -135,6 +137,7 @@ impl SaleKey {
             Self::Reserves(account) | Self::DailyUsage(account) => account,
             Self::Sale(event)
             | Self::EscrowAdvance(event)
+            | Self::AnnouncedCancellation(event)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)
             | Self::SearchNode(event, ..) => event.issuer,

@@ -140,6 +140,10 @@ pub struct ProtocolConfig {
     pub captures_from_frozen_payers: bool,
     /// Whether the control shard ignores the plans of a revoked planner key.
     pub ignores_revoked_planner: bool,
+    /// Whether the issuer's bucket remembers a cancellation. Otherwise a shard that has not heard of it accepts another.
+    pub rejects_repeated_cancellations: bool,
+    /// Whether a revocation is kept until a new one needs its room. Otherwise ledger time, which may be ahead, prunes it.
+    pub keeps_expired_revocations: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -178,6 +182,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     repays_escrow_advances: false,
     captures_from_frozen_payers: false,
     ignores_revoked_planner: false,
+    rejects_repeated_cancellations: false,
+    keeps_expired_revocations: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -213,6 +219,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     repays_escrow_advances: false,
     captures_from_frozen_payers: false,
     ignores_revoked_planner: false,
+    rejects_repeated_cancellations: false,
+    keeps_expired_revocations: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -242,6 +250,8 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     repays_escrow_advances: true,
     captures_from_frozen_payers: true,
     ignores_revoked_planner: true,
+    rejects_repeated_cancellations: true,
+    keeps_expired_revocations: true,
     ..PROTOCOL_3
 };
 
@@ -249,6 +259,6 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SystemConfig {
     pub protocol_version: ProtocolVersion,
-    /// The keys of revoked client credentials, each with the ledger time in milliseconds at which it is forgotten.
+    /// The keys of revoked client credentials, each with its expiry in milliseconds, after which it may be forgotten.
     pub revoked_credentials: BTreeMap<PublicKey, u64>,
 }

@@ -164,7 +164,25 @@ fn changing_reports_do_not_fill_the_channel_to_a_stopped_control_shard() {
 
 #[test]
 fn revocations_reach_every_shard_and_are_bounded_and_pruned() {
+    check_revocation_limit(ProtocolVersion::V3, MAX_REVOKED_CREDENTIALS - 1);
+    check_revocation_limit(ProtocolVersion::V4, MAX_REVOKED_CREDENTIALS);
+}
+
+#[test]
+fn revocation_outlasts_a_jump_of_ledger_time() {
     let mut test = TestNetwork::new(2);
+    let expires_at_ms = test.now_ms + DAY_MS / 2;
+    assert_eq!(test.decide_plan(build_revocation(0, expires_at_ms)), None);
+    test.now_ms += 2 * DAY_MS;
+    assert_eq!(test.decide_plan(build_revocation(1, expires_at_ms)), None);
+    test.drain();
+    assert_eq!(test.get_executor(1).get_system_config().revoked_credentials.len(), 2);
+    test.verify_history();
+}
+
+/// `expected_count` revocations remain when two of a full list have expired, and one is added.
+fn check_revocation_limit(version: ProtocolVersion, expected_count: usize) {
+    let mut test = TestNetwork::with_protocol(2, version);
     let expires_at_ms = test.now_ms + DAY_MS;
     let build_plan = |index: usize| {
         let action = build_revocation(index, if index < 2 { expires_at_ms } else { u64::MAX });
@@ -186,7 +204,12 @@ fn revocations_reach_every_shard_and_are_bounded_and_pruned() {
 
     test.now_ms += 2 * DAY_MS;
     assert_eq!(test.decide_plan(extra), None);
-    assert_eq!(count_revocations(&mut test), MAX_REVOKED_CREDENTIALS - 1);
+    assert_eq!(count_revocations(&mut test), expected_count);
+    let revocations = test.get_control_view().system_config.revoked_credentials;
+    assert_eq!(
+        revocations.values().filter(|time_ms| **time_ms == u64::MAX).count(),
+        MAX_REVOKED_CREDENTIALS - 1
+    );
     test.verify_history();
 }
 
