@@ -8,7 +8,8 @@ use mojave_client::{load_credential, save_credential};
 use mojave_crypto::{Digest, PublicKey, SecretKey};
 use mojave_network::read_wall_clock;
 use mojave_types::{
-    Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, Network, PlanAction, SignedCredential, hash_value,
+    Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, MAX_REVOKED_CREDENTIALS, Network, PlanAction,
+    SignedCredential, hash_value,
 };
 use serde_json::json;
 
@@ -209,6 +210,15 @@ fn revoke_credential(
     ensure!(key != network.genesis.operator_key, "the operator's key cannot be revoked");
     options.credential.set_default_path(options.get_names().get_key_path(signer));
     let session = options.connect()?;
+    let (view, wall_time_ms) = (session.client.get_control_view().wait()?, read_wall_clock() / 1000);
+    // Credentials expire by the wall clock, but the ledger drops revocations by its own time, which may be ahead.
+    let needed_revocations = (view.system_config.revoked_credentials.iter())
+        .filter(|(other_key, expires_at_ms)| **other_key != key && **expires_at_ms > wall_time_ms);
+    ensure!(
+        needed_revocations.count() < MAX_REVOKED_CREDENTIALS,
+        "{MAX_REVOKED_CREDENTIALS} revoked credentials have not expired yet, which is the limit; nothing was revoked"
+    );
+    let expires_at_ms = expires_at_ms.saturating_add(view.ledger_time_ms.saturating_sub(wall_time_ms));
     submit_action(&session, signer, PlanAction::RevokeCredential { key, expires_at_ms })?;
     session.options.print(format!("revoked   {key}"), json!({ "revoked": key }))
 }

@@ -24,6 +24,7 @@ pub struct TokenArguments {
 
 pub fn print_token(session: &Session, arguments: TokenArguments) -> Result<()> {
     let (holder, secret_key) = session.names.load_signer(&arguments.from)?;
+    session.synchronize_id_clock(holder);
     let permit = ScanPermit {
         holder,
         ticket: session.names.resolve_ticket(&arguments.ticket)?,

@@ -222,7 +222,7 @@ impl Sender<'_> {
                 }
                 group.extend(checked_rows.into_iter().map(|row_index| Attempt {
                     row_index,
-                    id: self.client.create_request_id(),
+                    id: self.client.create_sender_request_id(self.payer),
                     last_timeout: LastTimeout::default(),
                 }));
                 payments.par_extend(
