@@ -1,6 +1,7 @@
 # `refund-event` paid outdated resale prices
 
 **Found** by the tester of the ledger's rules. With a stopped indexer, the command paid 100 and 900 instead of 500 and 200, with exit code 0.
+The tester of clients and connectors got wrong amounts from a current index that had skipped blocks.
 
 **Cause.** It trusted the index at any age. The ledger checks the holder and the face price of a recall, but not its premium.
 

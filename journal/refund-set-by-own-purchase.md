@@ -4,8 +4,10 @@
 
 **Cause.** The index took every order on a seller other than the issuer for a resale.
 
-**Fix.** An order whose buyer is its seller keeps the resale price. Two accounts can still agree on a price, which only `resale_cap` limits.
+**Fix.** An order whose buyer is its seller keeps the resale price. The tester of clients and connectors pointed out that two accounts can do the same, and showed that the premium
+left other holders without their face price. So without a `resale_cap`, the command pays over 10 times the face price only with `--max-refund`. It pays premiums only if
+the issuer can pay all refunds.
 
-**Cost.** None. An existing index keeps the prices that it has stored until it is rebuilt.
+**Cost.** The command reads the holdings once more. An existing index keeps the prices that it has stored until it is rebuilt.
 
-**Test.** `purchase_from_oneself_keeps_the_resale_price`.
+**Test.** `purchase_from_oneself_keeps_the_resale_price` and `refund_that_two_accounts_have_inflated_needs_a_limit_and_funds_for_all`.

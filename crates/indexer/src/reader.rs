@@ -111,7 +111,9 @@ impl IndexReader {
         self.read_snapshot(|connection, progress| {
             let end_cursor = progress.build_cursor(connection, progress.cut.entry_count)?;
             let LogCut { shards, gaps, ordered_from_ms, .. } = progress.cut;
-            Ok(IndexStatus { end_cursor, shards, gaps, complete_from_ms: ordered_from_ms })
+            let complete_from_ms =
+                ordered_from_ms.saturating_sub(self.network.genesis.parameters.max_id_lead_ms);
+            Ok(IndexStatus { end_cursor, shards, gaps, complete_from_ms })
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use mojave_client::Client;
 use mojave_types::{AccountId, Amount, Answer, FundsHold, Operation, Query, RequestId, Reserves};
 use serde_json::json;
@@ -73,9 +73,15 @@ fn capture_funds(session: &Session, arguments: HoldArguments, amount: Amount) ->
     signer.execute(session, &from, Operation::CaptureFunds { payer, hold, amount })
 }
 
-pub fn read_reserves(client: &Client, account: AccountId) -> Result<Reserves> {
+fn read_reserves(client: &Client, account: AccountId) -> Result<Reserves> {
     let select = |answer| if let Answer::Reserves(reserves) = answer { Some(reserves) } else { None };
     Ok(client.read_with(Query::Reserves(account), select).wait()?)
+}
+
+/// Returns the balance of `id` without its holds and escrows.
+pub fn read_available_balance(client: &Client, id: AccountId) -> Result<Amount> {
+    let account = client.get_account(id).wait()?.with_context(|| format!("account {id} does not exist"))?;
+    Ok(account.balance.saturating_sub(read_reserves(client, id)?.compute_total()))
 }
 
 fn show_reserves(session: &Session, account: &str) -> Result<()> {

@@ -1,7 +1,12 @@
 //! The commands of a managed sale, on a network with one lying validator per committee.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use mojave_client::{Client, ClientConfig, ClientError};
+use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
+use mojave_types::{BlockHeader, CertifiedBlock, Height, ShardId};
 use serde_json::json;
 
 use crate::support::{Background, Shell, create_command, expect_success, lock_machine, wait_until};
@@ -139,4 +144,95 @@ fn refund_pays_the_last_resale_between_two_accounts_although_the_indexer_had_sto
     let _indexer = Background::start(shell.0, &["indexer", "--listen", "127.0.0.1:0"]);
     shell.run(refund);
     assert_eq!(shell.get_balance("alice"), balance + 500);
+}
+
+#[test]
+fn refund_that_two_accounts_have_inflated_needs_a_limit_and_funds_for_all() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner"]);
+    for (name, amount) in [("promoter", 0), ("alice", 10_000), ("bob", 10_000), ("carol", 100)] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
+    }
+    shell.run("ticket issue --from promoter --event 1 --count 3 --price 100");
+    shell.run("ticket set-rules --from promoter --event 1 --refund-policy resale-price");
+    shell.run("ticket buy promoter/1 --from alice --count 2 --max-total 200");
+    shell.run("ticket buy promoter/1 --from carol --max-total 100");
+    for (seat, price) in [(1, 5000), (2, 250)] {
+        shell.run(&format!("ticket list promoter/1/{seat} --from alice --price {price}"));
+        shell.run(&format!(
+            "ticket buy promoter/1 --from bob --seller alice --seats {seat} --max-total {price}"
+        ));
+    }
+    shell.run("ticket cancel-event --from promoter --event 1");
+    let (initial_balance, refund) =
+        (shell.get_balance("bob"), "ticket refund-event --from promoter --event 1");
+    let get_refunds = || [shell.get_balance("bob") - initial_balance, shell.get_balance("carol")];
+
+    // The premium of seat 2 would use the money for the face price of seat 3.
+    shell.expect_error(refund, "2 tickets are not refunded");
+    assert_eq!(get_refunds(), [0, 100]);
+    shell.run("transfer --from treasury --to promoter --amount 10000");
+    shell.expect_error(refund, "seat 1 was resold for 5000");
+    assert_eq!(get_refunds(), [250, 100]);
+    shell.run(&format!("{refund} --max-refund 400"));
+    assert_eq!(get_refunds(), [650, 100]);
+}
+
+/// A source whose validators have deleted the blocks at `missing_heights`.
+struct PrunedSource {
+    client: Client,
+    missing_heights: Range<Height>,
+}
+
+impl BlockSource for PrunedSource {
+    fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
+        if self.missing_heights.contains(&first_height) {
+            let next_height = Some(self.missing_heights.end);
+            return Err(ClientError::BlocksUnavailable { shard, height: first_height, next_height });
+        }
+        let mut blocks = self.client.fetch_blocks(shard, first_height)?;
+        blocks.truncate(1);
+        Ok(blocks)
+    }
+
+    fn fetch_newest_header(&self, shard: ShardId) -> Option<BlockHeader> {
+        self.client.fetch_newest_header(shard)
+    }
+}
+
+#[test]
+fn index_with_a_gap_refunds_only_later_events() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
+    let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
+    let sell_ticket = |event: u32| {
+        shell.run(&format!("ticket issue --from treasury --event {event} --count 1 --price 100"));
+        shell.run(&format!("ticket set-rules --from treasury --event {event} --refund-policy resale-price"));
+        shell.run(&format!("ticket buy treasury/{event} --from alice --max-total 100"));
+    };
+    for name in ["alice", "bob"] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount 1000"));
+    }
+    sell_ticket(1);
+    shell.run("ticket list treasury/1/1 --from alice --price 900");
+    let first_missing_height = read_next_height();
+    shell.run("ticket reprice treasury/1/1 --from alice --price 200");
+    let missing_heights = first_missing_height..read_next_height();
+    shell.run("ticket buy treasury/1 --from bob --seller alice --seats 1 --max-total 200");
+    sell_ticket(2);
+
+    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
+    let (source, writer) =
+        (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
+    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
+    (1..=2).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from treasury --event {event}")));
+    shell.expect_error("ticket refund-event --from treasury --event 1", "the index has skipped blocks");
+    shell.run("ticket refund-event --from treasury --event 2");
+    assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1100, 800]);
 }

@@ -10,12 +10,14 @@ use mojave_client::{Outcome, Pending};
 use mojave_crypto::SecretKey;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{
-    Answer, EventId, MAX_PAGE_SIZE, Operation, Query, RefundPolicy, RejectCode, Status, TicketId, TicketState,
+    Amount, Answer, EventId, MAX_PAGE_SIZE, Operation, Query, RefundPolicy, RejectCode, SeatRange, Status,
+    TicketId, TicketState,
 };
 use serde_json::json;
 
 use super::EventNumberArgument;
 use super::final_prices::wait_for_final_prices;
+use super::premiums::Premiums;
 use super::sale::read_sale;
 use crate::commands::indexer::DatabaseArgument;
 use crate::session::{NetworkArguments, Session};
@@ -31,6 +33,9 @@ pub struct RefundArguments {
     /// The issuer's key
     #[arg(long, value_name = "KEY")]
     from: String,
+    /// Under the policy resale-price, refund a higher resale price as this amount. It never lowers a face price
+    #[arg(long, value_name = "AMOUNT")]
+    max_refund: Option<Amount>,
     #[command(flatten)]
     database: DatabaseArgument,
 }
@@ -39,7 +44,8 @@ struct Refund<'a> {
     session: &'a Session,
     event: EventId,
     secret_key: SecretKey,
-    pays_resale_price: bool,
+    /// `None` unless the policy is `resale_price`.
+    premiums: Option<Premiums>,
     refunded_count: u64,
     /// The seats that this run has recalled, which the index may still show with their holders.
     recalled_seats: BTreeSet<u32>,
@@ -48,14 +54,20 @@ struct Refund<'a> {
 }
 
 impl Refund<'_> {
+    /// Returns the event's ranges, and the number of its unsold seats.
+    fn read_cancelled_event(&self) -> Result<(Vec<SeatRange>, u64)> {
+        let select = |answer| if let Answer::Event(event) = answer { event } else { None };
+        let event = self.session.client.read_with(Query::Event(self.event), select).wait()?;
+        ensure!(event.is_cancelled, "the event is not cancelled; run `mojave ticket cancel-event` first");
+        Ok((event.ranges, event.unsold_count))
+    }
+
     /// Returns the number of tickets that are sold and not void.
     fn count_unpaid_tickets(&self) -> Result<u64> {
         let (client, issuer) = (&self.session.client, self.event.issuer);
-        let select = |answer| if let Answer::Event(event) = answer { event } else { None };
-        let event = client.read_with(Query::Event(self.event), select).wait()?;
-        ensure!(event.is_cancelled, "the event is not cancelled; run `mojave ticket cancel-event` first");
+        let (ranges, unsold_count) = self.read_cancelled_event()?;
         let mut unpaid_count =
-            event.ranges.iter().map(|range| u64::from(range.seat_count)).sum::<u64>() - event.unsold_count;
+            ranges.iter().map(|range| u64::from(range.seat_count)).sum::<u64>() - unsold_count;
         // The last ticket of the previous event number precedes all of this one. No seat has the number `u32::MAX`.
         let previous_event = self.event.number.checked_sub(1).map(|number| EventId { issuer, number });
         let mut after = previous_event.map(|event| TicketId { event, seat: u32::MAX });
@@ -75,9 +87,8 @@ impl Refund<'_> {
         }
     }
 
-    fn start_recall(&self, holding: &Holding) -> Pending<Outcome> {
-        let Holding { seat, holder, face_price: refund, resale_price, .. } = *holding;
-        let premium = if self.pays_resale_price { resale_price.saturating_sub(refund) } else { 0 };
+    fn start_recall(&self, holding: &Holding, premium: Amount) -> Pending<Outcome> {
+        let Holding { seat, holder, face_price: refund, .. } = *holding;
         let operation =
             Operation::RecallTicket { ticket: TicketId { event: self.event, seat }, holder, refund, premium };
         let client = &self.session.client;
@@ -110,8 +121,12 @@ impl Refund<'_> {
             (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
             for holding in page.holdings {
                 let has_holder = !matches!(holding.state, HoldingState::InFlight | HoldingState::Returned);
-                if has_holder && !self.recalled_seats.contains(&holding.seat) {
-                    recalls.push_back((holding.seat, self.start_recall(&holding)));
+                if has_holder
+                    && !self.recalled_seats.contains(&holding.seat)
+                    && let Some(premium) =
+                        self.premiums.as_ref().map_or(Some(0), |premiums| premiums.find_premium(&holding))
+                {
+                    recalls.push_back((holding.seat, self.start_recall(&holding, premium)));
                 }
             }
             let excess_count = recalls.len().saturating_sub(if has_more { MAX_RECALLS_IN_FLIGHT } else { 0 });
@@ -133,7 +148,7 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
         session,
         event,
         secret_key,
-        pays_resale_price: false,
+        premiums: None,
         refunded_count: 0,
         recalled_seats: BTreeSet::new(),
         failure_counts: BTreeMap::new(),
@@ -141,13 +156,14 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     let timeout = Duration::from_micros(session.client.get_timeout());
     let mut unpaid_count = refund.count_unpaid_tickets()?;
     // The event is cancelled now, so its policy is final.
-    refund.pays_resale_price =
-        read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice);
-    if refund.pays_resale_price && unpaid_count > 0 {
+    if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
         wait_for_final_prices(&session.client, &index, event)?;
+        let (ranges, _) = refund.read_cancelled_event()?;
+        refund.premiums = Some(Premiums::read(session, &index, event, ranges, arguments.max_refund)?);
     }
+    let withheld_count = refund.premiums.as_ref().map_or(0, |premiums| premiums.withheld_count);
     let mut progressed_at = Instant::now();
-    while unpaid_count > 0 {
+    while unpaid_count > withheld_count {
         refund.run_pass(&index)?;
         let previous_count = std::mem::replace(&mut unpaid_count, refund.count_unpaid_tickets()?);
         if unpaid_count < previous_count {
@@ -162,6 +178,12 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
             refund.failure_counts
         );
         std::thread::sleep(PASS_INTERVAL);
+    }
+    if let Some(premiums) = refund.premiums.filter(|_| unpaid_count > 0) {
+        bail!(
+            "{unpaid_count} tickets are not refunded. {} Then repeat the command.",
+            premiums.problems.join(" ")
+        );
     }
     let text = format!("refunded {} tickets; no holder is left", refund.refunded_count);
     session.options.print(text, json!({ "refunded_count": refund.refunded_count }))

@@ -11,7 +11,7 @@ use super::payout_file::PayoutRow;
 use super::report::{Summary, print_preview};
 use super::schedule::{RowAction, Schedule};
 use super::sender::Sender;
-use crate::commands::funds::read_reserves;
+use crate::commands::funds::read_available_balance;
 use crate::logging::print_notice;
 use crate::session::Session;
 
@@ -132,9 +132,7 @@ impl NamedBatch<'_> {
     /// A concurrent run of the batch lowers the balance too, so a low balance counts only if the batch is still new.
     fn check_funds(&self, payer: mojave_types::AccountId) -> Result<()> {
         let client = &self.session.client;
-        let account =
-            client.get_account(payer).wait()?.with_context(|| format!("account {payer} does not exist"))?;
-        let available_balance = account.balance.saturating_sub(read_reserves(client, payer)?.compute_total());
+        let available_balance = read_available_balance(client, payer)?;
         let total: u128 = self.rows.iter().map(|row| u128::from(row.payment.amount)).sum();
         ensure!(
             total <= available_balance.into()

@@ -1,0 +1,87 @@
+//! Decides which premiums `refund-event` pays under `resale_price`.
+//!
+//! Two accounts can trade a ticket at any price up to its cap. So a premium needs a limit that the issuer has chosen, and
+//! must not use the money that other holders are owed.
+
+use anyhow::Result;
+use mojave_indexer::{Holding, HoldingState, IndexReader};
+use mojave_types::{Amount, EventId, MAX_PAGE_SIZE, SeatRange};
+
+use super::sale::read_sale;
+use crate::commands::funds::read_available_balance;
+use crate::session::Session;
+
+/// Without a resale cap and `--max-refund`, a ticket is refunded only up to this multiple of its face price.
+const MAX_UNCONFIRMED_MULTIPLE: u64 = 10;
+
+pub struct Premiums {
+    /// In ascending order of seats.
+    ranges: Vec<SeatRange>,
+    max_refund: Option<Amount>,
+    has_funds: bool,
+    /// The tickets whose premium cannot be paid now.
+    pub withheld_count: u64,
+    /// Why they are withheld.
+    pub problems: Vec<String>,
+}
+
+impl Premiums {
+    /// `index` has the final prices.
+    pub fn read(
+        session: &Session,
+        index: &IndexReader,
+        event: EventId,
+        ranges: Vec<SeatRange>,
+        max_refund: Option<Amount>,
+    ) -> Result<Self> {
+        let mut premiums =
+            Self { ranges, max_refund, has_funds: true, withheld_count: 0, problems: Vec::new() };
+        let (mut face_total, mut premium_total, mut premium_count) = (0_u128, 0_u128, 0);
+        let (mut after_seat, mut has_more, mut first_unconfirmed) = (None, true, None);
+        while has_more {
+            let page = index.list_holdings(event, after_seat, MAX_PAGE_SIZE.into())?;
+            (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
+            for holding in page.holdings.iter().filter(|holding| holding.state != HoldingState::Returned) {
+                face_total += u128::from(holding.face_price);
+                if let Some(premium) = premiums.find_premium(holding) {
+                    premium_total += u128::from(premium);
+                    premium_count += u64::from(premium > 0);
+                } else {
+                    premiums.withheld_count += 1;
+                    first_unconfirmed.get_or_insert(*holding);
+                }
+            }
+        }
+        if let Some(Holding { seat, resale_price, face_price, .. }) = first_unconfirmed {
+            premiums.problems.push(format!(
+                "{} tickets without a resale cap were resold for over {MAX_UNCONFIRMED_MULTIPLE} times their face price: \
+                 seat {seat} was resold for {resale_price}, at a face price of {face_price}. Choose the highest refund \
+                 with --max-refund.",
+                premiums.withheld_count
+            ));
+        }
+        // An escrow pays only face prices.
+        let needed_amount =
+            face_total.saturating_sub(read_sale(session, event)?.escrow.into()) + premium_total;
+        let available_balance = read_available_balance(&session.client, event.issuer)?;
+        if premium_count > 0 && needed_amount > available_balance.into() {
+            premiums.has_funds = false;
+            premiums.withheld_count += premium_count;
+            premiums.problems.push(format!(
+                "The refunds needed an available balance of {needed_amount}, but it was {available_balance}, so no \
+                 premium was paid. Fund the issuer, or lower the refunds with --max-refund."
+            ));
+        }
+        Ok(premiums)
+    }
+
+    /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.
+    pub fn find_premium(&self, &Holding { seat, face_price, resale_price, .. }: &Holding) -> Option<Amount> {
+        let ranges = &self.ranges[..self.ranges.partition_point(|range| range.first_seat <= seat)];
+        let is_confirmed = self.max_refund.is_some()
+            || ranges.last().is_some_and(|range| range.terms.resale_cap < Amount::MAX)
+            || resale_price <= face_price.saturating_mul(MAX_UNCONFIRMED_MULTIPLE);
+        let premium = resale_price.min(self.max_refund.unwrap_or(Amount::MAX)).saturating_sub(face_price);
+        (premium == 0 || is_confirmed && self.has_funds).then_some(premium)
+    }
+}
