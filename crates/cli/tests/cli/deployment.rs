@@ -74,8 +74,9 @@ impl Deployment {
     }
 
     fn create_real_network(&self) {
-        let role_key = self.run_command("keygen role operator.key");
-        let mut lines = format!("operator_{role_key}planner_{role_key}");
+        let create_role_key =
+            |role| format!("{role}_{}", self.run_command(&format!("keygen role {role}.key")));
+        let mut lines = ["operator", "planner"].map(create_role_key).concat();
         let accounts = ["alice", "bob"].map(|name| self.run_command(&format!("keygen account {name}.key")));
         for role in ["registrar", "fee_account"] {
             lines += &format!("{role} = '{}'\n", self.load_key("alice.key").account.unwrap());
