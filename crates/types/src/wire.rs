@@ -163,7 +163,8 @@ pub struct ValidatorStatus {
     pub log_bytes: u64,
     /// An estimate of what a validator with an empty disk must download before it is ready.
     pub snapshot_bytes: u64,
-    /// The volumes of sealed records that it has yet to check or to repair.
+    /// The volumes of sealed records that it has yet to check or to repair. A reply to a client adds 1 while it may lack
+    /// blocks that the archive lacks too.
     pub missing_volume_count: u64,
     /// The volumes of its shard that it has not found in the archive.
     pub unarchived_volume_count: u64,

@@ -11,7 +11,7 @@ use mojave_types::storage::BlockArchive;
 use mojave_types::{Certificate, ChannelState, Height, ServerMessage, ShardEvent, encode};
 
 use crate::local_blocks::LocalBlocks;
-use crate::stored_blocks::{StoredBlocks, decode_certificate};
+use crate::stored_blocks::StoredBlocks;
 
 /// A watch that arrives after its entry is answered from these blocks, without ordering a proof.
 const MAX_RECENT_BLOCKS: usize = 64;
@@ -50,7 +50,6 @@ impl RecentBlock {
 
 pub(crate) struct Chain {
     pub blocks: LocalBlocks,
-    archives_entries: bool,
     /// `None` at genesis.
     pub tip: Option<CertifiedTip>,
     /// Each with the part of its encoding between the certificate and the entries.
@@ -59,17 +58,23 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub fn new(archive: Box<dyn BlockArchive>, archives_entries: bool) -> Self {
-        Self { blocks: LocalBlocks::new(archive), archives_entries, tip: None, recent: VecDeque::new() }
+        Self { blocks: LocalBlocks::new(archive, archives_entries), tip: None, recent: VecDeque::new() }
     }
 
     pub fn get_height(&self) -> Height {
         self.tip.as_ref().map_or(Height(0), |tip| tip.certificate.header.height)
     }
 
+    /// Returns whether `height` was certified before a restart, but not yet in this process.
+    pub fn awaits_replay(&self, height: Height) -> bool {
+        self.get_height() < height && height <= self.blocks.get_newest_height()
+    }
+
     /// Continues from a snapshot.
     pub fn reset(&mut self, tip: Option<CertifiedTip>) {
         self.tip = tip;
         self.recent.clear();
+        self.blocks.mark_unchecked(self.get_height());
     }
 
     pub fn append(&mut self, tip: CertifiedTip, block: RecentBlock, events: &[ShardEvent]) {
@@ -77,8 +82,7 @@ impl Chain {
         let (certificate, prefix) =
             (encode(&block.certificate), encode(&(events, block.entries.len() as u32)));
         let parts = [&certificate, &prefix, block.entries.as_bytes()];
-        self.blocks
-            .append(&block.certificate.header, if self.archives_entries { &parts } else { &parts[..1] });
+        self.blocks.append(&block.certificate.header, &parts);
 
         self.tip = Some(tip);
         self.recent.push_back((block, prefix));
@@ -99,22 +103,19 @@ impl Chain {
         self.get_recent_parts(height).map(|(block, _)| block)
     }
 
-    /// Returns an encoded `CertifiedBlock` that is in memory, and whose entries this validator must keep.
+    /// Returns an encoded `CertifiedBlock` that is in memory. With an archive, so does a validator that stores no entries,
+    /// which would otherwise list the archive for each new block.
     pub fn get_block(&self, height: Height) -> Option<Vec<u8>> {
-        if !self.archives_entries || height <= self.blocks.get_archived_height() {
-            return None;
-        }
-        self.blocks.get_deferred(height).map(<[u8]>::to_vec).or_else(|| {
-            let (block, prefix) = self.get_recent_parts(height)?;
-            Some([&encode(&block.certificate), prefix, block.entries.as_bytes()].concat())
-        })
+        let (block, prefix) =
+            self.get_recent_parts(height).filter(|_| self.blocks.has_entries || self.blocks.has_archive)?;
+        Some([&encode(&block.certificate), prefix, block.entries.as_bytes()].concat())
     }
 
     /// Returns a certificate that is in memory.
     pub fn get_certificate(&self, height: Height) -> Option<Certificate> {
         let recent = self.get_recent(height).map(|block| &block.certificate);
         let tip = self.tip.as_ref().map(|tip| &tip.certificate).filter(|tip| tip.header.height == height);
-        recent.or(tip).cloned().or_else(|| decode_certificate(self.blocks.get_deferred(height)?))
+        recent.or(tip).cloned()
     }
 
     /// Returns what a job needs to read the blocks that are not in memory.
@@ -122,20 +123,11 @@ impl Chain {
         StoredBlocks::new(self.blocks.get_disk_reader())
     }
 
-    /// Returns the next height after `height` whose block waits in memory, where [`StoredBlocks`] does not find it.
-    pub fn find_next_deferred_block(&self, height: Height) -> Option<Height> {
-        self.blocks.find_next_deferred_height(height).filter(|_| self.archives_entries)
-    }
-
     /// Returns the job that finds the oldest stored block that is not known to be archived.
     pub fn prepare_unarchived_search(&self) -> impl FnOnce() -> Option<Height> + Send + use<> {
         let (archived_height, last_height) = (self.blocks.get_archived_height(), self.get_height());
-        let (reader, deferred_height) =
-            (self.blocks.get_disk_reader(), self.blocks.find_next_deferred_height(archived_height));
-        move || {
-            let heights = reader.find_next_height(archived_height).into_iter().chain(deferred_height);
-            heights.min().filter(|height| *height <= last_height)
-        }
+        let reader = self.blocks.get_disk_reader();
+        move || reader.find_next_height(archived_height).filter(|height| *height <= last_height)
     }
 
     pub fn read_certificate(&self, height: Height) -> Option<Certificate> {

@@ -60,8 +60,8 @@ pub struct Tuning {
     pub min_offloaded_item_count: usize,
     /// How long certified blocks are kept for indexers.
     pub archive_retention_ms: u64,
-    /// With object storage, how long a block stays after it was first read back from there. At 0, no validator writes
-    /// the entries of a confirmed block, and one loss by the store is final.
+    /// With object storage, how long a block stays after it was first read back from there. At 0, it is not read
+    /// again, and one loss by the store is final.
     pub deletion_delay_ms: u64,
     /// Whether the archive keeps whole blocks, or only the certificates that lagging peers need.
     pub archives_entries: bool,

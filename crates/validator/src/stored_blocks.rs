@@ -9,7 +9,7 @@ use mojave_types::{Certificate, Height};
 use crate::cost::{self, Cost};
 
 /// Decodes the start of a stored block.
-pub(crate) fn decode_certificate(mut block: &[u8]) -> Option<Certificate> {
+fn decode_certificate(mut block: &[u8]) -> Option<Certificate> {
     Certificate::deserialize(&mut block).ok()
 }
 

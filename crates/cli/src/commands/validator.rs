@@ -61,8 +61,8 @@ pub struct Settings {
     /// deletes the blocks that it can read back from there, and serves them from there.
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
-    /// How long a block stays on f+1 validators after it was read back from --archive. It is then read again, and
-    /// stored again if it is lost. 0 saves about a tenth of the disk writes, but makes any loss by the store final.
+    /// How long a block stays on the validator after it was read back from --archive. It is then read again, and
+    /// stored again if it is lost. 0 saves that read and the disk space, but makes any loss by the store final.
     // See journal/archive.md.
     #[arg(long, value_name = "SECONDS", env = "MOJAVE_DELETION_DELAY_S", default_value_t = Tuning::default().deletion_delay_ms / 1000)]
     deletion_delay_s: u64,

@@ -104,6 +104,7 @@ impl EventLoop {
             if let Some(monitor) = &mut self.monitor {
                 monitor.answer_requests(|| Sample {
                     status: self.protocol.get_validator().get_status(now),
+                    lacks_unarchived_blocks: self.protocol.get_validator().lacks_unarchived_blocks(),
                     transport: self.endpoint.get_statistics(),
                     disk_pressure: self.protocol.get_validator().get_disk_pressure(),
                     disk_available_bytes: self.disk_watch.space.available_bytes,

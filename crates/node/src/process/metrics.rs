@@ -17,6 +17,7 @@ const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sample {
     pub status: ValidatorStatus,
+    pub lacks_unarchived_blocks: bool,
     pub transport: Statistics,
     pub disk_pressure: DiskPressure,
     pub disk_available_bytes: u64,
@@ -36,13 +37,14 @@ pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
 
 impl Collector for Sample {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let Self { status, transport, disk_pressure, disk_available_bytes, channel_stall, wall_time_ms } =
-            self;
+        let Self {
+            status, transport, disk_pressure, disk_available_bytes, channel_stall, wall_time_ms, ..
+        } = self;
         #[rustfmt::skip]
         let gauges = [
             ("ready", "1 unless the validator is recovering, catching up or out of disk space.", status.is_ready.into()),
-            ("intact", "1 if it is ready and has every volume. Replace a disk only while all other members are intact.",
-                (status.is_ready && status.missing_volume_count == 0).into()),
+            ("intact", "1 if it is ready and has every volume and unarchived block. Replace a disk only while all other members are intact.",
+                (status.is_ready && status.missing_volume_count == 0 && !self.lacks_unarchived_blocks).into()),
             ("disk_pressure", "0 normally, 1 as a warning, 2 while it refuses requests, 3 while it pauses.", *disk_pressure as u64),
             ("disk_available_bytes", "The free space of the data directory's file system.", *disk_available_bytes),
             ("round", "The current consensus round.", status.round.0),
@@ -151,6 +153,19 @@ mod tests {
         // The archiver's tests check its own.
         for name in names.into_iter().filter(|name| !name.starts_with("mojave_archiver_")) {
             assert!(text.contains(&format!("\n{name}{{")), "{name} is not in {text}");
+        }
+    }
+
+    #[test]
+    fn validator_that_lacks_unarchived_blocks_is_not_intact() {
+        for (lacks_unarchived_blocks, expected) in [(false, 1), (true, 0)] {
+            let status = ValidatorStatus { is_ready: true, ..ValidatorStatus::default() };
+            let sample = Sample { status, lacks_unarchived_blocks, ..Sample::default() };
+            let text = encode_metrics(ValidatorId { shard: ShardId(0), index: ValidatorIndex(0) }, sample);
+            assert!(
+                text.contains(&format!(r#"mojave_intact{{shard="0",validator="0-0"}} {expected}"#)),
+                "{text}"
+            );
         }
     }
 

@@ -88,7 +88,7 @@ impl ArchiveQueries {
     }
 
     /// Answers a `ClientMessage::GetBlocks` for a block that is not in memory.
-    pub(super) fn read_blocks(
+    pub(crate) fn read_blocks(
         &self,
         client: ClientId,
         id: u64,
@@ -97,16 +97,14 @@ impl ArchiveQueries {
     ) {
         let (chain, has_archive) = (context.chain, self.archive.is_some());
         let can_extend = has_archive && !context.outbox.disk_reads.has_waiting(ALL_HISTORY);
-        let (last_height, next_deferred) = (chain.get_height(), chain.find_next_deferred_block(first_height));
         let mut stored = chain.get_stored_blocks();
         push_history_read(client, context, move || {
-            let mut read_block = |height| (height <= last_height).then(|| stored.read_block(height))?;
+            let mut read_block = |height| stored.read_block(height);
             let mut blocks = collect_page(first_height, &mut read_block);
             if can_extend {
                 append_pages(&mut blocks, first_height, read_block);
             }
-            let next_height =
-                blocks.is_empty().then(|| stored.find_next_block(first_height).or(next_deferred));
+            let next_height = blocks.is_empty().then(|| stored.find_next_block(first_height));
             let result = match next_height {
                 None => FileResult::ClientReply(client, ServerMessage::Blocks { id, blocks }),
                 Some(next_local_height) if has_archive => {

@@ -129,9 +129,7 @@ impl Validator {
         self.pipeline.chain.blocks.has_archive = true;
         self.sealed.volumes.attach_archive(archive.clone());
         self.clients.archive_queries.archive = Some(archive.clone());
-        let Config { id, network, tuning, .. } = &*self.config;
-        self.pipeline.chain.blocks.keeper =
-            (tuning.deletion_delay_ms > 0).then_some((id.index, network.committee_size));
+        let Config { id, tuning, .. } = &*self.config;
         self.confirmations =
             Some(Confirmations::new(archive, id.shard, tuning.deletion_delay_ms.saturating_mul(1000)));
     }
@@ -241,7 +239,15 @@ impl Validator {
     ) {
         if self.admit_to_disk(client, &message, reads, now) {
             let (clients, mut context) = self.borrow_clients(now);
-            clients.handle_message(client, message, &mut context);
+            match message {
+                // It must not wait for that height, which a restarted validator may never reach without a quorum.
+                ClientMessage::GetBlocks { id, first_height }
+                    if context.chain.awaits_replay(first_height) =>
+                {
+                    clients.archive_queries.read_blocks(client, id, first_height, &mut context)
+                }
+                message => clients.handle_message(client, message, &mut context),
+            }
         }
     }
 
@@ -338,7 +344,7 @@ impl Validator {
             round: consensus.round,
             executed_height: self.pipeline.get_decided_height(),
             certified_height: self.pipeline.chain.get_height(),
-            archived_height: self.pipeline.chain.blocks.get_archived_height(),
+            archived_height: self.pipeline.chain.blocks.get_reported_height(),
             epoch: executor.get_header().epoch,
             ledger_time_ms: executor.get_header().ledger_time_ms,
             unconfirmed_clock_jump_ms: consensus.unconfirmed_clock_jump_ms,
@@ -361,6 +367,11 @@ impl Validator {
             injected_fault_count: 0,
             commit_latency_counts: self.statistics.list_commit_latencies(),
         }
+    }
+
+    /// Returns whether it may lack blocks that the archive lacks too, so that its peers have the only copies.
+    pub fn lacks_unarchived_blocks(&self) -> bool {
+        self.pipeline.chain.blocks.lacks_unarchived_blocks()
     }
 
     /// Returns how many snapshots from peers this process has installed.

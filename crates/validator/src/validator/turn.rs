@@ -162,7 +162,10 @@ impl Validator {
     fn serve_clients(&mut self, now: Micros) {
         let (clients, mut context) = self.borrow_clients(now);
         for request in clients.poll(&mut context) {
-            request.reply(self.get_status(now), &mut self.outbox);
+            let mut status = self.get_status(now);
+            // Clients of every release then advise against replacing another disk.
+            status.missing_volume_count += u64::from(self.lacks_unarchived_blocks());
+            request.reply(status, &mut self.outbox);
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use mojave_crypto::Digest;
 use mojave_types::archive::{Announcement, ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
+use mojave_types::storage::BlockArchive;
 use mojave_types::testing::derive_key;
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::*;
@@ -66,7 +67,6 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Validator 0 is a keeper of the first blocks, unless `deletion_delay_ms` is 0.
     fn start(expires_at_ms: u64, deletion_delay_ms: u64) -> Self {
         // The retention must not apply while there is an archive.
         let tuning = Tuning { deletion_delay_ms, archive_retention_ms: 1000, ..Tuning::default() };
@@ -123,6 +123,15 @@ impl Fixture {
         }
     }
 
+    fn restart_member(&mut self, index: usize) {
+        self.committee.restart_member(index, ProtocolVersion::LATEST);
+        self.committee.members[index].validator.as_mut().unwrap().attach_archive(self.archive.clone());
+    }
+
+    fn lacks_unarchived_blocks(&self, index: usize) -> bool {
+        self.committee.members[index].validator.as_ref().unwrap().lacks_unarchived_blocks()
+    }
+
     fn get_archived_height(&self) -> usize {
         self.committee.get_status(0).archived_height.0 as usize
     }
@@ -140,16 +149,19 @@ fn store_all(contents: &mut Contents, blocks: &[Vec<u8>]) {
 }
 
 #[test]
-fn confirmed_entries_are_not_written_and_an_outage_of_the_archive_is_no_gap() {
+fn confirmed_blocks_are_deleted_and_an_outage_of_the_archive_is_no_gap() {
     let mut fixture = Fixture::start(u64::MAX, 0);
     (0..6).for_each(|_| fixture.extend_chain(store_all));
     let height = fixture.blocks.len();
     assert_eq!(fixture.committee.get_status(0).archived_height.0, height as u64);
-    assert_eq!(fixture.fetch_blocks(height).unwrap(), fixture.blocks[height - 1..]);
+    (0..25).for_each(|_| fixture.extend_chain(|_, _| {}));
+    fixture.restart_member(0);
+    fixture.committee.run_for_ms(3000);
+    assert!(!fixture.lacks_unarchived_blocks(0));
+    assert_eq!(fixture.fetch_blocks(height).unwrap(), fixture.blocks[height - 1..height]);
     fixture.archive.0.lock().unwrap().is_down = true;
     assert_eq!(fixture.fetch_blocks(height), None);
-    // The flush wrote its own block, which was not confirmed yet, and the restart recomputes the one after it.
-    assert_eq!(fixture.count_local_blocks(), 2);
+    assert_eq!(fixture.count_local_blocks(), fixture.blocks.len() - height);
 }
 
 #[test]
@@ -200,14 +212,79 @@ fn blocks_that_the_archive_loses_during_the_deletion_delay_stay_and_are_reported
 }
 
 #[test]
-fn confirmed_block_is_on_the_disks_of_its_keepers_alone() {
+fn confirmed_block_is_on_the_disk_of_every_validator_that_stores_entries() {
     let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.committee.tuning.archives_entries = false;
+    (1..3).for_each(|index| fixture.restart_member(index));
+    fixture.committee.run_for_ms(3000);
     (0..6).for_each(|_| fixture.extend_chain(store_all));
-    let has_block = |member: &&crate::committee::Member| {
-        storage::BlockArchive::read(&member.disk.open().archive, Height(1))
+    let has_block = |member: &crate::committee::Member| {
+        member
+            .disk
+            .open()
+            .archive
+            .read(Height(1))
             .is_some_and(|bytes| decode::<CertifiedBlock>(&bytes).is_ok())
     };
-    assert_eq!(fixture.committee.members.iter().filter(has_block).count(), 2);
+    assert_eq!(Vec::from_iter(fixture.committee.members.iter().map(has_block)), [true, false, false, true]);
+}
+
+#[test]
+fn restarted_survivor_serves_its_newest_blocks_without_a_quorum() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.extend_chain(|_, _| {});
+    // Its log loses the end, and its archive has had the time to sync.
+    let earlier_disk = fixture.committee.members[0].disk.clone();
+    fixture.extend_chain(|_, _| {});
+    fixture.committee.members.iter_mut().for_each(|member| member.validator = None);
+    let stored = std::mem::replace(&mut fixture.committee.members[0].disk, earlier_disk).open().archive;
+    let mut archive = fixture.committee.members[0].disk.open().archive;
+    for height in (1..=fixture.blocks.len() as u64).map(Height) {
+        archive.append(height, 0, &[&stored.read(height).expect("a certified block is written at once")]);
+    }
+    archive.prepare_sync(0)();
+    fixture.restart_member(0);
+    fixture.committee.run_for_ms(3000);
+    for height in 1..=fixture.blocks.len() {
+        let blocks = fixture.fetch_blocks(height).unwrap_or_default();
+        assert!(blocks.first() == Some(&fixture.blocks[height - 1]), "block {height} is not served");
+    }
+}
+
+#[test]
+fn validator_is_not_intact_while_it_lacks_blocks_that_the_archive_lacks() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.extend_chain(store_all);
+    let archived_height = Height(fixture.blocks.len() as u64);
+    (0..40).for_each(|_| fixture.extend_chain(|_, _| {}));
+    fixture.committee.members[3].validator = None;
+    fixture.committee.members[3].disk.wipe();
+    // A second restart must find the gap again, and one without a gap must find none.
+    for index in [3, 3, 2] {
+        fixture.restart_member(index);
+        (0..5).for_each(|_| fixture.extend_chain(|_, _| {}));
+        let statuses = [2, 3].map(|index| fixture.committee.get_status(index));
+        assert!(statuses.iter().all(|status| status.is_ready && status.archived_height <= archived_height));
+        assert_eq!([2, 3].map(|index| fixture.lacks_unarchived_blocks(index)), [false, true]);
+    }
+    fixture.extend_chain(store_all);
+    let status = fixture.committee.get_status(3);
+    assert_eq!(
+        (fixture.lacks_unarchived_blocks(3), status.archived_height),
+        (false, status.certified_height)
+    );
+}
+
+#[test]
+fn validator_that_keeps_only_certificates_serves_new_blocks_without_the_archive() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.committee.tuning.archives_entries = false;
+    (0..4).for_each(|index| fixture.restart_member(index));
+    fixture.committee.run_for_ms(3000);
+    fixture.archive.0.lock().unwrap().listing_count = 0;
+    (0..5).for_each(|_| fixture.extend_chain(|_, _| {}));
+    assert_eq!(fixture.archive.0.lock().unwrap().listing_count, 0);
+    assert_eq!(fixture.blocks.len() as u64, fixture.committee.get_status(0).certified_height.0);
 }
 
 #[test]
@@ -229,7 +306,7 @@ fn validator_lists_only_after_a_missed_announcement_or_a_new_archive() {
     fixture.announce(Announcement::NewArchive);
     fixture.committee.run_for_ms(300_000);
     assert_eq!(fixture.get_archived_height(), 0);
-    // After 0, 10, 30, 70, 150 and 230 s, and once more on a validator that skips blocks that it does not keep.
+    // After 0, 10, 30, 70, 150 and 230 s, and at most once more per validator.
     assert!(take_listing_count(&fixture) <= 4 * 7);
 }
 
@@ -238,8 +315,7 @@ fn validator_that_keeps_only_certificates_reports_no_block_and_stops_listing() {
     let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
     fixture.committee.tuning.archives_entries = false;
     for index in 0..4 {
-        fixture.committee.restart_member(index, ProtocolVersion::LATEST);
-        fixture.committee.members[index].validator.as_mut().unwrap().attach_archive(fixture.archive.clone());
+        fixture.restart_member(index);
     }
     fixture.committee.run_for_ms(3000);
     fixture.archive.0.lock().unwrap().listing_count = 0;

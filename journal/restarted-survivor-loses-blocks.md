@@ -1,0 +1,18 @@
+# A restarted survivor could not hand over its newest blocks
+
+Found by the tester of backup and restore.
+
+**Symptom.** A committee lost 3 of 4 disks, and its fourth validator restarted. A restore then kept 0 of 100 transfers that a healthy shard had settled.
+
+**Cause.** A block waited in memory for its confirmation, since the log can recompute it. The log cannot recompute its certificate without a quorum,
+and need not have the decision on a block that was signed tentatively. The block archive also buffered its records until the next flush.
+
+**Fix.** Every validator writes each block whole at once, syncs it within 200 ms, and serves it even if its log does not yield that height. The
+waiting blocks and the rotating keepers are gone. Saving only the certificates would have left the blocks whose decision the log lacks.
+
+**Cost.** All validators compress and write each block, instead of f+1, and hold it for the deletion delay: 2.5 times the blocks in a committee of 10.
+That also applies with a delay of 0. Each validator syncs up to 5 more times per second. A survivor that is killed before it has a
+block's certificate still lacks that block.
+
+**Test.** `archive::restarted_survivor_serves_its_newest_blocks_without_a_quorum` in `mojave-validator`, and
+`archive::a_block_reaches_its_file_without_a_flush` in `mojave-storage`.
