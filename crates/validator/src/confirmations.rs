@@ -126,12 +126,13 @@ impl Reader {
 
     /// Returns the newest block up to `last_height` that may be neither in `stored` nor in the archive, or 0. An archiver
     /// stores blocks in order, and skips only those that no validator has.
-    fn find_missing_height(&mut self, last_height: Height, mut stored: StoredBlocks) -> Height {
+    fn find_missing_height(&self, last_height: Height, mut stored: StoredBlocks) -> Height {
         let offsets = 0..last_height.0.min(MAX_SEARCHED_BLOCKS_PER_JOB);
-        let blocks = offsets.map_while(|offset| stored.read_block(last_height - offset));
+        let blocks = offsets.map_while(|offset| stored.read_certificate(last_height - offset));
         let height = last_height - blocks.count() as u64;
+        // A segment counts even if its archiver has been revoked since, as it does for readers.
         let is_archived =
-            height > Height(0) && self.read_headers(height, None).is_ok_and(|headers| !headers.is_empty());
+            height > Height(0) && matches!(self.archive.read_blocks(self.shard, height), Ok(Some(_)));
         if is_archived { Height(0) } else { height }
     }
 
