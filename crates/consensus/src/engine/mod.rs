@@ -334,7 +334,11 @@ impl Consensus {
         self.admit_batches(log);
         let wall_time_ms = self.clock.get_wall_time_ms(self.context.now);
         let time_check = TimeCheck {
-            requirements: TimeRequirements::new(wall_time_ms, &self.context.timeouts),
+            requirements: TimeRequirements::new(
+                wall_time_ms,
+                self.clock.get_timestamp_ms(self.context.now),
+                &self.context.timeouts,
+            ),
             freshness: &self.proposer.freshness,
             undecided_round: self.decider.position().round,
             source,

@@ -3,6 +3,7 @@
 //!
 //! A block's time comes from the parents of its leaders. So the **round time** of round r, the time that its block can
 //! be expected to reach, is the timestamp of the newest own vertex below r. Only own clock readings are compared with it.
+//! An author that has missed a stall has no own vertex from before it, so for a few rounds it also looks at its parents.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,11 @@ use mojave_types::{Micros, Round};
 
 use crate::api::ItemTime;
 use crate::context::Context;
+use crate::dag::Dag;
 use crate::retry::Timeouts;
+
+/// After this many own vertices without payload, old parents no longer count. The own clock may be ahead of theirs.
+const MAX_WITHHELD_COUNT: u8 = 8;
 
 #[derive(Default)]
 pub(crate) struct Freshness {
@@ -21,6 +26,10 @@ pub(crate) struct Freshness {
     idle_start: Option<Micros>,
     /// The first round that may carry own payload after the newest stall.
     stall_end_round: Round,
+    /// Whether no own vertex has had current parents, or payload, since the newest pause.
+    needs_current_parents: bool,
+    /// The consecutive own vertices that could not carry payload, since the proposer was last idle.
+    withheld_count: u8,
 }
 
 impl Freshness {
@@ -43,27 +52,55 @@ impl Freshness {
     }
 
     /// Returns whether the own vertex of `round` may carry payload.
-    pub(super) fn observe_proposal(&mut self, round: Round, timestamp_ms: u64, context: &Context) -> bool {
+    pub(super) fn observe_proposal(
+        &mut self,
+        round: Round,
+        timestamp_ms: u64,
+        dag: &Dag,
+        context: &Context,
+    ) -> bool {
         let idle_duration = self.idle_start.take().map(|start| context.now.saturating_sub(start));
-        if !std::mem::replace(&mut self.has_proposed_since_start, true) {
-            return false;
-        }
-        let age = timestamp_ms.saturating_sub(self.get_round_time_ms(round)).saturating_mul(1000);
+        let is_first = !std::mem::replace(&mut self.has_proposed_since_start, true);
+        let measure_age = |time_ms: u64| timestamp_ms.saturating_sub(time_ms).saturating_mul(1000);
+        let (age, stall_duration) =
+            (measure_age(self.get_round_time_ms(round)), context.timeouts.get_stall_duration());
+        self.needs_current_parents = is_first
+            || age > stall_duration
+            || self.needs_current_parents
+                && measure_age(compute_parent_time_ms(round, dag, context)) > stall_duration;
         // Peers may have proposed `round` before the stall, and the next one before this timestamp reaches them.
         // If every round stalls, every fourth has payload.
-        if age.saturating_sub(idle_duration.unwrap_or(0)) > context.timeouts.get_stall_duration()
-            && round > self.stall_end_round
-        {
+        let has_stalled = !is_first && age.saturating_sub(idle_duration.unwrap_or(0)) > stall_duration;
+        if has_stalled && round > self.stall_end_round {
             self.stall_end_round = round + 3;
         }
-        round >= self.stall_end_round
-            && idle_duration.is_none_or(|duration| duration < context.timeouts.timing.max_timestamp_age)
+        let withheld_count = if idle_duration.is_some() { 0 } else { self.withheld_count };
+        let is_fresh = round >= self.stall_end_round
+            && (!self.needs_current_parents || has_stalled || withheld_count >= MAX_WITHHELD_COUNT)
+            && idle_duration.is_none_or(|duration| duration < context.timeouts.timing.max_timestamp_age);
+        self.needs_current_parents &= !is_fresh;
+        self.withheld_count = if is_fresh { 0 } else { withheld_count.saturating_add(1) };
+        is_fresh
     }
+}
+
+/// Returns the highest time that f other authors have reached in the parents of the own vertex of `round`. With that
+/// vertex, its block has at least this time.
+fn compute_parent_time_ms(round: Round, dag: &Dag, context: &Context) -> u64 {
+    let parents = dag
+        .iter_entries(round - 1)
+        .filter(|(author, entry)| *author != context.own_index && entry.certified_digest.is_some());
+    let mut timestamps_ms: Vec<_> =
+        parents.filter_map(|(_, entry)| Some(entry.node.as_ref()?.vertex().timestamp_ms)).collect();
+    timestamps_ms.sort_unstable();
+    timestamps_ms.into_iter().nth_back(context.size.max_faulty().saturating_sub(1)).unwrap_or(0)
 }
 
 /// The round times that the items of a peer's vertex require, at one reading of the wall clock.
 pub(crate) struct TimeRequirements {
     wall_time_ms: u64,
+    /// The wall clock, less a jump that is not confirmed.
+    timestamp_ms: u64,
     /// An expiry before this is overdue. The margin exceeds the longest postponement of a vote, so that postponed votes
     /// cannot themselves make the next round outdated.
     overdue_time_ms: u64,
@@ -71,11 +108,12 @@ pub(crate) struct TimeRequirements {
 }
 
 impl TimeRequirements {
-    pub fn new(wall_time_ms: u64, timeouts: &Timeouts) -> Self {
+    pub fn new(wall_time_ms: u64, timestamp_ms: u64, timeouts: &Timeouts) -> Self {
         let margin = timeouts.get_retry_timeout(1).saturating_mul(2);
         let margin_ms = margin.saturating_add(timeouts.timing.max_timestamp_age) / 1000;
         Self {
             wall_time_ms,
+            timestamp_ms,
             overdue_time_ms: wall_time_ms.saturating_sub(margin_ms),
             stall_duration_ms: timeouts.get_stall_duration() / 1000,
         }
@@ -90,11 +128,13 @@ impl TimeRequirements {
     pub fn compute_required_time_ms(&self, time: ItemTime) -> u64 {
         match time {
             ItemTime::Expiry(time_ms) if time_ms < self.overdue_time_ms => time_ms + 1,
-            ItemTime::Creation(time_ms) if time_ms <= self.wall_time_ms => {
-                time_ms.saturating_sub(self.stall_duration_ms)
+            // The sender chooses an id's time, so that can only raise the requirement.
+            ItemTime::Creation(time_ms) => {
+                let time_ms = if time_ms <= self.wall_time_ms { time_ms } else { 0 };
+                time_ms.max(self.timestamp_ms).saturating_sub(self.stall_duration_ms)
             }
             ItemTime::Current => self.wall_time_ms.saturating_sub(self.stall_duration_ms),
-            _ => 0,
+            ItemTime::Expiry(_) => 0,
         }
     }
 }

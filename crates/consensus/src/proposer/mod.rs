@@ -191,7 +191,7 @@ impl Proposer {
         }
         // Nobody waits for an ineligible author's late vertex, so its payload is better off in the next one.
         let is_awaited = round > store.dag.quorum_round() || eligible.contains(id.author);
-        let is_fresh = self.freshness.observe_proposal(round, timestamp_ms, context);
+        let is_fresh = self.freshness.observe_proposal(round, timestamp_ms, &store.dag, context);
         let batches = if is_fresh && is_awaited {
             self.backlog.collect_batches(id, source, store, log)
         } else {

@@ -4,8 +4,8 @@ use mojave_consensus::{Batch, Message};
 use mojave_simulator::{Fault, get_account_id, get_key_name};
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    ClientMessage, EventId, Item, Operation, ReceiptBody, RejectCode, Request, SeatChoice, SeatRange,
-    ServerMessage, ShardId, Status, Step, TicketTerms, encode,
+    ClientMessage, EventId, Item, Operation, ReceiptBody, RejectCode, Request, RequestKey, SeatChoice,
+    SeatRange, ServerMessage, ShardId, Status, Step, TicketTerms, encode,
 };
 use mojave_validator::PeerMessage;
 
@@ -209,5 +209,68 @@ fn first_new_request_after_a_long_stop_is_not_refused_as_future_while_resends_ke
             "the new request was not executed after {resend_count} resends"
         );
     }
+    Ok(())
+}
+
+/// Pauses each of `nodes` in turn, twice, so that another validator stays eligible although it misses a round.
+fn lower_reputations(script: &mut Script, nodes: [usize; 3]) -> TestResult {
+    for node in [nodes; 2].concat() {
+        script.inject_fault(Fault::SetPaused(node, true))?;
+        script.transfer(0, 5, 1)?;
+        script.inject_fault(Fault::SetPaused(node, false))?;
+        script.run_for(2 * SECOND)?;
+    }
+    Ok(())
+}
+
+fn find_block_time_ms(script: &Script, key: RequestKey) -> Option<u64> {
+    let mut blocks = script.get_blocks(ShardId(0)).iter();
+    let block = blocks.find(|block| block.entries.iter().any(|entry| entry.key == key))?;
+    Some(block.certificate.header.ledger_time_ms)
+}
+
+#[test]
+fn new_request_does_not_get_the_time_of_a_stall_that_its_author_has_missed() -> TestResult {
+    for crash_delay_ms in (60..260).step_by(20) {
+        let mut script = Script::start_quiet(1)?;
+        lower_reputations(&mut script, [0, 3, 1])?;
+        script.inject_fault(Fault::SetIsolated(2, true))?;
+        for _ in 0..crash_delay_ms / 20 {
+            let request = ClientMessage::Submit(script.sign_transfer(0, 5, 1));
+            script.send_raw(0, get_validator_id(0, 0), &request);
+            script.run_for(20 * MILLISECOND)?;
+        }
+        script.inject_fault(Fault::SetStopped(1, true))?;
+        script.run_for(14 * SECOND)?;
+        let (signed, time_ms) = (script.sign_transfer(1, 5, 1), script.get_time() / 1000);
+        script.send_raw(0, get_validator_id(0, 2), &ClientMessage::Submit(signed.clone()));
+        script.inject_fault(Fault::SetIsolated(2, false))?;
+        script.run_for(20 * SECOND)?;
+        let age_ms = time_ms.saturating_sub(find_block_time_ms(&script, signed.request.key).unwrap());
+        assert!(age_ms <= 3000, "the block is {age_ms} ms old after a crash at {crash_delay_ms} ms");
+    }
+    Ok(())
+}
+
+#[test]
+fn backdated_id_in_the_last_round_before_idleness_does_not_get_its_time() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let mut author = FaultyAuthor::observe(&mut script);
+    lower_reputations(&mut script, [1, 2, 3])?;
+    let (signed, round) = (script.sign_transfer(1, 5, 1), author.get_newest_round());
+    script.inject_fault(Fault::SetStopped(0, true))?;
+    author.propose(&mut script, round + 1, Vec::new());
+    let request = ClientMessage::Submit(script.sign_transfer(0, 5, 1));
+    script.send_raw(0, get_validator_id(0, 1), &request);
+    let old_time_ms = script.get_time() / 1000;
+    script.run_for(20 * SECOND)?;
+    let batch = Batch::new(encode(&vec![Item::Request(signed.clone())]));
+    author.broadcast(&mut script, Message::Batch(batch.clone()));
+    let time_ms = script.get_time() / 1000;
+    author.propose_at(&mut script, author.get_newest_round(), vec![batch.digest()], old_time_ms);
+    script.run_for(10 * SECOND)?;
+    script.settle(&signed)?;
+    let age_ms = time_ms.saturating_sub(find_block_time_ms(&script, signed.request.key).unwrap());
+    assert!(age_ms <= 3000, "the block is {age_ms} ms old");
     Ok(())
 }
