@@ -1,6 +1,6 @@
 //! The ways in which a call fails.
 
-use mojave_types::{CredentialError, Height, Refusal, ShardId};
+use mojave_types::{CredentialError, Height, ProtocolVersion, Refusal, ShardId};
 
 use crate::Outcome;
 
@@ -21,6 +21,11 @@ pub enum ClientError {
     /// came from f+1 validators and proves only that they have not executed the request so far.
     #[error("refused: {0}")]
     Refused(Refusal),
+    /// f+1 validators refused an operation of a later protocol. The request may execute after the activation.
+    #[error(
+        "the operation needs protocol {required}, which is not active; the operator must run `mojave protocol activate`"
+    )]
+    InactiveOperation { required: ProtocolVersion },
     /// The outcome belongs to the other body.
     #[error("a different request was executed under id {}", .0.entry().key.id)]
     IdConflict(Box<Outcome>),

@@ -1,6 +1,6 @@
 //! The times at which an idle shard needs a block, so that reads see that a hold has ended.
 //!
-//! They decide no result, and do not move with a bucket. Without one, reads show the hold until the shard's next block.
+//! They decide no result, and do not move with a bucket. Without one, the first read of the ended hold causes the block.
 
 use std::collections::BTreeSet;
 

@@ -20,6 +20,9 @@ use crate::routing::check_route;
 /// The most readable heights. It bounds their memory while ledger time stands still.
 const MAX_VERSION_COUNT: usize = 512;
 
+/// A read of holds at an older block must not show one that has ended since.
+pub const MAX_BLOCK_AGE_MS: u64 = 3000;
+
 /// What a read needs at one height besides rows.
 pub struct Version {
     pub header: BlockHeader,
@@ -97,12 +100,25 @@ impl VersionHistory {
         parameters: &Parameters,
         height: Height,
         query: &Query,
+        now_ms: u64,
     ) -> Option<Answer> {
         let previous_count = state.rows.get_read_count();
-        let answer = self.build_answer(state, parameters, height, query);
+        let mut answer = self.build_answer(state, parameters, height, query, self.min_hold_time_ms);
+        if matches!(answer, Some(Answer::Buyer(_) | Answer::SeatMap(_) | Answer::Reserves(_)))
+            && self.find_version(state, height)?.header.ledger_time_ms + MAX_BLOCK_AGE_MS < now_ms
+        {
+            let current =
+                self.build_answer(state, parameters, height, query, now_ms.max(self.min_hold_time_ms));
+            answer = answer.filter(|answer| Some(answer) == current.as_ref());
+        }
         self.read_row_count += state.rows.get_read_count().wrapping_sub(previous_count);
         self.read_row_count += answer.as_ref().map_or(1, count_other_rows) as u64;
         answer
+    }
+
+    fn find_version(&self, state: &State, height: Height) -> Option<&Version> {
+        let index = height.0.checked_sub(state.journal.undo.get_oldest_height().0)?;
+        self.versions.get(usize::try_from(index).ok()?)
     }
 
     fn build_answer(
@@ -111,9 +127,9 @@ impl VersionHistory {
         parameters: &Parameters,
         height: Height,
         query: &Query,
+        min_hold_time_ms: u64,
     ) -> Option<Answer> {
-        let index = height.0.checked_sub(state.journal.undo.get_oldest_height().0)?;
-        let version = self.versions.get(usize::try_from(index).ok()?)?;
+        let version = self.find_version(state, height)?;
         let ledger_time_ms = version.header.ledger_time_ms;
         if let Some(bucket) = query.get_bucket() {
             let route = check_route(&state.buckets, &version.ownership, bucket);
@@ -125,7 +141,7 @@ impl VersionHistory {
             }
         }
         let get_time_ms = |reader: &RowReader<'_>, account| {
-            get_account_time_ms(reader.state, parameters, ledger_time_ms, account).max(self.min_hold_time_ms)
+            get_account_time_ms(reader.state, parameters, ledger_time_ms, account).max(min_hold_time_ms)
         };
         let reader = &mut RowReader { state, height };
         Some(match *query {

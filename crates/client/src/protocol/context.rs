@@ -7,6 +7,7 @@ use mojave_types::{
     BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, SenderRanks, ShardId,
     ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
 };
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -317,10 +318,12 @@ impl Context {
         self.report_failure(validator);
     }
 
-    /// Requests the ownership map from any shard, in case a silent shard no longer owns the bucket.
-    pub fn refresh_routes_anywhere(&mut self) {
-        let shard = ShardId(self.rng.random_range(0..self.shards.len() as u16));
-        self.routes.request_refresh(shard);
+    /// Requests the ownership map from any shard but `silent_shard`, in case a bucket has moved.
+    pub fn refresh_routes(&mut self, silent_shard: Option<ShardId>) {
+        let shards = self.network.shards().filter(|shard| Some(*shard) != silent_shard);
+        if let Some(shard) = shards.choose(&mut self.rng) {
+            self.routes.request_refresh(shard);
+        }
     }
 
     /// Returns the delay after `refusal`, which follows `earlier_count` others. The backoff bounds the

@@ -281,6 +281,7 @@ impl ClientCore {
         };
         if have_routes_changed {
             self.submissions.handle_new_routes();
+            self.reads.handle_new_routes(&mut self.context);
         }
         if call.0 >= self.call_count {
             self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.calls.remove(*refresh));

@@ -128,3 +128,39 @@ fn header_of_a_discarded_block_ends_no_read() {
         assert_eq!(matches!(world.wait(call), ClientEvent::Read { result: Ok(_), .. }), is_expected);
     }
 }
+
+#[test]
+fn read_finds_a_bucket_that_left_a_stopped_shard_after_one_timeout() {
+    for behavior in [Behavior::Silent, Behavior::Down] {
+        let mut world = World::new();
+        world.move_bucket(0, 1);
+        world.set_behavior(10, behavior);
+        world.behaviors.retain(|id, _| id.shard == ShardId(0));
+        let started_at = world.now;
+        assert_eq!(read_account(&mut world, 0).shard, ShardId(1));
+        assert!(world.now - started_at < 3_000_000, "{behavior:?}: {} us", world.now - started_at);
+    }
+}
+
+#[test]
+fn look_up_without_a_witness_blocks_no_other_read() {
+    let mut world = World::new();
+    world.set_behavior(10, Behavior::LacksWitness);
+    let account = build_account(1, 0);
+    let build_query =
+        |time_ms| Query::Record { key: RequestKey { account, id: RequestId::new(time_ms, 1) }, account };
+    for query in [build_query(0), Query::Account(account), build_query(1)] {
+        world.core.read(query, world.now).unwrap();
+    }
+    let count_answers = |world: &World| {
+        world
+            .events
+            .iter()
+            .filter(|(_, event)| matches!(event, ClientEvent::Read { result: Ok(_), .. }))
+            .count()
+    };
+    world.run_for(200_000);
+    assert_eq!(count_answers(&world), 1);
+    world.run_for(2_000_000);
+    assert_eq!(count_answers(&world), 2);
+}

@@ -286,6 +286,18 @@ fn confirmed_refusal_ends_a_request() {
 }
 
 #[test]
+fn operation_of_an_inactive_protocol_ends_once_a_correct_validator_refuses_it() {
+    let is_inactive = |refusing_count| {
+        let mut world = World::new();
+        world.set_behavior(refusing_count, Behavior::Refuse(Refusal::Malformed));
+        let request = world.sign(build_account(1, 0), Operation::ReleaseEscrow { event_number: 0 });
+        let call = world.core.submit(request, world.now).unwrap();
+        world.wait_for_outcome(call).is_err_and(|error| error.to_string().contains("needs protocol 3"))
+    };
+    assert_eq!([3, 10].map(is_inactive), [false, true]);
+}
+
+#[test]
 fn moved_buckets_are_followed_and_the_table_is_refreshed() {
     let mut world = World::new();
     world.move_bucket(0, 1);

@@ -35,6 +35,8 @@ pub enum Behavior {
     LieAboutState(Height),
     /// Has pruned the blocks and versions below this height.
     Pruned(Height),
+    /// Gets no witness for ids of time 0, and so cannot answer a message that asks for such a record.
+    LacksWitness,
 }
 
 pub struct World {
@@ -65,6 +67,10 @@ pub struct World {
 }
 
 /// Returns an account in `bucket`, which genesis gives to shard `bucket` modulo 2.
+fn lacks_witness(query: &Query) -> bool {
+    matches!(query, Query::Record { key, .. } if key.id.timestamp_ms() == 0)
+}
+
 pub fn build_account(prefix: u8, bucket: u16) -> AccountId {
     AccountId([prefix; 16]).with_bucket(BucketId(bucket))
 }
@@ -248,6 +254,22 @@ impl World {
             }
             (ClientMessage::Read { id, height, .. }, Some(Behavior::Pruned(oldest))) if height < oldest => {
                 ServerMessage::ReadUnavailable { id }
+            }
+            (ClientMessage::Read { id, queries, .. }, Some(Behavior::LacksWitness))
+                if queries.iter().any(lacks_witness) =>
+            {
+                ServerMessage::ReadUnavailable { id }
+            }
+            (
+                ClientMessage::ReadFrom { id, min_height: height, queries, .. },
+                Some(Behavior::LacksWitness),
+            ) => {
+                if queries.iter().any(lacks_witness) {
+                    return;
+                }
+                let answers =
+                    queries.iter().map(|query| self.answer_query(to.shard, height, query)).collect();
+                ServerMessage::AnswersAt { id, height, answers }
             }
             (ClientMessage::Read { id, height, queries }, _)
                 if height <= Height(ledger.blocks.len() as u64) =>

@@ -133,11 +133,23 @@ impl Executor {
 
     /// Returns the refusal that execution would give for the route or a channel backlog. It reads no rows.
     pub fn check_admission(&self, signed: &SignedRequest) -> Result<(), Refusal> {
-        // It would void the whole batch in which it is proposed.
+        let (key, bucket) = (signed.request.key, signed.request.key.account.bucket());
+        self.check_route(bucket)?;
+        // It would void the whole batch in which it is proposed, so execution cannot give it a final refusal.
         if signed.request.operation.get_min_version() > self.protocol.version {
-            return Err(Refusal::Malformed);
+            let is_expired = self.protocol.has_final_expiry
+                && signed
+                    .request
+                    .expires_at_ms
+                    .is_some_and(|time_ms| time_ms < self.get_header().ledger_time_ms);
+            return Err(if self.borrow_sealed().records.is_pruned(&self.state, bucket, key) {
+                Refusal::OutcomeUnknown
+            } else if is_expired {
+                Refusal::Expired
+            } else {
+                Refusal::Malformed
+            });
         }
-        self.check_route(signed.request.key.account.bucket())?;
         let (fee_account, operation) = (self.network.genesis.fee_account, &signed.request.operation);
         routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, operation)
     }
@@ -180,11 +192,16 @@ impl Executor {
     /// executed yet or no longer readable, or if the answer is behind so many deleted rows that a plan of `plan_preload`
     /// must run first.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
+        self.read_current(height, query, 0)
+    }
+
+    /// Like `read`, but it also returns `None` if `height` is old and the answer shows a hold that has ended by `now_ms`.
+    pub fn read_current(&mut self, height: Height, query: &Query, now_ms: u64) -> Option<Answer> {
         if self.error.is_some() {
             return None;
         }
         self.state.evict_loaded_rows();
-        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query)
+        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query, now_ms)
     }
 
     /// Calls `read`, which may use the methods of this file, without waiting for the disk. Returns `None` if it has

@@ -97,6 +97,21 @@ fn payout_is_not_admitted_or_decodable_before_protocol_3() {
 }
 
 #[test]
+fn inactive_operation_gets_a_final_refusal_once_it_has_expired_or_its_id_has() {
+    let mut test = TestNetwork::with_protocol(1, ProtocolVersion::V2);
+    let [payer, to] = test.get_wallets();
+    let mut signed = test.sign(payer, Operation::Payout { to, amount: 1, slot: SLOT });
+    signed.request.expires_at_ms = Some(test.now_ms + 1000);
+    for (duration_ms, expected) in
+        [(0, Refusal::Malformed), (1000, Refusal::Expired), (86_400_000, Refusal::OutcomeUnknown)]
+    {
+        test.now_ms += duration_ms;
+        test.commit(0, vec![Item::Tick]);
+        assert_eq!(test.get_executor(0).check_admission(&signed), Err(expected));
+    }
+}
+
+#[test]
 fn returned_payout_frees_its_slot_from_protocol_4_on() {
     for (version, is_freed) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
         // The payer is on shard 0, so only one of the unknown accounts is local.

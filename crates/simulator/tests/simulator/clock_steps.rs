@@ -95,6 +95,18 @@ fn idle_shard_shows_no_hold_that_ended_during_a_long_stop_and_stays_quiet() -> T
 }
 
 #[test]
+fn idle_shard_shows_no_hold_that_ended_after_its_bucket_arrived() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until = script.get_time() + MINUTE;
+    hold_funds(&mut script, until)?;
+    script.move_bucket(0, 0, 1)?;
+    assert_eq!(read_held_amount(&mut script)?, 7);
+    script.run_for(2 * MINUTE)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    Ok(())
+}
+
+#[test]
 fn hold_ends_on_time_after_slow_clocks_are_corrected() -> TestResult {
     let mut script = Script::start_quiet(1)?;
     set_clock_lags(&mut script, 5 * MINUTE)?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use mojave_execution::Executor;
+use mojave_execution::{Executor, MAX_BLOCK_AGE_MS};
 use mojave_types::Micros;
 use mojave_volume::VolumeService;
 
@@ -27,6 +27,19 @@ pub(crate) struct ClientContext<'a> {
 }
 
 impl ClientContext<'_> {
+    /// Returns the time that an own vertex would have now.
+    pub(super) fn get_timestamp_ms(&self) -> u64 {
+        self.unconfirmed_times.start
+    }
+
+    /// Orders a tick if the shard is idle, for an answer that a current ledger time may change.
+    pub(super) fn refresh_ledger_time(&mut self) {
+        if self.executor.get_header().ledger_time_ms + MAX_BLOCK_AGE_MS < self.get_timestamp_ms() {
+            self.mempool.protocol_queue.push_tick();
+            self.outbox.schedule_poll(Some(self.now));
+        }
+    }
+
     pub(super) fn get_chain_time(&self) -> ChainTime {
         ChainTime { time: self.now, height: self.chain.get_height() }
     }

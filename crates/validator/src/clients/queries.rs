@@ -22,9 +22,14 @@ pub(super) fn read_answers(
     if !context.can_read_state {
         return Some(None);
     }
-    context
-        .executor
-        .try_read(reads, |executor| queries.iter().map(|query| executor.read(height, query)).collect())
+    let now_ms = context.get_timestamp_ms();
+    let answers = context.executor.try_read(reads, |executor| {
+        queries.iter().map(|query| executor.read_current(height, query, now_ms)).collect::<Option<Vec<_>>>()
+    })?;
+    if answers.is_none() {
+        context.refresh_ledger_time();
+    }
+    Some(answers)
 }
 
 /// Returns the consecutive blocks from `first_height` that `get_block` has and that fit in one reply.

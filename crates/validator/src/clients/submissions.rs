@@ -27,6 +27,10 @@ impl ClientService {
             }
         });
         if let Err(refusal) = result {
+            // An operation of an inactive protocol may have expired by now.
+            if refusal == Refusal::Malformed {
+                context.refresh_ledger_time();
+            }
             self.refuse_request(client, key, refusal, context.outbox);
         }
     }

@@ -127,6 +127,15 @@ impl Reads {
         }
     }
 
+    /// Redirects the reads that wait for the probe of a shard that no longer owns their bucket.
+    pub fn handle_new_routes(&mut self, context: &mut Context) {
+        let mut moved = Vec::new();
+        for probe in self.probes.values_mut() {
+            moved.extend(probe.reads.extract_if(.., |call| self.calls.has_moved(*call, context)));
+        }
+        self.calls.restart(moved, context);
+    }
+
     /// Sends the reads that wait for probe `id`. The probe lives on while it has batches, to lower their height.
     fn release_reads(&mut self, id: u64, height: Height, context: &mut Context) {
         let Some(mut probe) = self.probes.remove(&id) else { return };
@@ -139,6 +148,18 @@ impl Reads {
     }
 
     fn start_batches(
+        &mut self,
+        shard: ShardId,
+        height: Height,
+        probe: Option<(u64, ValidatorSet)>,
+        calls: Vec<CallId>,
+        context: &mut Context,
+    ) -> Vec<u64> {
+        let groups = self.calls.group_calls(calls).into_iter();
+        groups.flat_map(|calls| self.start_group(shard, height, probe, calls, context)).collect()
+    }
+
+    fn start_group(
         &mut self,
         shard: ShardId,
         height: Height,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Answer, CONTROL_SHARD, Height, Micros, Query, Refusal, ShardId};
+use mojave_types::{Answer, BucketId, CONTROL_SHARD, Height, Micros, Query, Refusal, ShardId};
 
 use crate::protocol::context::Context;
 use crate::protocol::timers::Timer;
@@ -47,6 +47,21 @@ fn find_shard(query: &Query, target: Target, context: &Context) -> ShardId {
         Target::Owner => query.get_bucket().map_or(CONTROL_SHARD, |bucket| context.routes.get_owner(bucket)),
         Target::Shard(shard) | Target::Height(shard, _) => shard,
     }
+}
+
+impl Read {
+    fn has_moved(&self, context: &Context) -> bool {
+        ![self.shard, self.routed_shard].contains(&find_shard(&self.query, self.target, context))
+    }
+}
+
+/// The reads that may share a message. A validator answers all its queries or none, and a sealed record may need
+/// a shard that is down.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MessageClass {
+    State,
+    Records(BucketId),
+    RetriedRecord(CallId),
 }
 
 impl ReadCalls {
@@ -119,7 +134,7 @@ impl ReadCalls {
             read.shard = find_shard(&read.query, read.target, context);
             read.routed_shard = read.shard;
             if read.target == Target::Owner {
-                context.refresh_routes_anywhere();
+                context.refresh_routes(None);
             }
             self.enqueue_after(call, delay, context);
         }
@@ -132,16 +147,34 @@ impl ReadCalls {
             let Some(read) = self.calls.get_mut(call) else { continue };
             if read.timeout_count > 0 {
                 context.measure_round_trip(read.shard);
-                if read.target == Target::Owner {
-                    context.refresh_routes_anywhere();
-                }
+            }
+            if read.target == Target::Owner {
+                context.refresh_routes(Some(read.shard));
             }
             read.timeout_count = read.timeout_count.saturating_add(1);
-            if ![read.shard, read.routed_shard].contains(&find_shard(&read.query, read.target, context)) {
+            if read.has_moved(context) {
                 moved.push(*call);
             }
         }
         moved
+    }
+
+    pub(super) fn has_moved(&self, call: CallId, context: &Context) -> bool {
+        self.calls.get(&call).is_some_and(|read| read.has_moved(context))
+    }
+
+    /// Divides the unfinished ones of `calls` by their `MessageClass`.
+    pub(super) fn group_calls(&self, calls: Vec<CallId>) -> Vec<Vec<CallId>> {
+        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (call, read) in calls.into_iter().filter_map(|call| Some((call, self.calls.get(&call)?))) {
+            let class = match read.query {
+                Query::Record { .. } if read.timeout_count > 0 => MessageClass::RetriedRecord(call),
+                Query::Record { account, .. } => MessageClass::Records(account.bucket()),
+                _ => MessageClass::State,
+            };
+            groups.entry(class).or_default().push(call);
+        }
+        groups.into_values().collect()
     }
 
     pub(super) fn count_timeouts(&self, calls: &[CallId]) -> u8 {

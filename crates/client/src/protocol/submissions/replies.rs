@@ -1,6 +1,6 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, OverloadCause, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, OverloadCause, ProtocolVersion, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
@@ -39,6 +39,14 @@ impl Submission {
             return Err(ClientError::Refused(refusal));
         }
         if role == Role::Sender {
+            if refusal == Refusal::Malformed
+                && let Some(required) =
+                    self.request.as_ref().map(|signed| signed.request.operation.get_min_version())
+                && required > ProtocolVersion::V1
+                && self.add_permanent_refusal(from, refusal, context)
+            {
+                return Err(ClientError::InactiveOperation { required });
+            }
             self.last_refusal = Some(refusal);
         }
         let leg = &mut self.legs[role as usize];

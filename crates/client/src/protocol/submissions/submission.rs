@@ -316,8 +316,9 @@ impl Submission {
         context.counters.resends += 1;
         self.send(role, context);
         if is_repeated {
-            context.refresh_routes_anywhere();
-            context.measure_round_trip(self.legs[role as usize].current.validator.shard);
+            let shard = self.legs[role as usize].current.validator.shard;
+            context.refresh_routes(Some(shard));
+            context.measure_round_trip(shard);
             if self.is_saved() {
                 // After a move, the last hop may have been applied at once, and recorded on the other end.
                 self.watch_idle_legs(context);
@@ -355,7 +356,7 @@ impl Submission {
                 let backoff = compute_backoff(MIN_RECONNECT_DELAY, failure_count, MAX_RECONNECT_DELAY);
                 if usize::from(failure_count) >= context.network.committee_size.max_faulty() {
                     leg.hint = None;
-                    context.refresh_routes_anywhere();
+                    context.refresh_routes(Some(validator.shard));
                 }
                 context.counters.resends += 1;
                 self.send_after(role, if failure_count == 0 { 0 } else { backoff }, context);
