@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use mojave_crypto::Digest;
 use mojave_monitor::ServiceStatus;
+use mojave_types::MAX_SIGNED_REQUEST_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::access::{AccessPolicy, CallerId};
@@ -19,10 +20,12 @@ use crate::connections::Caller;
 use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code};
 use crate::readiness::is_probe_path;
+use crate::routes::MAX_BATCH_SIZE;
 use crate::subject::Subject;
 
-/// Fits a full batch of the largest requests.
-const MAX_BODY_BYTES: usize = 1 << 20;
+/// Fits a full batch of the largest requests in hexadecimal, each with 16 bytes of JSON syntax and whitespace.
+const MAX_BODY_BYTES: usize =
+    (MAX_BATCH_SIZE as usize * (2 * MAX_SIGNED_REQUEST_BYTES + 16)).next_power_of_two();
 /// The most body bytes in all calls that the gateway works on.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
 /// A body up to this size does not count, so that large batches cannot lock small calls out. Connections bound those.

@@ -16,7 +16,12 @@ const SOURCE_DIRECTORIES: [&str; 2] = ["crates/crypto/src", "crates/types/src"];
 /// These types and their parts are the SDKs' public API.
 const PUBLIC_ROOTS: &[&str] = &["Request", "Digest"];
 const INTERNAL_ROOTS: &[&str] = &["SignedRequest", "Genesis", "Certificate", "Entry", "MerklePath"];
-const CONSTANTS: &[&str] = &["MAX_SEATS_PER_PURCHASE", "MAX_ACCOUNTS_PER_ADMISSION", "MAX_ROWS_PER_UPDATE"];
+const CONSTANTS: &[&str] = &[
+    "MAX_SEATS_PER_PURCHASE",
+    "MAX_ACCOUNTS_PER_ADMISSION",
+    "MAX_ROWS_PER_UPDATE",
+    "MAX_SIGNED_REQUEST_BYTES",
+];
 
 pub struct GeneratedFile {
     pub path: PathBuf,

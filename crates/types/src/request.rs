@@ -204,6 +204,9 @@ impl Request {
     }
 }
 
+/// The size of the largest well-formed `SignedRequest`, which is a full `SetRows` with an expiry.
+pub const MAX_SIGNED_REQUEST_BYTES: usize = 662;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedRequest {
     pub request: Request,

@@ -7,6 +7,8 @@ export const MAX_ACCOUNTS_PER_ADMISSION = 32;
 
 export const MAX_ROWS_PER_UPDATE = 256;
 
+export const MAX_SIGNED_REQUEST_BYTES = 662;
+
 export type AccountId = string; // 32 hexadecimal digits
 
 /** A UUIDv7. The ledger interprets only its first 48 bits, a time in milliseconds since the Unix epoch. */

@@ -23,6 +23,7 @@ use utoipa_axum::routes;
 
 pub use self::parameters::MAX_TIMEOUT_MS;
 use self::parameters::complete_route;
+pub use self::requests::MAX_BATCH_SIZE;
 use crate::dashboard::add_dashboard_routes;
 use crate::error::{ApiError, Code, ErrorBody};
 use crate::guard::{Guard, guard_call};

@@ -22,7 +22,7 @@ use crate::guard::STREAM_TYPE;
 use crate::services::State;
 use crate::text::{AccountId, Encoded, RequestId, require_range};
 
-const MAX_BATCH_SIZE: u64 = 1000;
+pub const MAX_BATCH_SIZE: u64 = 1000;
 /// A line of a streamed response waits this long for further results, since each line costs its reader a wake-up.
 const LINE_DELAY: Duration = Duration::from_millis(5);
 

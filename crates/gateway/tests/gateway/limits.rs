@@ -6,6 +6,11 @@ use std::time::Duration;
 
 use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
+use mojave_types::testing::derive_key;
+use mojave_types::{
+    MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SIGNED_REQUEST_BYTES, Operation, Request, RequestId,
+    RequestKey, encode,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -107,8 +112,28 @@ fn error_is_small_whatever_the_input() {
             assert!(error.len() < 1500 && error.contains(expected) && error.contains("expected"), "{error}");
         }
     }
-    let response = fixture.post_json("/v1/batches", &json!("0".repeat((1 << 20) - 1)));
+    let response = fixture.post_json("/v1/batches", &json!("0".repeat((2 << 20) - 1)));
     assert_eq!(response.get_error(), (413, "body_too_large", true));
+}
+
+#[test]
+fn full_batch_of_the_largest_requests_is_admitted() {
+    let fixture = start_gateway(ConnectionLimits::default());
+    let account = fixture.network.genesis.registrar;
+    let sign_operation = |operation| {
+        let key = RequestKey { account, id: RequestId::new(0, rand::random()) };
+        let request = Request { key, expires_at_ms: Some(u64::MAX), operation };
+        encode(&request.sign(&fixture.network, &derive_key("registrar")))
+    };
+    let accounts = vec![account; MAX_ACCOUNTS_PER_ADMISSION];
+    let admission = Operation::AdmitAccounts { event_number: 1, accounts, is_admitted: true };
+    let rows =
+        Operation::SetRows { event_number: 1, first_seat: 1, row_lengths: vec![1; MAX_ROWS_PER_UPDATE] };
+    assert!(sign_operation(admission).len() <= MAX_SIGNED_REQUEST_BYTES);
+    assert_eq!(sign_operation(rows.clone()).len(), MAX_SIGNED_REQUEST_BYTES);
+    let requests: Vec<_> = (0..1000).map(|_| const_hex::encode(sign_operation(rows.clone()))).collect();
+    let response = fixture.post_json("/v1/batches", &json!({"requests": requests, "timeout_ms": 1}));
+    assert_eq!(response.body["results"].as_array().map(Vec::len), Some(1000), "{}", response.body["error"]);
 }
 
 #[test]

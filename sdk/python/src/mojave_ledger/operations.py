@@ -15,6 +15,7 @@ I64 = Annotated[int, build_integer_codec(8, signed=True)]
 MAX_SEATS_PER_PURCHASE = 8
 MAX_ACCOUNTS_PER_ADMISSION = 32
 MAX_ROWS_PER_UPDATE = 256
+MAX_SIGNED_REQUEST_BYTES = 662
 
 
 AccountId = Annotated[str, build_hex_codec(16)]
