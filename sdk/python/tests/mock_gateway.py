@@ -29,6 +29,11 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
+    def handle(self) -> None:
+        # A client that is closed or has timed out no longer reads its response.
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
     def send_json(self, status: int, document: Any, headers: dict[str, str] | None = None) -> None:
         body = json.dumps(document).encode()
         self.send_response_only(status)
@@ -73,6 +78,10 @@ class Handler(BaseHTTPRequestHandler):
         else:
             self.send_json(200, {"genesis": VECTORS["genesis"], **self.server.network_fields})
 
+    def do_CONNECT(self) -> None:
+        self.server.last_headers = self.headers
+        self.send_json(self.server.connect_statuses.pop(0), "proxy error")
+
     def do_POST(self) -> None:
         self.server.last_headers = self.headers
         self.requests = json.loads(self.rfile.read(int(self.headers["content-length"])))["requests"]
@@ -82,7 +91,7 @@ class Handler(BaseHTTPRequestHandler):
 
 @contextlib.contextmanager
 def start_gateway() -> Iterator[ThreadingHTTPServer]:
-    ThreadingHTTPServer.request_queue_size = 256
+    ThreadingHTTPServer.request_queue_size = 1024
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.received, server.connect_statuses, server.url = [], [], f"http://127.0.0.1:{server.server_port}"
         server.network_fields = {}

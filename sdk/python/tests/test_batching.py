@@ -1,6 +1,7 @@
 """Concurrent calls share their HTTP calls, and nothing else."""
 
 import asyncio
+import json
 import multiprocessing
 import signal
 import threading
@@ -42,6 +43,15 @@ def test_concurrent_tasks_share_a_call_unless_they_differ(gateway: Any) -> None:
     gateway.script = [echo_requests]
     asyncio.run(submit_concurrently())
     assert sorted(map(len, gateway.received)) == [1, 1, 3, 1000]
+
+
+def test_largest_requests_share_calls_below_one_mebibyte(gateway: Any, ledger: mojave.Ledger) -> None:
+    gateway.script = [echo_requests]
+    rows = mojave.SetRows(1, 1, [1] * 256)
+    requests = [ledger.sign(SIGNER, rows, expires_at_ms=2**50) for _ in range(1000)]
+    assert [error.message for error in ledger.submit_batch(requests)] == [request.request_id for request in requests]
+    assert len(gateway.received) == 2
+    assert all(len(json.dumps(texts)) < 2**20 - 100 for texts in gateway.received)
 
 
 def test_each_thread_of_each_forked_worker_gets_its_own_result(gateway: Any, ledger: mojave.Ledger) -> None:

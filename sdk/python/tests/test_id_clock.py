@@ -5,7 +5,8 @@ from typing import Any
 
 import pytest
 from mock_gateway import build_error
-from test_submission import FREEZE
+from test_submission import FREEZE, SETTLED, TRANSFER
+from test_transport import answer_read
 from vectors import NETWORK, OTHER, SIGNER, VECTORS
 
 import mojave_ledger as mojave
@@ -37,6 +38,32 @@ def test_refusal_of_a_current_id_as_too_old_corrects_the_next_one(gateway: Any, 
     with pytest.raises(mojave.UnresolvedError):
         ledger.submit(ledger.sign(SIGNER, FREEZE))
     assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+def test_outcome_with_a_later_ledger_time_corrects_the_clock(
+    gateway: Any, ledger: mojave.Ledger, is_batch: bool
+) -> None:
+    gateway.network_fields, gateway.script = {"ledger_leads": [LEAD]}, [[SETTLED]]
+    assert ledger.submit_batch([TRANSFER]) if is_batch else ledger.submit(TRANSFER)
+    assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+
+
+def test_read_refreshes_old_leads(gateway: Any, ledger: mojave.Ledger, monkeypatch: pytest.MonkeyPatch) -> None:
+    gateway.network_fields, gateway.script = {"ledger_leads": [LEAD]}, [answer_read]
+    monotonic = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: monotonic() + 30)
+    ledger.get_account(OTHER)
+    assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+
+
+def test_id_in_future_drops_the_lead_of_a_shard_that_the_sender_has_left(gateway: Any) -> None:
+    gateway.network_fields = {"ledger_leads": [LEAD]}
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        gateway.network_fields, gateway.script = {}, [[build_error("id_in_future")]]
+        with pytest.raises(mojave.UnresolvedError):
+            ledger.submit(ledger.sign(SIGNER, FREEZE))
+        assert get_id_time_ms(ledger, SIGNER) == WALL_TIME_MS
 
 
 def test_gateway_cannot_date_ids_without_a_valid_certificate(gateway: Any) -> None:

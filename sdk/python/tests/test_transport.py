@@ -109,6 +109,24 @@ def test_errors_and_logs_omit_secrets(gateway: Any, caplog: pytest.LogCaptureFix
         assert PASSWORD not in "".join(traceback.format_exception(raised.value)) + caplog.text
 
 
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_forward_proxy_gets_its_password_and_errors_omit_it(
+    gateway: Any, monkeypatch: pytest.MonkeyPatch, scheme: str
+) -> None:
+    """The mock is the proxy, and refuses every call."""
+    for name in ("no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(name, raising=False)
+    gateway.script, gateway.connect_statuses = [407], [407]
+    for user_info, expected in [(f"user:{PASSWORD}/x@", "must be a URL"), (f"user:{PASSWORD}%2F@", "unauthorized")]:
+        monkeypatch.setenv(f"{scheme}_proxy", gateway.url.replace("//", f"//{user_info}"))
+        with pytest.raises((mojave.LedgerError, ValueError)) as raised:
+            mojave.Ledger(gateway.url.replace("http", scheme), NETWORK)
+        assert PASSWORD not in "".join(traceback.format_exception(raised.value))
+        assert expected in str(raised.value)
+    credentials = base64.b64encode(f"user:{PASSWORD}/".encode()).decode()
+    assert gateway.last_headers["proxy-authorization"] == f"Basic {credentials}"
+
+
 @pytest.mark.parametrize("timeout_s", [60.0005, math.inf])
 def test_timeouts_need_not_be_integers(gateway: Any, timeout_s: float) -> None:
     gateway.script = [lambda target: (200, {**build_subject(target), "items": [], "next_cursor": target})]

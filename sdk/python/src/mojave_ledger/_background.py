@@ -1,40 +1,83 @@
-"""The event loop on which the blocking `Ledger`s of a process run their calls."""
+"""The event loop on which the blocking `Ledger`s of a process run their calls.
+
+A signal handler can raise between any two statements of the main thread. So a caller holds no lock that the loop or
+another caller needs, and no call relies on another thread to end.
+"""
 
 import asyncio
 import contextlib
+import math
 import os
 import selectors
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
 T = TypeVar("T")
+ProcessKey = tuple[int, int]
+
+# How long a waiter can be delayed if the thread that should wake it is interrupted.
+_POLL_INTERVAL_S = 0.5
 
 # A forked process must not use inherited connections, whose responses go to whichever process reads first.
-_loops_by_process: dict[int, asyncio.AbstractEventLoop] = {}
+_loops_by_process: dict[ProcessKey, asyncio.AbstractEventLoop] = {}
+_fork_depth = 0
 
 
-def _get_loop() -> asyncio.AbstractEventLoop:
+def _count_fork() -> None:
+    global _fork_depth
+    _fork_depth += 1
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_count_fork)
+
+
+def get_process_key() -> ProcessKey:
+    """A process can have the id of an exited ancestor, and a fork in C code may skip Python's hooks."""
+    return os.getpid(), _fork_depth
+
+
+def get_loop() -> asyncio.AbstractEventLoop:
     """It takes no lock, since another thread could hold that at a fork."""
-    process_id = os.getpid()
-    if process_id not in _loops_by_process:
+    process_key = get_process_key()
+    if process_key not in _loops_by_process:
         # Unlike epoll, poll has no state in the kernel, which a forked process would share and could change.
         loop = asyncio.SelectorEventLoop(getattr(selectors, "PollSelector", selectors.SelectSelector)())
-        if _loops_by_process.setdefault(process_id, loop) is loop:
-            threading.Thread(target=loop.run_forever, name="mojave-ledger", daemon=True).start()
-        else:
-            loop.close()
-    return _loops_by_process[process_id]
+        # The thread starts first, so that an interrupt cannot publish a loop that never runs.
+        threading.Thread(target=_run_loop, args=[loop], name="mojave-ledger", daemon=True).start()
+        if _loops_by_process.setdefault(process_key, loop) is not loop:
+            loop.call_soon_threadsafe(loop.stop)
+    return _loops_by_process[process_key]
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop) -> None:
+    with contextlib.closing(loop):
+        loop.run_forever()
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:
-    """Blocks until `coroutine` ends. An interrupt cancels it."""
-    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+    """Blocks until `coroutine` ends. An interrupt cancels it.
+
+    With `run_coroutine_threadsafe`, an interrupt can leave the future's lock held, which blocks the loop.
+    """
+    loop = get_loop()
+    waiter: Waiter[asyncio.Task[T]] = Waiter(deque())
+    tasks: list[asyncio.Task[T]] = []
+
+    def start_task() -> None:
+        tasks.append(loop.create_task(coroutine))
+        tasks[0].add_done_callback(waiter.set_result)
+
     try:
-        return future.result()
-    finally:
-        future.cancel()
+        task = waiter.wait_for_result(lambda: loop.call_soon_threadsafe(start_task))
+    except BaseException:
+        loop.call_soon_threadsafe(lambda: tasks[0].cancel() if tasks else coroutine.close())
+        raise
+    assert task is not None
+    return task.result()
 
 
 class Waiter(Generic[T]):
@@ -49,6 +92,7 @@ class Waiter(Generic[T]):
     def __init__(self, ready_waiters: "deque[Waiter[T]]") -> None:
         self._ready_waiters = ready_waiters
         self._is_abandoned = False
+        self._result: T | None = None
         self._lock = threading.Lock()
         self._lock.acquire()
 
@@ -67,10 +111,13 @@ class Waiter(Generic[T]):
                 pass
             waiter._lock.release()
 
-    def wait_for_result(self, start_work: Callable[[], None]) -> T:
+    def wait_for_result(self, start_work: Callable[[], object], timeout_s: float = math.inf) -> T | None:
+        """Returns None if there is no result after `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
         try:
             start_work()
-            self._lock.acquire()
+            while self._result is None and time.monotonic() < deadline:
+                self._lock.acquire(timeout=_POLL_INTERVAL_S)
             return self._result
         finally:
             # After an interrupt, this waiter is skipped, or it was already chosen and passes its turn on here.

@@ -8,6 +8,7 @@ import asyncio
 import collections
 import functools
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from ._retry import compute_response_timeout_s
@@ -15,23 +16,36 @@ from ._submission import Submission, SubmitResult
 from ._transport import Transport
 from .errors import LedgerError, UnresolvedError
 from .network import Network
+from .operations import MAX_SIGNED_REQUEST_BYTES
 
 MAX_BATCH_SIZE = 1000
-# A full batch of these fits the gateway's limit on a body. A longer request is invalid, and gets its own call.
-_MAX_SHARED_REQUEST_DIGITS = 1024
+# The requests of one call, as JSON. The body then stays below 1 MiB, which is a common limit of proxies.
+_MAX_BATCH_BYTES = 1_040_000
 _INTERVAL_PER_OPEN_CALL_S = 0.001
 # The further interval in a process that uses a whole core, where fewer calls save more time than the wait costs.
 _BUSY_INTERVAL_S = 0.025
 
 
-class Batcher:
-    """`add_submission` may be called on any thread. Everything else runs on the loop that created it."""
+def _split_group(group: list[Submission]) -> Iterator[list[Submission]]:
+    batch: list[Submission] = []
+    byte_count = 0
+    for submission in group:
+        json_byte_count = len(submission.text) + len('"", ')
+        if batch and (len(batch) == MAX_BATCH_SIZE or byte_count + json_byte_count > _MAX_BATCH_BYTES):
+            yield batch
+            batch, byte_count = [], 0
+        batch.append(submission)
+        byte_count += json_byte_count
+    yield batch
 
-    def __init__(self, transport: Transport, network: Network) -> None:
-        self._transport, self._network = transport, network
-        self._loop = asyncio.get_running_loop()
+
+class Batcher:
+    """`add_submission` may be called on any thread. Everything else runs on `loop`."""
+
+    def __init__(self, transport: Transport, network: Network, loop: asyncio.AbstractEventLoop) -> None:
+        self._transport, self._network, self._loop = transport, network, loop
         self._queue: collections.deque[Submission] = collections.deque()
-        self._is_flush_scheduled = False
+        self._next_flush_index, self._scheduled_flush_index = 0, -1
         self._flushed_at, self._cpu_time_at_flush = time.monotonic(), time.process_time()
         self._utilization = 0.0
         self._open_calls: set[asyncio.Task[None]] = set()
@@ -39,10 +53,12 @@ class Batcher:
 
     def add_submission(self, submission: Submission) -> None:
         self._queue.append(submission)
-        # `_flush_queue` clears the flag before it drains the queue, so a race can only schedule a needless flush.
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
+        # The flush is recorded only after it is scheduled, and `_flush_queue` advances the index before it drains the
+        # queue. So a race or an interrupt can only cause a needless flush.
+        flush_index = self._next_flush_index
+        if self._scheduled_flush_index != flush_index:
             self._loop.call_soon_threadsafe(self._schedule_flush)
+            self._scheduled_flush_index = flush_index
 
     def _schedule_flush(self) -> None:
         interval_s = len(self._open_calls) * _INTERVAL_PER_OPEN_CALL_S + self._utilization * _BUSY_INTERVAL_S
@@ -53,7 +69,7 @@ class Batcher:
             self._flush_queue()
 
     def _flush_queue(self) -> None:
-        self._is_flush_scheduled = False
+        self._next_flush_index += 1
         now, cpu_time = time.monotonic(), time.process_time()
         self._utilization = min((cpu_time - self._cpu_time_at_flush) / max(now - self._flushed_at, 1e-6), 1.0)
         self._flushed_at, self._cpu_time_at_flush = now, cpu_time
@@ -63,11 +79,13 @@ class Batcher:
             # A call has one timeout, so only timeouts within a factor of two share it.
             key = submission.wait_for, submission.timer.get_gateway_timeout_ms().bit_length()
             if not submission.receiver.cancelled():
-                groups[key if len(submission.text) <= _MAX_SHARED_REQUEST_DIGITS else submission].append(submission)
+                # A longer request is invalid, and could make the gateway refuse its whole call.
+                is_shared = len(submission.request.data) <= MAX_SIGNED_REQUEST_BYTES
+                groups[key if is_shared else submission].append(submission)
         for group in groups.values():
             self._unanswered_count += len(group)
-            for start in range(0, len(group), MAX_BATCH_SIZE):
-                call = self._loop.create_task(self._send_batch(group[start : start + MAX_BATCH_SIZE]))
+            for batch in _split_group(group):
+                call = self._loop.create_task(self._send_batch(batch))
                 self._open_calls.add(call)
                 call.add_done_callback(self._open_calls.discard)
 
@@ -91,11 +109,14 @@ class Batcher:
         cause = LedgerError("unreachable", "the response ended before the request's result")
         try:
             apply_results = functools.partial(self._apply_results, unanswered)
-            await self._transport.send_call("/v1/batches", compute_response_timeout_s(timeout_ms), apply_results, body)
+            timeout_s, quota = compute_response_timeout_s(timeout_ms), self._transport.submission_quota
+            await self._transport.send_call("/v1/batches", timeout_s, quota, apply_results, body)
         except LedgerError as error:
             cause = error
         except Exception as error:
             # Whatever the response was, no caller may be left waiting.
             cause = LedgerError("invalid_response", f"the response is not a batch result: {error!r}")
-        for submission in unanswered.values():
-            self._finish_attempt(submission, UnresolvedError(cause, submission.request))
+        finally:
+            # This includes a cancellation of the task.
+            for submission in unanswered.values():
+                self._finish_attempt(submission, UnresolvedError(cause, submission.request))

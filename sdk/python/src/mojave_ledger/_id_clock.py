@@ -1,14 +1,21 @@
 """The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later."""
 
+import math
 import time
+from collections.abc import Iterable
 from typing import Any
 
-from .errors import LedgerError
+from ._submission import SubmitResult
+from .errors import LedgerError, RejectedError, UnresolvedError
 from .network import Network
 from .operations import AccountId
 
 _BUCKET_COUNT = 4096
 _U64_MASK = 2**64 - 1
+# It limits the refreshes if the gateway does not confirm the lead of an outcome, as when the local clock is slow.
+_MIN_OUTCOME_REFRESH_INTERVAL_S = 5.0
+# Reads carry no ledger time, so they refresh leads that are older than this.
+_MAX_LEAD_AGE_S = 30.0
 
 
 def _mix_bits(value: int) -> int:
@@ -26,6 +33,31 @@ class IdClock:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._times_by_bucket_ms: dict[int, int] = {}
+        self._refreshed_at, self._outcome_refreshed_at = time.monotonic(), -math.inf
+
+    def claim_periodic_refresh(self) -> bool:
+        """Returns whether the caller must refresh the leads because of their age."""
+        if time.monotonic() - self._refreshed_at < _MAX_LEAD_AGE_S:
+            return False
+        self._refreshed_at = time.monotonic()
+        return True
+
+    def claim_refresh(self, results: Iterable[SubmitResult]) -> bool:
+        """Returns whether the caller must refresh the leads because `results` contradict them."""
+        # A gateway reports no smaller lead.
+        tolerance_ms = self._network.parameters.max_id_lead_ms
+        for result in results:
+            if isinstance(result, UnresolvedError):
+                # The sender has left a shard with a lead, or an id that is current here is too old for the ledger.
+                if result.code == "id_in_future" or (result.code == "outcome_unknown" and not result.is_final):
+                    return True
+                continue
+            outcome = result.outcome if isinstance(result, RejectedError) else result
+            is_ahead = outcome and outcome.ledger_time_ms > self.get_time_ms(outcome.sender) + tolerance_ms
+            if is_ahead and time.monotonic() - self._outcome_refreshed_at >= _MIN_OUTCOME_REFRESH_INTERVAL_S:
+                self._outcome_refreshed_at = time.monotonic()
+                return True
+        return False
 
     def update_leads(self, document: dict[str, Any]) -> None:
         """Takes a response to /v1/network. Only a certificate can date an id ahead, since that extends its lifetime."""

@@ -10,12 +10,18 @@ TRANSIENT_CODES = frozenset({"timeout", "overloaded", "unavailable", "internal",
 FIRST_ATTEMPT_TIMEOUT_S = 10.0
 MAX_ATTEMPT_TIMEOUT_S = 600.0
 _MIN_RESPONSE_MARGIN_S = 2.0
+_CALL_MARGIN_S = 1.0
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 
 
 def compute_response_timeout_s(gateway_timeout_ms: int) -> float:
     return gateway_timeout_ms / 1000 + max(_MIN_RESPONSE_MARGIN_S, gateway_timeout_ms / 5000)
+
+
+def compute_call_timeout_s(timeout_s: float) -> float:
+    """Returns when a call gives up on its background work, which is after its last attempt must have ended."""
+    return timeout_s + max(_MIN_RESPONSE_MARGIN_S, min(timeout_s, MAX_ATTEMPT_TIMEOUT_S) / 5) + _CALL_MARGIN_S
 
 
 class RetryTimer:
@@ -27,9 +33,13 @@ class RetryTimer:
         self._attempt_timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         self._backoff_s = _FIRST_BACKOFF_S
 
+    def get_remaining_s(self) -> float:
+        """Returns the time from the start of this attempt to the deadline."""
+        return self._deadline - self._attempt_started_at
+
     def get_gateway_timeout_ms(self) -> int:
         """Returns how long the gateway may wait in this attempt."""
-        return max(int(1000 * min(self._attempt_timeout_s, self._deadline - self._attempt_started_at)), 1)
+        return max(int(1000 * min(self._attempt_timeout_s, self.get_remaining_s())), 1)
 
     def plan_retry(self, retry_after_ms: int) -> float | None:
         """Returns the delay before the next attempt in seconds, or None if the deadline would pass first."""

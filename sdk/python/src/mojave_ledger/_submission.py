@@ -61,6 +61,12 @@ class Submission:
         self._saved = outcome
         return interpret_refusal(network, request, error or LedgerError("timeout", "the request is saved, not settled"))
 
+    def create_timeout_error(self) -> UnresolvedError:
+        """Returns the result of a submission whose caller has reached its deadline without one."""
+        return UnresolvedError(
+            LedgerError("timeout", "no result arrived before the deadline"), self.request, self._saved
+        )
+
     def finish_attempt(self, result: SubmitResult) -> float | None:
         """Returns the delay before the next attempt, or reports `result` and returns None."""
         if self.receiver.cancelled():

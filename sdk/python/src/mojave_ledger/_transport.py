@@ -1,5 +1,6 @@
 """HTTP calls to a gateway, and the check that each response belongs to its call."""
 
+import itertools
 import json
 from collections.abc import Callable
 from typing import Any
@@ -7,7 +8,7 @@ from urllib.parse import urlencode
 
 from aiohttp import ClientResponse
 
-from ._connections import ConnectionPool
+from ._connections import ConnectionPool, ConnectionQuota, convert_proxy_response
 from ._retry import MAX_ATTEMPT_TIMEOUT_S, TRANSIENT_CODES, RetryTimer, compute_response_timeout_s
 from .errors import LedgerError
 from .operations import Digest
@@ -15,6 +16,15 @@ from .operations import Digest
 # One JSON document per line.
 _STREAM_TYPE = "application/x-ndjson"
 _POST_HEADERS = {"accept": f"{_STREAM_TYPE}, application/json"}
+
+# Each kind of call has its own connections, so calls that wait for a stopped shard or a change block no other kind.
+_MAX_SUBMISSION_CONNECTIONS = 512
+_MAX_LONG_POLL_CONNECTIONS = 512
+_MAX_READ_CONNECTIONS = 256
+_MAX_SHORT_READ_CONNECTIONS = 256
+# The gateway's timeout for a short read, which falls from the maximum to the minimum as their connections fill up.
+_MAX_SHORT_READ_TIMEOUT_MS = 1000
+_MIN_SHORT_READ_TIMEOUT_MS = 250
 
 
 def convert_error(error: Any) -> LedgerError:
@@ -24,27 +34,19 @@ def convert_error(error: Any) -> LedgerError:
         return LedgerError("invalid_response", "the error has no valid code, message or retry_after_ms")
 
 
-def _convert_proxy_response(response: ClientResponse) -> LedgerError:
-    """Classifies a response that is not the gateway's by its status alone, whatever its body claims."""
-    status = response.status
-    if status in (408, 429) or status >= 500:
-        code = "unavailable"
-    else:
-        code = "unauthorized" if status in (401, 403, 407) else "invalid_response"
-    retry_after = response.headers.get("retry-after", "")
-    retry_after_ms = 1000 * int(retry_after) if retry_after.isdecimal() and len(retry_after) < 10 else 0
-    return LedgerError(code, f"HTTP status {status} without a gateway's JSON", retry_after_ms)
-
-
 def _has_subject(document: dict[str, Any]) -> bool:
     return isinstance(document.get("subject"), dict) and "network_id" in document["subject"]
 
 
 class Transport:
-    def __init__(self, endpoint: tuple[str, dict[str, str]], network_id: Digest) -> None:
+    def __init__(self, endpoint: tuple[str, dict[str, str]], network_id: Digest, *, is_closed: bool = False) -> None:
         self.endpoint = endpoint
         self._network_id = network_id
-        self._connections = ConnectionPool(*endpoint)
+        self._connections = ConnectionPool(*endpoint, is_closed=is_closed)
+        self.submission_quota = ConnectionQuota(_MAX_SUBMISSION_CONNECTIONS)
+        self._long_poll_quota = ConnectionQuota(_MAX_LONG_POLL_CONNECTIONS)
+        self._read_quota = ConnectionQuota(_MAX_READ_CONNECTIONS)
+        self._short_read_quota = ConnectionQuota(_MAX_SHORT_READ_CONNECTIONS)
 
     async def close(self) -> None:
         await self._connections.close()
@@ -62,20 +64,29 @@ class Transport:
         except ValueError:
             document = None
         if not isinstance(document, dict):
-            raise _convert_proxy_response(response)
+            raise convert_proxy_response(response.status, response.headers)
         is_from_gateway = _has_subject(document)
         if is_from_gateway:
             self._check_subject(document["subject"], target)
         if not 200 <= response.status < 300:
-            raise convert_error(document.get("error")) if is_from_gateway else _convert_proxy_response(response)
+            raise (
+                convert_error(document.get("error"))
+                if is_from_gateway
+                else convert_proxy_response(response.status, response.headers)
+            )
         return document
 
     async def send_call(
-        self, target: str, timeout_s: float, on_document: Callable[[dict[str, Any]], object], body: Any = None
+        self,
+        target: str,
+        timeout_s: float,
+        quota: ConnectionQuota,
+        on_document: Callable[[dict[str, Any]], object],
+        body: Any = None,
     ) -> None:
         """Sends a POST if there is a `body`, and otherwise a GET. A document without `subject` needs another check."""
         headers = {} if body is None else _POST_HEADERS
-        async with self._connections.open_response(target, timeout_s, body, headers) as response:
+        async with self._connections.open_response(target, timeout_s, quota, body, headers) as response:
             if response.content_type != _STREAM_TYPE:
                 on_document(self._parse_document(await response.read(), response, target))
                 return
@@ -85,9 +96,9 @@ class Transport:
                 for line in lines:
                     on_document(self._parse_document(line, response, target))
 
-    async def _get_document(self, target: str, timeout_s: float) -> dict[str, Any]:
+    async def _get_document(self, target: str, timeout_s: float, quota: ConnectionQuota) -> dict[str, Any]:
         document: dict[str, Any] = {}
-        await self.send_call(target, timeout_s, document.update)
+        await self.send_call(target, timeout_s, quota, document.update)
         return document
 
     async def fetch_network(self, timeout_s: float) -> tuple[bytes, dict[str, Any]]:
@@ -98,7 +109,8 @@ class Transport:
         timer = RetryTimer(timeout_s)
         while True:
             try:
-                document = await self._get_document("/v1/network", min(timeout_s, MAX_ATTEMPT_TIMEOUT_S))
+                attempt_timeout_s = min(timer.get_remaining_s(), MAX_ATTEMPT_TIMEOUT_S)
+                document = await self._get_document("/v1/network", attempt_timeout_s, self._short_read_quota)
                 return bytes.fromhex(document["genesis"]), document
             except (KeyError, TypeError, ValueError):
                 raise LedgerError("invalid_response", "the response to /v1/network has no genesis") from None
@@ -106,16 +118,30 @@ class Transport:
                 if error.code != "unavailable" or not await timer.wait_for_retry(error.retry_after_ms):
                     raise
 
+    def _plan_read(self, timeout_ms: int, is_long_poll: bool, is_first_attempt: bool) -> tuple[ConnectionQuota, int]:
+        """Returns the quota of an attempt, and the gateway's timeout for it.
+
+        The SDK cannot tell which reads need a stopped shard. If slow reads have taken all their connections, a new read
+        first gets a short attempt, which a healthy shard answers. Only its retries wait behind the slow ones.
+        """
+        if is_long_poll:
+            return self._long_poll_quota, timeout_ms
+        if not is_first_attempt or self._read_quota.get_utilization() < 1:
+            return self._read_quota, timeout_ms
+        short_timeout_ms = int(_MAX_SHORT_READ_TIMEOUT_MS * (1 - self._short_read_quota.get_utilization()))
+        return self._short_read_quota, min(timeout_ms, max(short_timeout_ms, _MIN_SHORT_READ_TIMEOUT_MS))
+
     async def get_json(self, path: str, timeout_s: float, query: dict[str, Any] | None = None) -> dict[str, Any]:
         """Reads with retries. The result carries no proof, so it must name this network and this call."""
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_s = max(parameters.get("wait_ms", 0), 0) / 1000
         timer = RetryTimer(timeout_s + wait_s)
-        while True:
+        for attempt_index in itertools.count():
             timeout_ms = timer.get_gateway_timeout_ms()
-            target = f"{path}?{urlencode({**parameters, 'timeout_ms': timeout_ms})}"
+            quota, gateway_timeout_ms = self._plan_read(timeout_ms, wait_s > 0, attempt_index == 0)
+            target = f"{path}?{urlencode({**parameters, 'timeout_ms': gateway_timeout_ms})}"
             try:
-                document = await self._get_document(target, compute_response_timeout_s(timeout_ms) + wait_s)
+                document = await self._get_document(target, compute_response_timeout_s(timeout_ms) + wait_s, quota)
                 break
             except LedgerError as error:
                 if error.code not in TRANSIENT_CODES or not await timer.wait_for_retry(error.retry_after_ms):

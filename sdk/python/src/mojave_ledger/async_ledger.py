@@ -3,20 +3,22 @@
 import asyncio
 import contextlib
 import math
-from collections import deque
-from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Any, Self, TypeVar
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote
 
+from ._background import ProcessKey, get_process_key
 from ._base import BaseLedger
 from ._batcher import MAX_BATCH_SIZE, Batcher
 from ._codec import convert_json
 from ._endpoint import parse_endpoint
 from ._id_clock import IdClock
+from ._items import Items
+from ._retry import compute_call_timeout_s
 from ._scan_tokens import decode_token
 from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
-from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
+from .errors import LedgerError, RejectedError, TicketRedeemedError
 from .network import Network, compute_network_id
 from .operations import AccountId, Amount, Digest, EventId, RequestId, ScanTicket, TicketId
 from .signing import SignedRequest, Signer
@@ -46,32 +48,41 @@ def _build_path(*segments: str | int) -> str:
     return "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
 
 
-class Items(AsyncIterator[T]):
-    """The items of a list, which is read one page at a time."""
+class _Session(NamedTuple):
+    """What belongs to one event loop, and so to one process."""
 
-    def __init__(self, pages: AsyncIterator[list[T]]) -> None:
-        self._pages = pages
-        self._items: deque[T] = deque()
-
-    async def read_page(self) -> list[T] | None:
-        """Returns the next page, or None after the last one. Use either this or iteration."""
-        return await anext(self._pages, None)
-
-    async def __anext__(self) -> T:
-        while not self._items:
-            self._items.extend(await anext(self._pages))
-        return self._items.popleft()
+    transport: Transport
+    batcher: Batcher
+    process_key: ProcessKey
 
 
 class AsyncLedger(BaseLedger):
-    """Create it with `connect`, and use it on that event loop only. Concurrent submissions share their HTTP calls."""
+    """Create it with `connect`. Concurrent submissions on one event loop share their HTTP calls."""
 
     def __init__(self, transport: Transport, network: Network, id_clock: IdClock, timeout_s: float) -> None:
         self._id_clock = id_clock
         self.network = network
-        self._transport = transport
+        self._endpoint = transport.endpoint
         self._timeout_s = timeout_s
-        self._batcher = Batcher(transport, network)
+        self._closed_in_process: ProcessKey | None = None
+        self._sessions: dict[asyncio.AbstractEventLoop, _Session] = {}
+        self._add_session(asyncio.get_running_loop(), transport)
+
+    def _add_session(self, loop: asyncio.AbstractEventLoop, transport: Transport) -> _Session:
+        for other_loop in self._sessions.copy():
+            if other_loop.is_closed():
+                self._sessions.pop(other_loop, None)
+        session = _Session(transport, Batcher(transport, self.network, loop), get_process_key())
+        return self._sessions.setdefault(loop, session)
+
+    def _get_session(self, loop: asyncio.AbstractEventLoop) -> _Session:
+        """It may be called on any thread."""
+        return self._sessions.get(loop) or self._add_session(
+            loop, Transport(self._endpoint, self.network.id, is_closed=self._closed_in_process == get_process_key())
+        )
+
+    def _get_transport(self) -> Transport:
+        return self._get_session(asyncio.get_running_loop()).transport
 
     @classmethod
     async def connect(
@@ -105,20 +116,19 @@ class AsyncLedger(BaseLedger):
             await transport.close()
             raise
 
-    async def _copy_for_running_loop(self) -> Self:
-        """Returns a client with connections of its own. It makes no network call."""
-        transport = Transport(self._transport.endpoint, self.network.id)
-        return type(self)(transport, self.network, self._id_clock, self._timeout_s)
-
-    async def _update_id_clock(self, results: Sequence[SubmitResult]) -> None:
-        """An id that is current here and too old for the ledger means that the ledger time is ahead."""
-        errors = (result for result in results if isinstance(result, UnresolvedError))
-        if any(error.code == "outcome_unknown" and not error.is_final for error in errors):
-            with contextlib.suppress(LedgerError):
-                self._id_clock.update_leads((await self._transport.fetch_network(_ID_CLOCK_TIMEOUT_S))[1])
+    async def _update_id_clock(self) -> None:
+        # The caller's result matters more, and a later call tries again.
+        with contextlib.suppress(LedgerError):
+            self._id_clock.update_leads((await self._get_transport().fetch_network(_ID_CLOCK_TIMEOUT_S))[1])
 
     async def close(self) -> None:
-        await self._transport.close()
+        """Open and later calls of this process end with the code `closed`."""
+        self._closed_in_process = get_process_key()
+        for loop, session in self._sessions.copy().items():
+            if loop is asyncio.get_running_loop():
+                await session.transport.close()
+            elif session.process_key == self._closed_in_process and not loop.is_closed():
+                asyncio.run_coroutine_threadsafe(session.transport.close(), loop)
 
     async def __aenter__(self) -> Self:
         return self
@@ -126,10 +136,24 @@ class AsyncLedger(BaseLedger):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _start_submission(self, request: SignedRequest, wait_for: WaitFor) -> asyncio.Future[SubmitResult]:
-        future: asyncio.Future[SubmitResult] = asyncio.get_running_loop().create_future()
-        self._batcher.add_submission(Submission(request, wait_for, self._timeout_s, future))
-        return future
+    async def _resolve_requests(self, requests: Sequence[SignedRequest], wait_for: WaitFor) -> list[SubmitResult]:
+        """Its deadline does not depend on the batcher's tasks."""
+        loop = asyncio.get_running_loop()
+        batcher = self._get_session(loop).batcher
+        submissions: dict[asyncio.Future[SubmitResult], Submission] = {}
+        try:
+            for request in requests:
+                future = loop.create_future()
+                submissions[future] = Submission(request, wait_for, self._timeout_s, future)
+                batcher.add_submission(submissions[future])
+            await asyncio.wait(submissions, timeout=compute_call_timeout_s(self._timeout_s))
+            return [
+                future.result() if future.done() else submission.create_timeout_error()
+                for future, submission in submissions.items()
+            ]
+        finally:
+            for future in submissions:
+                future.cancel()
 
     async def submit(self, request: SignedRequest, *, wait_for: WaitFor = "settled") -> Outcome:
         """Returns a verified outcome, or raises `RejectedError` or `UnresolvedError`.
@@ -137,9 +161,10 @@ class AsyncLedger(BaseLedger):
         With `wait_for="allocated"`, a purchase may return one hop early, as `saved` with the `seats` that it will get.
         Cancelling it stops the resends, but the request may still be executed.
         """
-        result = await self._start_submission(request, wait_for)
+        [result] = await self._resolve_requests([request], wait_for)
+        if self._id_clock.claim_refresh([result]):
+            await self._update_id_clock()
         if isinstance(result, LedgerError):
-            await self._update_id_clock([result])
             raise result
         return result
 
@@ -155,12 +180,12 @@ class AsyncLedger(BaseLedger):
 
         async def resolve_group(start: int) -> list[SubmitResult]:
             async with slots:
-                group = requests[start : start + MAX_BATCH_SIZE]
-                return await asyncio.gather(*(self._start_submission(request, wait_for) for request in group))
+                return await self._resolve_requests(requests[start : start + MAX_BATCH_SIZE], wait_for)
 
         groups = await asyncio.gather(*map(resolve_group, range(0, len(requests), MAX_BATCH_SIZE)))
         results = [result for group in groups for result in group]
-        await self._update_id_clock(results)
+        if self._id_clock.claim_refresh(results):
+            await self._update_id_clock()
         return results
 
     async def scan_ticket(self, scanner: Signer, event: EventId, token: str, gate: int) -> Outcome:
@@ -179,8 +204,14 @@ class AsyncLedger(BaseLedger):
                 ticket = await self.get_ticket(decoded.permit.holder, decoded.permit.ticket)
             raise TicketRedeemedError(error, ticket.scan if ticket else None) from None
 
+    async def _get_json(self, path: str, query: dict[str, Any] | None = None) -> dict[str, Any]:
+        document = await self._get_transport().get_json(path, self._timeout_s, query)
+        if self._id_clock.claim_periodic_refresh():
+            await self._update_id_clock()
+        return document
+
     async def _get_view(self, view: type[T], *segments: str | int) -> T:
-        return convert_json(view, await self._transport.get_json(_build_path(*segments), self._timeout_s))
+        return convert_json(view, await self._get_json(_build_path(*segments)))
 
     async def _get_optional(self, view: type[T], *segments: str | int) -> T | None:
         try:
@@ -190,16 +221,12 @@ class AsyncLedger(BaseLedger):
                 return None
             raise
 
-    async def _read_pages(
-        self, view: type[T], page_size: int, *segments: str | int, **filters: int | None
-    ) -> AsyncIterator[list[T]]:
-        query: dict[str, Any] = {"limit": page_size, **filters}
-        while True:
-            page = await self._transport.get_json(_build_path(*segments), self._timeout_s, query)
-            yield [convert_json(view, item) for item in page["items"]]
-            query["cursor"] = page["next_cursor"]
-            if query["cursor"] is None:
-                return
+    def _list_items(self, view: type[T], page_size: int, *segments: str | int, **filters: int | None) -> Items[T]:
+        async def fetch_page(cursor: str | None) -> tuple[list[T], str | None]:
+            page = await self._get_json(_build_path(*segments), {"limit": page_size, **filters, "cursor": cursor})
+            return [convert_json(view, item) for item in page["items"]], page["next_cursor"]
+
+        return Items(fetch_page)
 
     async def get_account(self, account: AccountId) -> Account | None:
         return await self._get_optional(Account, "accounts", account)
@@ -225,45 +252,43 @@ class AsyncLedger(BaseLedger):
         return await self._get_view(Reserves, "accounts", account, "reserves")
 
     def list_seats(self, event: EventId, *, page_size: int = 1000) -> Items[SeatStatus]:
-        return Items(self._read_pages(SeatStatus, page_size, "events", event.issuer, event.number, "seats"))
+        return self._list_items(SeatStatus, page_size, "events", event.issuer, event.number, "seats")
 
     def list_tickets(self, holder: AccountId, *, page_size: int = 1000) -> Items[Ticket]:
-        return Items(self._read_pages(Ticket, page_size, "accounts", holder, "tickets"))
+        return self._list_items(Ticket, page_size, "accounts", holder, "tickets")
 
     def list_unsold_seats(self, event: EventId, *, page_size: int = 1000) -> Items[int]:
-        return Items(self._read_pages(int, page_size, "events", event.issuer, event.number, "unsold-seats"))
+        return self._list_items(int, page_size, "events", event.issuer, event.number, "unsold-seats")
 
     def list_listings(self, event: EventId, *, page_size: int = 100) -> Items[Listing]:
         """Yields the event's indexed listings, cheapest first."""
-        return Items(self._read_pages(Listing, page_size, "events", event.issuer, event.number, "listings"))
+        return self._list_items(Listing, page_size, "events", event.issuer, event.number, "listings")
 
     def list_holdings(self, event: EventId, *, page_size: int = 1000) -> Items[Holding]:
         """Yields the indexed holder of every seat that was ever sold."""
-        return Items(self._read_pages(Holding, page_size, "events", event.issuer, event.number, "holdings"))
+        return self._list_items(Holding, page_size, "events", event.issuer, event.number, "holdings")
 
     def list_statement(
         self, account: AccountId, *, page_size: int = 100, since_ms: int | None = None, until_ms: int | None = None
     ) -> Items[Entry]:
         """Yields the account's indexed entries, newest first. Both ledger times are included."""
-        return Items(
-            self._read_pages(Entry, page_size, "accounts", account, "statement", since_ms=since_ms, until_ms=until_ms)
+        return self._list_items(
+            Entry, page_size, "accounts", account, "statement", since_ms=since_ms, until_ms=until_ms
         )
 
     def list_ticket_history(self, ticket: TicketId, *, page_size: int = 100) -> Items[Entry]:
         """Yields the ticket's indexed entries, newest first."""
         event = ticket.event
-        return Items(
-            self._read_pages(Entry, page_size, "events", event.issuer, event.number, "seats", ticket.seat, "history")
-        )
+        return self._list_items(Entry, page_size, "events", event.issuer, event.number, "seats", ticket.seat, "history")
 
     async def get_past_balance(self, account: AccountId, time_ms: int) -> Amount:
         """Returns the balance after the account's entries up to that ledger time."""
         path = _build_path("accounts", account, "balance")
-        return int((await self._transport.get_json(path, self._timeout_s, {"time_ms": time_ms}))["balance"])
+        return int((await self._get_json(path, {"time_ms": time_ms}))["balance"])
 
     async def get_end_cursor(self) -> str:
         """Returns the cursor from which `read_changes` yields only entries that are not indexed yet."""
-        return str((await self._transport.get_json("/v1/index", self._timeout_s))["end_cursor"])
+        return str((await self._get_json("/v1/index"))["end_cursor"])
 
     async def read_changes(
         self,
@@ -282,4 +307,4 @@ class AsyncLedger(BaseLedger):
         else:
             path = _build_path("changes") if about is None else _build_path("accounts", about, "changes")
         query = {"cursor": cursor, "limit": limit, "wait_ms": math.ceil(wait_ms)}
-        return convert_json(ChangePage, await self._transport.get_json(path, self._timeout_s, query))
+        return convert_json(ChangePage, await self._get_json(path, query))
