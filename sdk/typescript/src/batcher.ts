@@ -8,13 +8,14 @@
 import { performance } from "node:perf_hooks";
 import { LedgerError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
+import { MAX_SIGNED_REQUEST_BYTES } from "./operations.js";
 import { computeResponseTimeoutMs } from "./retry.js";
 import type { ResultJson, Submission, SubmitResult } from "./submission.js";
 import type { Transport } from "./transport.js";
 
 export const MAX_BATCH_SIZE = 1000;
-/** A full batch of these fits the gateway's limit on a body. A longer request is invalid, and gets its own call. */
-const MAX_SHARED_REQUEST_DIGITS = 1024;
+/** The requests of one call, as JSON. The body then stays below 1 MiB, which is a common limit of proxies. */
+const MAX_BATCH_BYTES = 1_040_000;
 const INTERVAL_PER_OPEN_CALL_MS = 1;
 /** The further interval while the event loop is never idle, when fewer calls save more time than the wait costs. */
 const BUSY_INTERVAL_MS = 25;
@@ -32,6 +33,21 @@ function markUnresolved(error: unknown, { request }: Submission): UnresolvedErro
       ? error
       : new LedgerError("invalid_response", `the response is not a batch result: ${error}`);
   return new UnresolvedError(cause, request);
+}
+
+function* splitGroup(group: Submission[]): Generator<Submission[]> {
+  let batch: Submission[] = [];
+  let byteCount = 0;
+  for (const submission of group) {
+    const jsonByteCount = submission.text.length + '"",'.length;
+    if (batch.length > 0 && (batch.length === MAX_BATCH_SIZE || byteCount + jsonByteCount > MAX_BATCH_BYTES)) {
+      yield batch;
+      [batch, byteCount] = [[], 0];
+    }
+    batch.push(submission);
+    byteCount += jsonByteCount;
+  }
+  yield batch;
 }
 
 export class Batcher {
@@ -66,11 +82,12 @@ export class Batcher {
     for (const submission of this.#queue.splice(0)) {
       // A call has one timeout, so only timeouts within a factor of two share it.
       const sharedKey = submission.waitFor + Math.clz32(submission.timer.getGatewayTimeoutMs());
-      const key = submission.text.length <= MAX_SHARED_REQUEST_DIGITS ? sharedKey : submission;
+      // A longer request is invalid, and could make the gateway refuse its whole call.
+      const key = submission.request.data.length <= MAX_SIGNED_REQUEST_BYTES ? sharedKey : submission;
       if (!groups.get(key)?.push(submission)) groups.set(key, [submission]);
     }
     for (const group of groups.values()) {
-      while (group.length > 0) void this.#sendBatch(group.splice(0, MAX_BATCH_SIZE));
+      for (const batch of splitGroup(group)) void this.#sendBatch(batch);
     }
   }
 

@@ -3,14 +3,15 @@
 import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
 import { requireKnownKeys } from "./codec.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
-import { LedgerError, RejectedError, TicketRedeemedError, UnresolvedError } from "./errors.js";
+import { LedgerError, RejectedError, TicketRedeemedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
+import { iterateItems, type Page } from "./items.js";
 import { computeNetworkId, Network } from "./network.js";
 import type { AccountId, Amount, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
 import { decodeToken, signPermit } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
-import { Transport } from "./transport.js";
+import { type Query, Transport } from "./transport.js";
 import { describeMalformedOperation, describeUnusableId } from "./validity.js";
 import type {
   Account,
@@ -130,14 +131,11 @@ export class Ledger {
     return ledger;
   }
 
-  /** An id that is current here and too old for the ledger means that the ledger time is ahead. */
-  async #updateIdClock(results: readonly SubmitResult[]): Promise<void> {
-    const errors = results.filter((result) => result instanceof UnresolvedError);
-    if (!errors.some((error) => error.code === "outcome_unknown" && !error.isFinal)) return;
+  async #updateIdClock(): Promise<void> {
     try {
       this.#idClock.updateLeads((await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS)).leads);
     } catch {
-      // The results of the requests matter more, and the next such refusal tries again.
+      // The caller's result matters more, and a later call tries again.
     }
   }
 
@@ -163,9 +161,9 @@ export class Ledger {
   /** Returns a verified outcome, or throws `RejectedError` or `UnresolvedError`. Concurrent calls share HTTP calls. */
   async submit(request: SignedRequest, options: SubmitOptions = {}): Promise<Outcome> {
     const result = await this.#resolveRequest(request, getWaitFor(options));
-    if (!(result instanceof LedgerError)) return result;
-    await this.#updateIdClock([result]);
-    throw result;
+    if (this.#idClock.claimRefresh(result)) await this.#updateIdClock();
+    if (result instanceof LedgerError) throw result;
+    return result;
   }
 
   /**
@@ -185,7 +183,7 @@ export class Ledger {
     };
     await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, resolveGroups));
     const results = groups.flat();
-    await this.#updateIdClock(results);
+    if (results.some((result) => this.#idClock.claimRefresh(result))) await this.#updateIdClock();
     return results;
   }
 
@@ -211,31 +209,23 @@ export class Ledger {
     }
   }
 
+  async #getJson<T>(path: string, query?: Query): Promise<T> {
+    const document = await this.#transport.getJson<T>(path, this.#timeoutMs, query);
+    if (this.#idClock.claimPeriodicRefresh()) await this.#updateIdClock();
+    return document;
+  }
+
   async #getOptional<T>(segments: Segments): Promise<T | null> {
     try {
-      return await this.#transport.getJson<T>(buildPath(segments), this.#timeoutMs);
+      return await this.#getJson<T>(buildPath(segments));
     } catch (error) {
       if (error instanceof LedgerError && error.code === "not_found") return null;
       throw error;
     }
   }
 
-  async *#listItems<T>(
-    segments: Segments,
-    limit: number,
-    filters: Record<string, number | undefined> = {},
-  ): AsyncGenerator<T> {
-    type Page = { items: T[]; next_cursor: string | null };
-    let cursor: string | null = null;
-    do {
-      const page: Page = await this.#transport.getJson(buildPath(segments), this.#timeoutMs, {
-        ...filters,
-        limit,
-        cursor,
-      });
-      yield* page.items;
-      cursor = page.next_cursor;
-    } while (cursor);
+  #listItems<T>(segments: Segments, limit: number, filters: Query = {}): AsyncGenerator<T> {
+    return iterateItems((cursor) => this.#getJson<Page<T>>(buildPath(segments), { ...filters, limit, cursor }));
   }
 
   getAccount(account: AccountId): Promise<Account | null> {
@@ -260,14 +250,11 @@ export class Ledger {
   }
 
   getBuyer(event: EventId, account: AccountId): Promise<Buyer> {
-    return this.#transport.getJson(
-      buildPath(["events", event.issuer, event.number, "buyers", account]),
-      this.#timeoutMs,
-    );
+    return this.#getJson(buildPath(["events", event.issuer, event.number, "buyers", account]));
   }
 
   getReserves(account: AccountId): Promise<Reserves> {
-    return this.#transport.getJson(buildPath(["accounts", account, "reserves"]), this.#timeoutMs);
+    return this.#getJson(buildPath(["accounts", account, "reserves"]));
   }
 
   listSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<SeatStatus> {
@@ -302,7 +289,7 @@ export class Ledger {
   /** Returns the balance after the account's entries up to that ledger time. */
   async getPastBalance(account: AccountId, timeMs: number): Promise<Amount> {
     const path = buildPath(["accounts", account, "balance"]);
-    return (await this.#transport.getJson<{ balance: Amount }>(path, this.#timeoutMs, { time_ms: timeMs })).balance;
+    return (await this.#getJson<{ balance: Amount }>(path, { time_ms: timeMs })).balance;
   }
 
   /** Yields the ticket's indexed entries, newest first. */
@@ -312,7 +299,7 @@ export class Ledger {
 
   /** Returns the cursor from which `readChanges` yields only entries that are not indexed yet. */
   async getEndCursor(): Promise<string> {
-    return (await this.#transport.getJson<{ end_cursor: string }>("/v1/index", this.#timeoutMs)).end_cursor;
+    return (await this.#getJson<{ end_cursor: string }>("/v1/index")).end_cursor;
   }
 
   /** Returns the entries after `cursor`, or from the start. If there are none, it waits up to `waitMs`. */
@@ -323,6 +310,6 @@ export class Ledger {
     if (about != null)
       segments = typeof about === "string" ? ["accounts", about] : ["events", about.issuer, about.number];
     const query = { cursor, limit, wait_ms: Math.ceil(waitMs) };
-    return this.#transport.getJson(buildPath([...segments, "changes"]), this.#timeoutMs, query);
+    return this.#getJson(buildPath([...segments, "changes"]), query);
   }
 }

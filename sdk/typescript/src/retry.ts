@@ -24,9 +24,14 @@ export class RetryTimer {
     this.#deadline = this.#attemptStartedAt + timeoutMs;
   }
 
+  /** Returns the time from the start of this attempt to the deadline. */
+  getRemainingMs(): number {
+    return this.#deadline - this.#attemptStartedAt;
+  }
+
   /** Returns how long the gateway may wait in this attempt. */
   getGatewayTimeoutMs(): number {
-    return Math.max(Math.floor(Math.min(this.#attemptTimeoutMs, this.#deadline - this.#attemptStartedAt)), 1);
+    return Math.max(Math.floor(Math.min(this.#attemptTimeoutMs, this.getRemainingMs())), 1);
   }
 
   /** Returns the delay before the next attempt, or undefined if the deadline would pass first. */

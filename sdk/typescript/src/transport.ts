@@ -71,6 +71,38 @@ function parseObject(text: string, hasAmounts: boolean): ResponseJson | null {
   }
 }
 
+/**
+ * The deadline of one HTTP call. An abort signal alone is not enough: its timer does not keep the process alive, and
+ * `fetch` ignores an abort in some states, such as while it decompresses a body that has arrived.
+ */
+class Deadline {
+  readonly #controller = new AbortController();
+  readonly signal = this.#controller.signal;
+  readonly #expiry: Promise<never>;
+  #timer: NodeJS.Timeout | undefined;
+
+  constructor(timeoutMs: number) {
+    const delayMs = Math.min(Math.ceil(timeoutMs), MAX_TIMER_MS);
+    this.#expiry = new Promise((_, reject) => {
+      this.#timer = setTimeout(() => reject(new Error(`the timeout of ${delayMs} ms has passed`)), delayMs);
+    });
+  }
+
+  waitFor<T>(promise: Promise<T>): Promise<T> {
+    return Promise.race([promise, this.#expiry]);
+  }
+
+  /** An incomplete call is aborted, which releases its connection. */
+  finishCall(isComplete: boolean): void {
+    clearTimeout(this.#timer);
+    if (!isComplete) this.#controller.abort();
+  }
+}
+
+function isStream({ headers }: Response): boolean {
+  return headers.get("content-type")?.split(";")[0]?.trim().toLowerCase() === STREAM_TYPE;
+}
+
 async function repeatCall<T>(timer: RetryTimer, retriedCodes: Set<string>, call: () => Promise<T>): Promise<T> {
   for (;;) {
     try {
@@ -96,25 +128,33 @@ export class Transport {
   /** Yields the whole body, or each line of a stream. */
   async *#fetchTexts(target: string, timeoutMs: number, body?: object): AsyncGenerator<[Response, string]> {
     const { url, headers } = this.#endpoint;
-    const signal = AbortSignal.timeout(Math.min(Math.ceil(timeoutMs), MAX_TIMER_MS));
     const options = body
       ? { method: "POST", headers: { ...headers, ...POST_HEADERS }, body: JSON.stringify(body) }
       : { headers };
+    const deadline = new Deadline(timeoutMs);
+    const { signal } = deadline;
+    let isComplete = false;
     try {
       // Following a redirect would send the headers to another server.
-      const response = await fetch(url + target, { ...options, signal, redirect: "manual" });
-      if (!response.body || response.headers.get("content-type") !== STREAM_TYPE) {
-        return yield [response, await response.text()];
+      const response = await deadline.waitFor(fetch(url + target, { ...options, signal, redirect: "manual" }));
+      if (!response.body || !isStream(response)) {
+        const text = await deadline.waitFor(response.text());
+        isComplete = true;
+        return yield [response, text];
       }
-      const decoder = new TextDecoder();
+      const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
       let partialLine = "";
-      for await (const chunk of response.body) {
+      while (!isComplete) {
+        const { value: chunk, done } = await deadline.waitFor(reader.read());
+        isComplete = done;
         const lines = (partialLine + decoder.decode(chunk, { stream: true })).split("\n");
         partialLine = lines.pop() ?? "";
         for (const line of lines) yield [response, line];
       }
     } catch (error) {
       throw new LedgerError("unreachable", `${url} did not answer: ${(error as Error).cause ?? error}`);
+    } finally {
+      deadline.finishCall(isComplete);
     }
   }
 
@@ -147,14 +187,15 @@ export class Transport {
   async fetchNetwork(
     timeoutMs: number,
   ): Promise<{ genesis: Buffer; leads: LedgerLead[]; restores: RestoreDocument[] }> {
+    const timer = new RetryTimer(timeoutMs);
     const {
       genesis,
       ledger_leads: leads = [],
       restores = [],
-    } = await repeatCall(new RetryTimer(timeoutMs), new Set(["unavailable"]), () =>
+    } = await repeatCall(timer, new Set(["unavailable"]), () =>
       this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[]; restores?: RestoreDocument[] }>(
         "/v1/network",
-        timeoutMs,
+        timer.getRemainingMs(),
       ),
     );
     if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads, restores };

@@ -34,6 +34,25 @@ test("concurrent calls share a call unless they differ", async (context) => {
   );
 });
 
+test("largest requests share calls below 1 MiB", async (context) => {
+  const { ledger, received } = await startGateway(context, [echoRequests]);
+  const rows = { type: "set_rows", event_number: 1, first_seat: 1, row_lengths: Array(256).fill(1) };
+  const requests = Array.from({ length: 1000 }, () => ledger.sign(signer, rows, { expiresAtMs: 2 ** 50 }));
+  assert.deepEqual(
+    (await ledger.submitBatch(requests)).map((error) => error.detail),
+    requests.map((request) => request.requestId),
+  );
+  assert.equal(received.length, 2);
+  assert.ok(received.every((texts) => JSON.stringify(texts).length < 2 ** 20 - 100));
+});
+
+test("content type of a stream may have parameters", async (context) => {
+  const listLines = () => [{ 1: settled }, { 0: settled }];
+  const { ledger } = await startGateway(context, [{ listLines, contentType: "Application/X-NDJSON ; charset=utf-8" }]);
+  const statuses = (await ledger.submitBatch([transfer, transfer])).map((result) => result.status);
+  assert.deepEqual(statuses, ["settled", "settled"]);
+});
+
 test("slow request delays no other and is resent after a cut stream", async (context) => {
   const events = new EventEmitter();
   async function* listLines() {

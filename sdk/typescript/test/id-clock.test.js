@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Ledger } from "mojave-ledger";
-import { buildError, startGateway } from "./mock-gateway.js";
+import { Ledger, SignedRequest } from "mojave-ledger";
+import { buildError, buildSubject, startGateway } from "./mock-gateway.js";
 import { network, other, signer, vectors } from "./vectors.js";
 
 const LEDGER_TIME_MS = 1_800_000_000_123;
@@ -25,6 +25,37 @@ test("id has the certified time of the sender's shard, after a connection or a r
     assert.equal(getIdTimeMs(ledger, signer.account), LEDGER_TIME_MS);
     assert.equal(getIdTimeMs(ledger, other), WALL_TIME_MS);
   }
+});
+
+test("outcome with a later ledger time, or a read after 30 s, corrects the clock", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const transfer = new SignedRequest(Buffer.from(vectors.requests[1].signed, "hex"));
+  const settled = { outcome: { certificate_index: 0, proven_entry: vectors.entries[1].proven_entry } };
+  const readLater = (ledger) => {
+    const now = performance.now.bind(performance);
+    context.mock.method(performance, "now", () => now() + 30_000);
+    return ledger.getAccount(other);
+  };
+  for (const [step, call] of [
+    [[settled], (ledger) => ledger.submit(transfer)],
+    [[settled], (ledger) => ledger.submitBatch([transfer])],
+    [(target) => [200, buildSubject(target)], readLater],
+  ]) {
+    const gateway = await startGateway(context, [step]);
+    gateway.networkFields = { ledger_leads: [lead] };
+    await call(gateway.ledger);
+    assert.equal(getIdTimeMs(gateway.ledger, signer.account), LEDGER_TIME_MS);
+  }
+});
+
+test("id_in_future drops the lead of a shard that the sender has left", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const gateway = await startGateway(context, [[buildError("id_in_future")]]);
+  gateway.networkFields = { ledger_leads: [lead] };
+  const ledger = await Ledger.connect(gateway.url, network);
+  gateway.networkFields = {};
+  await assert.rejects(ledger.submit(ledger.sign(signer, freeze)), { code: "id_in_future" });
+  assert.equal(getIdTimeMs(ledger, signer.account), WALL_TIME_MS);
 });
 
 test("gateway cannot date ids without a valid certificate", async (context) => {

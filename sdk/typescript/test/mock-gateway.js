@@ -27,7 +27,7 @@ export async function startGateway(context, script, options) {
     if (typeof step === "number") return response.writeHead(step).end("proxy error");
     if (typeof step === "function") return sendJson(...step(request.url));
     if (step.listLines) {
-      response.writeHead(200, { "content-type": "application/x-ndjson" });
+      response.writeHead(200, { "content-type": step.contentType ?? "application/x-ndjson" });
       for await (const line of step.listLines(requests)) {
         const [indexes, results] = [Object.keys(line).map(Number), Object.values(line)];
         response.write(`${JSON.stringify({ indexes, results, certificates: [vectors.certificate] })}\n`);

@@ -1,0 +1,25 @@
+// A list never reports its end because of an error.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { buildSubject, startGateway } from "./mock-gateway.js";
+import { other } from "./vectors.js";
+
+const event = { issuer: other, number: 1 };
+
+function answerPage(target) {
+  const [items, next_cursor] = target.includes("cursor=second") ? [[3], null] : [[1, 2], "second"];
+  return [200, { ...buildSubject(target), items, next_cursor }];
+}
+
+test("iteration resumes after an error", async (context) => {
+  const { ledger } = await startGateway(context, [answerPage, 401, answerPage]);
+  const iterator = ledger.listUnsoldSeats(event);
+  const seats = [];
+  const readSeats = async () => {
+    for await (const seat of iterator) seats.push(seat);
+  };
+  await assert.rejects(readSeats(), { code: "unauthorized" });
+  await readSeats();
+  assert.deepEqual(seats, [1, 2, 3]);
+});
