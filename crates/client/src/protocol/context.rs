@@ -38,6 +38,8 @@ pub struct ShardState {
     run: Option<(ValidatorIndex, usize)>,
     pub write_health: Health,
     pub read_health: Health,
+    /// The validators that were silent or failed when asked for blocks, in any call. They are asked last.
+    pub avoided_block_sources: ValidatorSet,
     pub liveness: Liveness,
     /// From the newest verified header, which has `newest_height`.
     pub eligible: ValidatorSet,
@@ -92,6 +94,7 @@ impl Context {
             run: None,
             write_health: create_health(),
             read_health: create_health(),
+            avoided_block_sources: ValidatorSet::default(),
             liveness: Liveness::new(size),
             eligible: size.members(),
             newest_height: Height(0),

@@ -21,8 +21,6 @@ pub struct Follower {
     is_resumed: bool,
     /// The validators asked for `next_height` in this cycle through the committee.
     tried: ValidatorSet,
-    /// The validators that were silent or failed. They are asked last.
-    avoided: ValidatorSet,
     unavailable: ValidatorSet,
     /// The lowest height above `next_height` that a validator in `unavailable` claims to have.
     next_available_height: Option<Height>,
@@ -37,7 +35,6 @@ impl Follower {
             request: None,
             is_resumed: false,
             tried: ValidatorSet::default(),
-            avoided: ValidatorSet::default(),
             unavailable: ValidatorSet::default(),
             next_available_height: None,
         }
@@ -45,7 +42,7 @@ impl Follower {
 
     pub fn request_page(&mut self, context: &mut Context) {
         let state = &mut context.shards[self.shard.index()];
-        let preferred = ValidatorSet(state.eligible.0 & !self.avoided.0);
+        let preferred = ValidatorSet(state.eligible.0 & !state.avoided_block_sources.0);
         let index = state.read_health.choose(preferred, self.tried).unwrap_or_default();
         self.tried.insert(index);
         let message = ClientMessage::GetBlocks { id: self.call.0, first_height: self.next_height };
@@ -74,10 +71,11 @@ impl Follower {
             return Ok(());
         };
         let size = context.network.committee_size;
-        if self.avoided.len() >= size.max_faulty() && !self.avoided.contains(validator) {
-            self.avoided = ValidatorSet::default();
+        let avoided = &mut context.shards[self.shard.index()].avoided_block_sources;
+        if avoided.len() >= size.max_faulty() && !avoided.contains(validator) {
+            *avoided = ValidatorSet::default();
         }
-        self.avoided.insert(validator);
+        avoided.insert(validator);
         if self.tried == size.members() {
             // f+1 would not do: state sync leaves gaps on correct validators, and the others may only be restarting.
             if self.unavailable.len() >= size.quorum() {
@@ -152,7 +150,7 @@ impl Follower {
         }
         blocks.last()?;
         self.request = None;
-        self.avoided.remove(from.index);
+        context.shards[self.shard.index()].avoided_block_sources.remove(from.index);
         self.start_cycle();
         Some(blocks)
     }

@@ -1,7 +1,7 @@
 //! Following certified blocks.
 
 use mojave_client::{ClientError, ClientEvent};
-use mojave_types::{Height, ShardId};
+use mojave_types::{ClientMessage, Height, ShardId};
 
 use crate::world::{Behavior, World};
 
@@ -55,4 +55,23 @@ fn block_is_no_gap_while_more_than_f_validators_may_still_have_it() {
     world.run_for(20_000_000);
     let result = Ok(world.ledgers[0].blocks[..2].to_vec());
     assert_eq!(world.events[0].1, ClientEvent::Blocks { call, result });
+}
+
+#[test]
+fn silent_validator_is_asked_at_most_once_across_calls() {
+    let mut world = World::new();
+    world.run_transfers(500);
+    world.set_behavior(3, Behavior::Silent);
+    for _ in 0..40 {
+        world.events.clear();
+        let call = world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
+        while world.events.is_empty() {
+            world.run_for(10_000);
+        }
+        world.core.cancel(call);
+    }
+    let silent_count = world.count_sent(|to, message| {
+        matches!(message, ClientMessage::GetBlocks { first_height: Height(1), .. }) && to.index.index() < 3
+    });
+    assert!((1..=3).contains(&silent_count), "the 3 silent validators were asked {silent_count} times");
 }
