@@ -1,8 +1,10 @@
 //! Table `entries`.
 
+use std::ops::Range;
+
 use mojave_types::{BlockHeader, Entry, Height, RejectCode, ShardId, decode, encode_into};
 
-use crate::database::{Connection, Parameter, Row};
+use crate::database::{Connection, Parameter, Row, run_in_chunks};
 use crate::{IndexError, SaleAmounts};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,10 +71,20 @@ pub(crate) fn read_listed_entries(
          WHERE sequence = ANY($1) ORDER BY sequence DESC",
     );
     let values: Vec<_> = sequences.iter().map(|sequence| *sequence as i64).collect();
-    connection.query_rows(sql, &[Parameter::Integers(&values)], convert_row)
+    require_count(connection.query_rows(sql, &[Parameter::Integers(&values)], convert_row)?, sequences.len())
 }
 
-pub(crate) fn read_entries_from(
+/// Rows that were deleted or are hidden must not give a shorter history.
+fn require_count(entries: Vec<IndexedEntry>, expected_count: usize) -> Result<Vec<IndexedEntry>, IndexError> {
+    match entries.len() {
+        count if count == expected_count => Ok(entries),
+        count => Err(IndexError::Damaged(format!(
+            "table entries returned {count} of {expected_count} indexed rows"
+        ))),
+    }
+}
+
+fn read_entries_from(
     connection: &mut Connection,
     first_sequence: u64,
     limit: usize,
@@ -84,4 +96,17 @@ pub(crate) fn read_entries_from(
         &[Parameter::from_unsigned(first_sequence), Parameter::from_unsigned(end_sequence)],
         convert_row,
     )
+}
+
+/// Reads any number of entries, all of which must exist.
+pub(crate) fn read_entry_range(
+    connection: &mut Connection,
+    range: Range<u64>,
+) -> Result<Vec<IndexedEntry>, IndexError> {
+    let (mut entries, entry_count) = (Vec::new(), (range.end - range.start) as usize);
+    run_in_chunks(entry_count, |chunk| {
+        entries.extend(read_entries_from(connection, range.start + chunk.start as u64, chunk.len())?);
+        Ok(())
+    })?;
+    require_count(entries, entry_count)
 }

@@ -17,7 +17,7 @@ pub enum IndexError {
     #[error("the database indexes network {actual}, but genesis is that of network {expected}")]
     WrongNetwork { expected: Digest, actual: Digest },
     #[error(
-        "listings, holdings and event feeds reflect {applied_count} of {entry_count} entries so far; retry once the indexer has caught up"
+        "listings, holdings, sale amounts and event feeds reflect {applied_count} of {entry_count} entries so far; retry once the indexer has caught up"
     )]
     BooksBehind { applied_count: u64, entry_count: u64 },
     #[error("another indexer writes to this database")]

@@ -37,10 +37,15 @@ pub(crate) struct ChainTip {
     pub ledger_time_ms: u64,
     /// Unknown for a block that release 0.1.0 indexed, which its time then identifies.
     pub hash: Option<Digest>,
+    /// Whether `height` is the end of a gap, so that nothing is known about its block.
+    pub is_skipped: bool,
 }
 
 impl ChainTip {
     fn is_contradicted_by(&self, header: &BlockHeader) -> bool {
+        if self.is_skipped {
+            return false;
+        }
         if header.height == self.height + 1 {
             return self.hash.is_some_and(|hash| hash != header.parent);
         }
@@ -94,6 +99,7 @@ impl ShardFetcher {
                 height: header.height,
                 ledger_time_ms: header.ledger_time_ms,
                 hash: Some(header.compute_hash()),
+                is_skipped: false,
             };
             page.extend(is_new.then(|| PreparedBlock::new(block)));
         }
@@ -103,7 +109,7 @@ impl ShardFetcher {
     /// Sends pages until the receiver is dropped or an error occurs. A gap is sent after the blocks before it.
     pub fn fetch_pages(&self, sender: &SyncSender<Page>) -> Result<(), IndexError> {
         let (shard, tip) = (self.shard, *self.lock_tip());
-        let mut height = tip.height + u64::from(tip.hash.is_some());
+        let mut height = tip.height + u64::from(tip.hash.is_some() || tip.is_skipped);
         loop {
             let page = match self.source.fetch_blocks(shard, height) {
                 Ok(blocks) => {

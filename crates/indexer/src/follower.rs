@@ -104,13 +104,18 @@ fn follow_logs(
             }
             return Err(error);
         }
+        writer.require_same_file()?;
         let started_at = Instant::now();
         let mut blocks = Vec::new();
         let result = collect_blocks(&mut sequencer, &receivers, &mut blocks);
         if !blocks.is_empty() {
             writer.commit_blocks(&blocks, sequencer.get_cut())?;
         }
-        if result? < MAX_ENTRIES_PER_COMMIT && !writer.backfill_returns()? && !writer.backfill_books()? {
+        if result? < MAX_ENTRIES_PER_COMMIT
+            && !writer.backfill_returns()?
+            && !writer.backfill_books()?
+            && !writer.backfill_shard_changes()?
+        {
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
         }
     }

@@ -7,7 +7,7 @@ use mojave_types::{
 };
 
 use crate::IndexError;
-use crate::database::{Connection, Parameter, Row};
+use crate::database::{Connection, Parameter, Row, run_in_chunks};
 use crate::postings::list_entry_tickets;
 
 /// Its discriminant is stored.
@@ -167,10 +167,13 @@ fn rewrite_rows(
         "DELETE FROM tickets WHERE ticket = ANY($1) \
          RETURNING seat, holder, state, face_price, listed_price, resale_price, ticket",
     );
-    let old_rows = connection.query_rows(sql, &[Parameter::ByteStrings(&keys)], |row| {
-        Ok((row.get_bytes(6)?.to_vec(), convert_row(&row)?))
+    let mut old_rows = BTreeMap::new();
+    run_in_chunks(keys.len(), |range| {
+        old_rows.extend(connection.query_rows(sql, &[Parameter::ByteStrings(&keys[range])], |row| {
+            Ok((row.get_bytes(6)?.to_vec(), convert_row(&row)?))
+        })?);
+        Ok(())
     })?;
-    let old_rows = BTreeMap::from_iter(old_rows);
     let build_row = |((ticket, entries), key): ((&TicketId, &Vec<_>), &Vec<u8>)| {
         let (TicketId { event, seat }, state) = (*ticket, HoldingState::InFlight);
         let unsold =

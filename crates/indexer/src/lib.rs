@@ -19,6 +19,7 @@ mod reader;
 mod returns;
 mod sale_amounts;
 mod sequencer;
+mod shard_changes;
 mod writer;
 
 pub use archived_source::ArchivedSource;

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    AccountId, Entry, EventId, Operation, ReceiptBody, RejectCode, Status, Step, TicketId, hash_value,
+    AccountId, BucketId, Entry, EventId, Operation, ReceiptBody, RejectCode, Status, Step, TicketId,
+    hash_value,
 };
 
 use crate::IndexError;
@@ -26,7 +27,7 @@ const MAX_PAGES_PER_STEP: usize = 64;
 /// The key, then the complement of the sequence number in big-endian order, so that newer entries sort first.
 pub(crate) type Posting = [u8; POSTING_BYTES];
 
-/// A kind byte, then an account id or the first 16 bytes of the hash of a ticket's or an event's id.
+/// A kind byte, then an account id, a bucket's number or the first 16 bytes of the hash of a ticket's or an event's id.
 #[derive(Clone, Copy)]
 pub(crate) struct PostingKey([u8; KEY_BYTES]);
 
@@ -47,6 +48,10 @@ impl PostingKey {
 
     pub fn for_event(event: EventId) -> Self {
         Self::new(3, &hash_value("mojave/event:", &event).0)
+    }
+
+    pub fn for_bucket(bucket: BucketId) -> Self {
+        Self::new(4, &u128::from(bucket.0).to_be_bytes())
     }
 
     pub fn build_posting(self, sequence: u64) -> Posting {
@@ -110,14 +115,24 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
     }
 }
 
+/// Returns whether `entry` belongs to the histories of its tickets. Any account can send a rejected request about any
+/// ticket, but a second scan comes from the holder. A failed hop that carries a ticket shows where that ticket went.
+pub(crate) fn is_in_ticket_history(entry: &Entry) -> bool {
+    let is_rejected = matches!(entry.status, Status::Rejected(_));
+    match &entry.step {
+        Step::Request { operation: Operation::RedeemTicket { .. }, .. }
+        | Step::Receipt(ReceiptBody::Scan { .. }) => {
+            !is_rejected || entry.status == Status::Rejected(RejectCode::TicketRedeemed)
+        }
+        Step::Receipt(ReceiptBody::Recall { .. }) => !entry.seats.is_empty(),
+        Step::Receipt(body) => !is_rejected || body.get_seats().is_some(),
+        Step::Request { .. } | Step::Replay => !is_rejected,
+    }
+}
+
 /// Returns the keys under which `entry` is found.
 pub(crate) fn list_posting_keys(entry: &Entry) -> impl Iterator<Item = PostingKey> {
-    // Any account can send a rejected request about any ticket. A second scan comes from the holder.
-    let is_noise = matches!(
-        entry.step,
-        Step::Request { .. } | Step::Receipt(ReceiptBody::Scan { .. } | ReceiptBody::SeatRelease { .. })
-    ) && matches!(entry.status, Status::Rejected(code) if code != RejectCode::TicketRedeemed);
-    let tickets = if is_noise { Vec::new() } else { list_entry_tickets(entry) };
+    let tickets = if is_in_ticket_history(entry) { list_entry_tickets(entry) } else { Vec::new() };
     tickets.into_iter().map(PostingKey::for_ticket).chain([PostingKey::for_account(entry.account)])
 }
 

@@ -45,6 +45,13 @@ pub(crate) struct LogCut {
     pub ordered_from_ms: u64,
 }
 
+impl LogCut {
+    /// Returns whether the height of `shard` is that of a skipped block. Its time and hash are then those of an older one.
+    pub fn ends_in_gap(&self, shard: ShardId) -> bool {
+        self.gaps.iter().any(|gap| gap.shard == shard && gap.last_height == self.shards[shard.index()].height)
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
     format_version: u16,
@@ -129,6 +136,15 @@ impl Progress {
         is_own.then_some(cursor.sequence).ok_or(IndexError::ForeignCursor)
     }
 
+    /// Returns where a page of a history ends: at `cursor`, or after the newest entry.
+    pub fn resolve_end_cursor(
+        &self,
+        connection: &mut Connection,
+        cursor: Option<Cursor>,
+    ) -> Result<u64, IndexError> {
+        cursor.map_or(Ok(self.cut.entry_count), |cursor| self.resolve_cursor(connection, cursor))
+    }
+
     /// Returns the row's revision and contents.
     pub fn load(connection: &mut Connection, network: &Network) -> Result<(u64, Self), IndexError> {
         let rows =
@@ -142,6 +158,11 @@ impl Progress {
         }
         for (shard, tip) in network.shards().zip(&progress.cut.shards) {
             let ShardProgress { height, epoch, ledger_time_ms } = *tip;
+            // Older releases compared the next block with that outdated hash, and recorded a loss that was none.
+            if progress.cut.ends_in_gap(shard) && progress.chain.header_hashes[shard.index()].take().is_some()
+            {
+                progress.chain.lost_block.take_if(|block| *block == (shard, height));
+            }
             if network.is_discarded(&BlockHeader {
                 shard,
                 height,

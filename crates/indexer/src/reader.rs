@@ -8,10 +8,10 @@ use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 use crate::books::require_current_books;
 use crate::chain::Cursor;
 use crate::database::Connection;
-use crate::entries::{IndexedEntry, read_entries_from, read_listed_entries};
+use crate::entries::{IndexedEntry, read_entry_range};
 use crate::holdings::{Holding, read_holdings, read_listings};
 use crate::key_search::KeySearch;
-use crate::postings::PostingKey;
+use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
 use crate::returns::attach_return_codes;
 use crate::sale_amounts::attach_sale_amounts;
@@ -19,7 +19,7 @@ use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Ledger times. Both ends are included.
+/// Ledger times. Both ends are included. An entry counts at the lowest time of itself and the later entries of its account.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TimeRange {
     pub since_ms: Option<u64>,
@@ -69,17 +69,25 @@ pub struct IndexReader {
 }
 
 impl IndexReader {
+    /// Does not access the database, which may be down or not yet created.
+    pub fn new(location: DatabaseLocation, network: &Network) -> Self {
+        Self { location, network: network.clone(), idle_connections: Mutex::default() }
+    }
+
     /// Fails unless an indexer of `network` has created the database.
     pub fn open(location: DatabaseLocation, network: &Network) -> Result<Self, IndexError> {
-        if let DatabaseLocation::Sqlite(path) = &location
-            && !path.exists()
-        {
-            return Err(IndexError::Database(format!("{location} does not exist; start the indexer first")));
-        }
-        let reader = Self { location, network: network.clone(), idle_connections: Mutex::default() };
+        let reader = Self::new(location, network);
         match reader.get_status() {
             Ok(_) | Err(IndexError::BrokenChain { .. }) => Ok(reader),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the limit of each wait for the database.
+    pub fn get_timeout(&self) -> Duration {
+        match &self.location {
+            DatabaseLocation::Sqlite(_) => READ_TIMEOUT,
+            DatabaseLocation::Postgres(location) => location.extend_timeout(READ_TIMEOUT),
         }
     }
 
@@ -90,7 +98,7 @@ impl IndexReader {
         let lock_pool = || self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner);
         let idle_connection = lock_pool().pop();
         let mut connection =
-            idle_connection.map_or_else(|| Connection::open(&self.location, READ_TIMEOUT), Ok)?;
+            idle_connection.map_or_else(|| Connection::open_existing(&self.location, READ_TIMEOUT), Ok)?;
         let result = connection.read_snapshot(|connection| {
             let (_, progress) = Progress::load(connection, &self.network)?;
             if let Some((shard, height)) = progress.chain.lost_block {
@@ -101,7 +109,8 @@ impl IndexReader {
         if matches!(result, Err(IndexError::Database(_))) {
             // After a restart of the server, the other connections are closed too.
             lock_pool().clear();
-        } else {
+        } else if let Connection::Postgres(_) = connection {
+            // A SQLite connection would go on reading its file after that was deleted or replaced.
             lock_pool().push(connection);
         }
         result
@@ -122,8 +131,8 @@ impl IndexReader {
         self.read_snapshot(|connection, progress| {
             let first_sequence =
                 cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
-            let entries = read_entries_from(connection, first_sequence, limit)?;
-            let sequence = first_sequence + entries.len() as u64;
+            let sequence = first_sequence.saturating_add(limit as u64).min(progress.cut.entry_count);
+            let entries = read_entry_range(connection, first_sequence..sequence)?;
             self.build_page(connection, progress, entries, Some(sequence))
         })
     }
@@ -167,7 +176,20 @@ impl IndexReader {
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
-        self.list_history(PostingKey::for_account(account), range, cursor, limit)
+        self.read_snapshot(|connection, progress| {
+            let mut end = progress.resolve_end_cursor(connection, cursor)?;
+            let mut search =
+                KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
+            let start = match range.since_ms.and_then(|since_ms| since_ms.checked_sub(1)) {
+                Some(before_ms) => search.find_time_boundary(account.bucket(), before_ms)?,
+                None => 0,
+            };
+            if let Some(until_ms) = range.until_ms {
+                end = end.min(search.find_time_boundary(account.bucket(), until_ms)?);
+            }
+            let entries = search.read_selected(start..end, limit.saturating_add(1), |_| true)?;
+            self.build_history_page(connection, progress, entries, limit)
+        })
     }
 
     /// Returns the balance of `account` after its entries up to `time_ms`, or `None` if it has no entry at any time.
@@ -175,7 +197,7 @@ impl IndexReader {
         self.read_snapshot(|connection, progress| {
             let mut search =
                 KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
-            let boundary = search.find_time_boundary(time_ms)?;
+            let boundary = search.find_time_boundary(account.bucket(), time_ms)?;
             if let Some(previous) = search.read_newest(0, boundary)? {
                 return Ok(Some(previous.entry.balance));
             }
@@ -191,7 +213,15 @@ impl IndexReader {
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
-        self.list_history(PostingKey::for_ticket(ticket), TimeRange::default(), cursor, limit)
+        self.read_snapshot(|connection, progress| {
+            let end = progress.resolve_end_cursor(connection, cursor)?;
+            let mut search =
+                KeySearch { connection, progress: &progress, key: PostingKey::for_ticket(ticket) };
+            // Older releases wrote postings for more rejections.
+            let is_selected = |indexed: &IndexedEntry| is_in_ticket_history(&indexed.entry);
+            let entries = search.read_selected(0..end, limit.saturating_add(1), is_selected)?;
+            self.build_history_page(connection, progress, entries, limit)
+        })
     }
 
     /// Lists the tickets of `event` that were ever sold, in ascending order of seats.
@@ -228,30 +258,18 @@ impl IndexReader {
         })
     }
 
-    fn list_history(
+    /// `entries` has more than `limit` items unless the page is the last.
+    fn build_history_page(
         &self,
-        key: PostingKey,
-        range: TimeRange,
-        cursor: Option<Cursor>,
+        connection: &mut Connection,
+        progress: Progress,
+        mut entries: Vec<IndexedEntry>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
-        self.read_snapshot(|connection, progress| {
-            let end_sequence = match (cursor, range.until_ms) {
-                (Some(cursor), _) => progress.resolve_cursor(connection, cursor)?,
-                (None, Some(until_ms)) => {
-                    KeySearch { connection, progress: &progress, key }.find_time_boundary(until_ms)?
-                }
-                (None, None) => progress.cut.entry_count,
-            };
-            let sequences =
-                progress.postings.find_sequences(connection, key, end_sequence, limit.saturating_add(1))?;
-            let mut entries = read_listed_entries(connection, &sequences)?;
-            let is_in_range = |indexed: &&IndexedEntry| Some(indexed.ledger_time_ms) >= range.since_ms;
-            let entry_count = entries.iter().take_while(is_in_range).count();
-            entries.truncate(entry_count.min(limit));
-            let next_sequence = entries.last().filter(|_| entry_count > limit).map(|last| last.sequence);
-            self.build_page(connection, progress, entries, next_sequence)
-        })
+        let has_more = entries.len() > limit;
+        entries.truncate(limit);
+        let next_sequence = entries.last().filter(|_| has_more).map(|last| last.sequence);
+        self.build_page(connection, progress, entries, next_sequence)
     }
 
     fn build_page(
@@ -264,7 +282,7 @@ impl IndexReader {
         if progress.is_migrated() {
             attach_return_codes(connection, &mut entries)?;
         }
-        attach_sale_amounts(connection, &mut entries, self.network.genesis.parameters.fee_bps)?;
+        attach_sale_amounts(connection, &progress, &mut entries, self.network.genesis.parameters.fee_bps)?;
         let next_cursor =
             next_sequence.map(|sequence| progress.build_cursor(connection, sequence)).transpose()?;
         Ok(EntryPage { entries, next_cursor, shards: progress.cut.shards })

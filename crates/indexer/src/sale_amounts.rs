@@ -7,8 +7,10 @@ use foldhash::HashMap;
 use mojave_types::{Amount, BASIS_POINTS, Entry, ReceiptBody, Step};
 
 use crate::IndexError;
+use crate::books::require_current_books;
 use crate::database::{Connection, Parameter};
 use crate::entries::IndexedEntry;
+use crate::progress::Progress;
 use crate::returns::encode_request_key;
 
 const CHANGE_PART: u64 = 0;
@@ -70,6 +72,7 @@ fn compute_amounts(
 
 pub(crate) fn attach_sale_amounts(
     connection: &mut Connection,
+    progress: &Progress,
     entries: &mut [IndexedEntry],
     fee_bps: u16,
 ) -> Result<(), IndexError> {
@@ -86,10 +89,13 @@ pub(crate) fn attach_sale_amounts(
         Ok(((row.get_bytes(0)?.to_vec(), row.get_unsigned(1)?), row.get_unsigned(2)?))
     })?;
     let amounts: HashMap<_, _> = rows.into_iter().collect();
+    let mut is_complete = true;
     for (indexed, request) in sales.into_iter().zip(requests) {
         let [change, royalty] =
             [CHANGE_PART, ROYALTY_PART].map(|part| amounts.get(&(request.clone(), part)).copied());
         indexed.sale = change.and_then(|change| compute_amounts(&indexed.entry, change, royalty, fee_bps));
+        is_complete &= indexed.sale.is_some();
     }
-    Ok(())
+    // The missing parts must be those of receipts that are not indexed yet.
+    if is_complete { Ok(()) } else { require_current_books(connection, progress) }
 }

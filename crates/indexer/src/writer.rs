@@ -5,13 +5,14 @@ use std::time::Duration;
 use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 
 use crate::books::{apply_entries, load_applied_count};
-use crate::database::Connection;
-use crate::entries::{insert_entries, read_entries_from};
+use crate::database::{Connection, WriterLock};
+use crate::entries::{insert_entries, read_entry_range};
 use crate::fetcher::ChainTip;
 use crate::postings::list_posting_keys;
 use crate::progress::{LogCut, Progress};
 use crate::returns::insert_returns;
 use crate::sequencer::Sequencer;
+use crate::shard_changes::ShardChanges;
 use crate::{DatabaseLocation, IndexError};
 
 /// The number of entries that a restart or a backfill reads at a time.
@@ -27,16 +28,22 @@ pub struct IndexWriter {
     progress: Progress,
     /// The number of entries that the books reflect.
     applied_count: u64,
+    shard_changes: ShardChanges,
     max_id_lead_ms: u64,
+    lock: WriterLock,
 }
 
 impl IndexWriter {
     /// Opens the database, and creates or migrates its tables.
     pub fn open(location: &DatabaseLocation, network: &Network) -> Result<Self, IndexError> {
         let mut connection = Connection::open(location, WRITE_TIMEOUT)?;
+        let lock = WriterLock::acquire(location, WRITE_TIMEOUT)?;
         let (revision, progress) = Progress::prepare_database(&mut connection, network)?;
         let applied_count = connection.read_snapshot(load_applied_count)?;
+        let shard_changes = connection.read_snapshot(ShardChanges::load)?;
         Ok(Self {
+            shard_changes,
+            lock,
             connection,
             revision,
             progress,
@@ -50,7 +57,8 @@ impl IndexWriter {
         let cut = &self.progress.cut;
         let mut sequencer = Sequencer::new(cut.clone(), self.max_id_lead_ms);
         for first_sequence in (cut.oldest_open_sequence..cut.entry_count).step_by(SCAN_PAGE_SIZE) {
-            for indexed in read_entries_from(&mut self.connection, first_sequence, SCAN_PAGE_SIZE)? {
+            let end_sequence = cut.entry_count.min(first_sequence + SCAN_PAGE_SIZE as u64);
+            for indexed in read_entry_range(&mut self.connection, first_sequence..end_sequence)? {
                 sequencer.restore_entry(indexed.sequence, &indexed.entry);
             }
         }
@@ -59,9 +67,17 @@ impl IndexWriter {
 
     /// Returns the newest indexed block of each shard.
     pub(crate) fn list_chain_tips(&self) -> impl Iterator<Item = ChainTip> {
-        (self.progress.cut.shards.iter().zip(&self.progress.chain.header_hashes)).map(|(shard, hash)| {
-            ChainTip { height: shard.height, ledger_time_ms: shard.ledger_time_ms, hash: *hash }
+        let (cut, hashes) = (&self.progress.cut, &self.progress.chain.header_hashes);
+        (0..).map(ShardId).zip(&cut.shards).zip(hashes).map(|((shard, tip), hash)| ChainTip {
+            height: tip.height,
+            ledger_time_ms: tip.ledger_time_ms,
+            hash: *hash,
+            is_skipped: cut.ends_in_gap(shard),
         })
+    }
+
+    pub(crate) fn require_same_file(&self) -> Result<(), IndexError> {
+        self.lock.require_same_file()
     }
 
     pub(crate) fn has_lost_block(&self) -> bool {
@@ -71,11 +87,11 @@ impl IndexWriter {
     /// After an error the writer must be opened again.
     fn commit_change(
         &mut self,
-        change: impl FnOnce(&mut Connection, &mut Progress) -> Result<(), IndexError>,
+        change: impl FnOnce(&mut Connection, &mut Progress, &mut ShardChanges) -> Result<(), IndexError>,
     ) -> Result<(), IndexError> {
         self.connection.write_atomically(|connection| {
             Progress::lock_revision(connection, self.revision)?;
-            change(connection, &mut self.progress)?;
+            change(connection, &mut self.progress, &mut self.shard_changes)?;
             self.progress.save(connection)
         })?;
         self.revision += 1;
@@ -97,8 +113,12 @@ impl IndexWriter {
         if has_current_books {
             self.applied_count = cut.entry_count;
         }
-        self.commit_change(|connection, progress| {
+        self.commit_change(|connection, progress, shard_changes| {
             progress.cut = cut;
+            if shard_changes.examined_count == first_sequence {
+                let accounts = entries.clone().map(|(_, (header, entry))| (header.shard, entry.account));
+                postings.extend(shard_changes.examine_entries(connection, accounts)?);
+            }
             insert_entries(connection, entries.clone())?;
             if has_current_books {
                 postings.extend(apply_entries(
@@ -115,7 +135,7 @@ impl IndexWriter {
 
     /// Makes every reader refuse the database, until the ledger continues the chain of `shard` after all.
     pub(crate) fn record_lost_block(&mut self, shard: ShardId, height: Height) -> Result<(), IndexError> {
-        self.commit_change(|_, progress| {
+        self.commit_change(|_, progress, _| {
             progress.chain.lost_block = Some((shard, height));
             Ok(())
         })
@@ -126,9 +146,8 @@ impl IndexWriter {
         let first_sequence = self.applied_count;
         let end_sequence = self.progress.cut.entry_count.min(first_sequence + BOOKS_BACKFILL_PAGE_SIZE);
         if first_sequence < end_sequence {
-            self.commit_change(|connection, progress| {
-                let page =
-                    read_entries_from(connection, first_sequence, (end_sequence - first_sequence) as usize)?;
+            self.commit_change(|connection, progress, _| {
+                let page = read_entry_range(connection, first_sequence..end_sequence)?;
                 let postings =
                     apply_entries(connection, first_sequence, page.iter().map(|indexed| &indexed.entry))?;
                 progress.postings.insert_postings(connection, postings)
@@ -138,14 +157,29 @@ impl IndexWriter {
         Ok(end_sequence < self.progress.cut.entry_count)
     }
 
+    /// Finds the changes of shard in one page of the entries that an older indexer wrote. Returns whether more remain.
+    pub(crate) fn backfill_shard_changes(&mut self) -> Result<bool, IndexError> {
+        let first_sequence = self.shard_changes.examined_count;
+        let end_sequence = self.progress.cut.entry_count.min(first_sequence + BOOKS_BACKFILL_PAGE_SIZE);
+        if first_sequence < end_sequence {
+            self.commit_change(|connection, progress, shard_changes| {
+                let page = read_entry_range(connection, first_sequence..end_sequence)?;
+                let accounts = page.iter().map(|indexed| (indexed.shard, indexed.entry.account));
+                let postings = shard_changes.examine_entries(connection, accounts)?;
+                progress.postings.insert_postings(connection, postings)
+            })?;
+        }
+        Ok(end_sequence < self.progress.cut.entry_count)
+    }
+
     /// Records the returns in one page of the entries of release 0.1.0, newest first. Returns whether more remain.
     pub(crate) fn backfill_returns(&mut self) -> Result<bool, IndexError> {
         let entry_count = self.progress.backfill_end_sequence.min(SCAN_PAGE_SIZE as u64);
         if entry_count > 0 {
-            self.commit_change(|connection, progress| {
+            self.commit_change(|connection, progress, _| {
+                let end_sequence = progress.backfill_end_sequence;
                 progress.backfill_end_sequence -= entry_count;
-                let page =
-                    read_entries_from(connection, progress.backfill_end_sequence, entry_count as usize)?;
+                let page = read_entry_range(connection, progress.backfill_end_sequence..end_sequence)?;
                 insert_returns(connection, page.iter().map(|indexed| (indexed.sequence, &indexed.entry)))
             })?;
         }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use tokio_postgres::config::{Host, SslMode};
@@ -20,6 +21,13 @@ pub enum DatabaseLocation {
 pub struct PostgresLocation {
     pub(super) config: tokio_postgres::Config,
     pub(super) tls: TlsOptions,
+}
+
+impl PostgresLocation {
+    /// A longer `connect_timeout` in the URL replaces `timeout`.
+    pub(crate) fn extend_timeout(&self, timeout: Duration) -> Duration {
+        timeout.max(self.config.get_connect_timeout().copied().unwrap_or_default())
+    }
 }
 
 /// Splits `url` where the driver does: at the first `?` after the credentials, which end at the first `@`. A general URL

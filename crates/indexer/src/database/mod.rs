@@ -1,17 +1,23 @@
 //! One connection type over SQLite and PostgreSQL. Statements use `$1` parameters, integers and byte strings.
 
+mod chunks;
 mod location;
 mod postgres;
 mod schema;
 mod tls;
 mod values;
+mod writer_lock;
 
 use std::time::Duration;
 
+use rusqlite::OpenFlags;
+
+pub(crate) use self::chunks::run_in_chunks;
 pub use self::location::DatabaseLocation;
 use self::postgres::PostgresConnection;
 use self::schema::{POSTGRES_SCHEMA, SQLITE_SCHEMA};
 pub(crate) use self::values::{Parameter, Row};
+pub(crate) use self::writer_lock::WriterLock;
 use crate::IndexError;
 
 /// `synchronous = FULL` matters: a sequence number that a consumer has seen must survive a power loss.
@@ -45,15 +51,29 @@ impl Connection {
         }
     }
 
+    /// Unlike [`Self::open`], it never creates or configures a SQLite file.
+    pub fn open_existing(location: &DatabaseLocation, timeout: Duration) -> Result<Self, IndexError> {
+        let DatabaseLocation::Sqlite(path) = location else { return Self::open(location, timeout) };
+        if let Ok(false) = path.try_exists() {
+            return Err(IndexError::Database(format!("{location} does not exist; start the indexer first")));
+        }
+        let connection = rusqlite::Connection::open_with_flags(
+            path,
+            OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE,
+        )?;
+        connection.busy_timeout(timeout)?;
+        Ok(Self::Sqlite(connection))
+    }
+
     pub fn create_tables(&mut self) -> Result<(), IndexError> {
         self.run_script(self.select_dialect(SQLITE_SCHEMA, POSTGRES_SCHEMA))
     }
 
-    /// Returns whether `table` exists and may be read. One of a newer release is absent until its indexer has started.
+    /// Returns whether `table` exists. One of a newer release is absent until its indexer has started.
     pub fn has_table(&mut self, table: &str) -> Result<bool, IndexError> {
         let sql = self.select_dialect(
             "SELECT 1 FROM sqlite_schema WHERE name = CAST($1 AS TEXT)",
-            "SELECT 1 WHERE has_table_privilege(to_regclass(convert_from($1, 'UTF8')), 'SELECT')",
+            "SELECT 1 WHERE to_regclass(convert_from($1, 'UTF8')) IS NOT NULL",
         );
         Ok(self.execute_statement(sql, &[Parameter::Bytes(table.as_bytes())])? > 0)
     }
@@ -148,7 +168,10 @@ impl Connection {
                 }
                 Ok(())
             }
-            Self::Postgres(connection) => connection.copy_rows(table, rows),
+            Self::Postgres(connection) => {
+                let rows: Vec<_> = rows.collect();
+                run_in_chunks(rows.len(), |range| connection.copy_rows(table, &rows[range]))
+            }
         }
     }
 }

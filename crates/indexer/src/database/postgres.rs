@@ -31,9 +31,8 @@ async fn wait_for_server<T>(
 }
 
 impl PostgresConnection {
-    /// A longer `connect_timeout` in the URL replaces `timeout`.
     pub fn open(location: &PostgresLocation, timeout: Duration) -> Result<Self, IndexError> {
-        let timeout = timeout.max(location.config.get_connect_timeout().copied().unwrap_or_default());
+        let timeout = location.extend_timeout(timeout);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime =
             runtime.map_err(|error| IndexError::Database(format!("cannot start a runtime: {error}")))?;
@@ -70,25 +69,21 @@ impl PostgresConnection {
         self.block_on(wait_for_server(self.timeout, self.client.query_typed(sql, &values)))
     }
 
-    /// The timeout applies to each row, so a slow link is not an error.
-    pub fn copy_rows<'a, const COLUMN_COUNT: usize>(
+    pub fn copy_rows<const COLUMN_COUNT: usize>(
         &self,
         table: &str,
-        rows: impl Iterator<Item = [Parameter<'a>; COLUMN_COUNT]>,
+        rows: &[[Parameter<'_>; COLUMN_COUNT]],
     ) -> Result<(), IndexError> {
-        let mut rows = rows.peekable();
-        let Some(first_row) = rows.peek() else { return Ok(()) };
+        let Some(first_row) = rows.first() else { return Ok(()) };
         let types = first_row.each_ref().map(Parameter::get_postgres_type);
         let sql = format!("COPY {table} FROM STDIN BINARY");
-        self.block_on(async {
-            let sink = wait_for_server(self.timeout, self.client.copy_in(&sql)).await?;
-            let mut writer = pin!(BinaryCopyInWriter::new(sink, &types));
+        self.block_on(wait_for_server(self.timeout, async {
+            let mut writer = pin!(BinaryCopyInWriter::new(self.client.copy_in(&sql).await?, &types));
             for row in rows {
-                let values = row.each_ref().map(Parameter::as_postgres);
-                wait_for_server(self.timeout, writer.as_mut().write(&values)).await?;
+                writer.as_mut().write(&row.each_ref().map(Parameter::as_postgres)).await?;
             }
-            wait_for_server(self.timeout, writer.finish()).await.map(drop)
-        })
+            writer.finish().await.map(drop)
+        }))
     }
 }
 

@@ -119,3 +119,83 @@ fn sale_has_its_gross_fee_and_royalty_once_they_are_known() {
         sales.map(|(.., parts)| parts.map(|(fee, royalty)| SaleAmounts { gross: 10_000, fee, royalty }));
     assert_eq!(Vec::from_iter(amounts), expected);
 }
+
+/// Returns the sequence numbers of a whole statement of account 1.
+fn list_period(reader: &IndexReader, since_ms: Option<u64>, until_ms: Option<u64>) -> Vec<u64> {
+    let (mut sequences, mut cursor) = (Vec::new(), None);
+    loop {
+        let page =
+            reader.list_statement(build_account(1), TimeRange { since_ms, until_ms }, cursor, 2).unwrap();
+        sequences.extend(page.entries.iter().map(|indexed| indexed.sequence));
+        let Some(next_cursor) = page.next_cursor else { return sequences };
+        cursor = Some(next_cursor);
+    }
+}
+
+#[test]
+fn adjacent_periods_have_each_entry_once_after_moves_set_the_time_back() {
+    let harness = Harness::new(3);
+    let (mut heights, mut times_ms) = ([0; 3], Vec::new());
+    // Account 1 returns to shard 0, and each owner's times overlap those of the previous one.
+    for (shard, owner_times_ms) in [(0, 20..30), (1, 5..25), (2, 22..60), (0, 31..36)] {
+        for time_ms in owner_times_ms {
+            harness.ledger_time_ms.set(time_ms);
+            times_ms.push(time_ms);
+            let entry = build_request(1, 1, Operation::FreezeAccount, Settled);
+            let credit = Entry { balance_change: 1, balance: times_ms.len() as u64, ..entry };
+            harness.append_block(shard, vec![], vec![credit]);
+            heights[usize::from(shard)] += 1;
+        }
+        let _indexer = harness.start_indexer(FollowerOptions::default());
+        harness.wait_for_heights(&heights);
+    }
+    let reader = harness.open_reader();
+    let assert_periods = || {
+        for time_ms in 0..62 {
+            let count =
+                times_ms.iter().rposition(|entry_ms| *entry_ms <= time_ms).map_or(0, |index| index + 1);
+            let (count, total_count) = (count as u64, times_ms.len() as u64);
+            assert_eq!(
+                list_period(&reader, None, Some(time_ms)),
+                Vec::from_iter((0..count).rev()),
+                "{time_ms}"
+            );
+            let later = list_period(&reader, Some(time_ms + 1), None);
+            assert_eq!(later, Vec::from_iter((count..total_count).rev()), "{time_ms}");
+            assert_eq!(reader.find_balance(build_account(1), time_ms).unwrap(), Some(count), "{time_ms}");
+        }
+    };
+    assert_periods();
+
+    // An older release writes neither that row nor the postings of buckets, each of which ends a page here.
+    let connection = harness.open_sqlite();
+    let sql = "DELETE FROM progress WHERE id = 1; \
+               UPDATE posting_pages SET postings = substr(postings, 1, length(postings) - 25), \
+               last_posting = substr(postings, -50, 25) WHERE last_posting >= X'04'";
+    connection.execute_batch(sql).unwrap();
+    assert_periods();
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    wait_until(|| connection.query_row("SELECT 1 FROM progress WHERE id = 1", [], |_| Ok(())).is_ok());
+    assert_periods();
+}
+
+#[test]
+fn sale_is_an_error_while_its_amounts_are_not_yet_derived() {
+    let harness = Harness::new(1);
+    let event = EventId { issuer: build_account(9), number: 1 };
+    let [purchase, order, _] = build_failed_purchase(1, RejectCode::Expired);
+    let delivery = Step::Receipt(ReceiptBody::Delivery { event, seats: vec![], change: 0 });
+    let order = Entry { seats: vec![1], balance_change: 1, ..order };
+    harness.append_block(0, vec![], vec![purchase, order, build_entry(1, 0, delivery, Settled)]);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    drop(indexer);
+
+    harness.open_sqlite().execute_batch("DELETE FROM sale_parts; DELETE FROM books_progress").unwrap();
+    let reader = harness.open_reader();
+    let read_sale = || reader.list_account_entries(event.issuer, None, 1).map(|page| page.entries[0].sale);
+    assert!(matches!(read_sale(), Err(IndexError::BooksBehind { .. })));
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    wait_until(|| read_sale().is_ok());
+    assert_eq!(read_sale().unwrap(), Some(SaleAmounts { gross: 1, fee: 0, royalty: 0 }));
+}

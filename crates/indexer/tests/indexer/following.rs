@@ -92,17 +92,81 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
     assert_eq!(harness.list_feed(), expected);
 }
 
-#[test]
-fn second_writer_stops_without_repeating_entries() {
-    let harness = Harness::new(1);
-    let mut indexers = [(); 2].map(|()| harness.start_indexer(FollowerOptions::default()));
-    harness.append_block(0, vec![], vec![build_freeze(1)]);
+/// Stops the indexer after it has listed the gap at heights 2 and 3 of shard 0, and before it has indexed block 4.
+fn stop_indexer_after_gap() -> Harness {
+    let harness = Harness::new(2);
+    let late_number = 2 * harness.network.genesis.parameters.max_id_lead_ms;
+    harness.append_freezes(0, 1..2);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1, 0]);
+    drop(indexer);
+
+    harness.append_freezes(0, 2..4);
+    harness.append_block(0, vec![], vec![build_credit(late_number, Status::Settled)]);
+    harness.prune_blocks(0, 3);
+    // Its debit is in no block, so it is ready only once the gap is known.
+    harness.append_block(1, vec![], vec![build_credit(4, Status::Settled)]);
+    let indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    wait_until(|| !harness.open_reader().get_status().unwrap().gaps.is_empty());
+    drop(indexer);
+    harness.append_block(1, vec![], vec![build_debit(late_number)]);
+    harness
+}
+
+fn assert_indexer_catches_up(harness: &Harness) {
+    let mut indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    let reader = harness.open_reader();
     wait_until(|| {
-        indexers
-            .iter_mut()
-            .any(|indexer| matches!(indexer.require_running(), Err(IndexError::ConcurrentWriter)))
+        indexer.require_running().unwrap();
+        reader.get_status().unwrap().shards[0].height == Height(4)
     });
-    assert_eq!(harness.list_feed(), [build_freeze(1)]);
+    let gap = Gap { shard: ShardId(0), first_height: Height(2), last_height: Height(3) };
+    assert_eq!(reader.get_status().unwrap().gaps, [gap]);
+}
+
+#[test]
+fn restart_between_a_gap_and_its_next_block_continues() {
+    for pruned_count in [3, 0] {
+        let harness = stop_indexer_after_gap();
+        harness.prune_blocks(0, pruned_count);
+        assert_indexer_catches_up(&harness);
+    }
+}
+
+#[test]
+fn false_broken_chain_of_an_older_release_is_cleared() {
+    let harness = stop_indexer_after_gap();
+    let connection = harness.open_sqlite();
+    let sql = "SELECT state FROM progress WHERE id = 0";
+    let mut state: Vec<u8> = connection.query_row(sql, [], |row| row.get(0)).unwrap();
+    let lost_block_offset = state.len() - encode(&(None::<()>, 0_u64, harness.network.id, 0_u64)).len();
+    state.splice(lost_block_offset..=lost_block_offset, encode(&Some((ShardId(0), Height(3)))));
+    connection.execute("UPDATE progress SET state = ? WHERE id = 0", [state]).unwrap();
+
+    assert_indexer_catches_up(&harness);
+}
+
+#[test]
+fn second_writer_is_refused_and_the_first_continues() {
+    let harness = Harness::new(1);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    assert!(matches!(
+        IndexWriter::open(&harness.location, &harness.network),
+        Err(IndexError::ConcurrentWriter)
+    ));
+    harness.append_freezes(0, 1..2);
+    harness.wait_for_heights(&[1]);
+}
+
+/// An indexer of an older release takes no lock.
+#[test]
+fn writer_stops_without_an_entry_after_a_commit_of_another() {
+    let harness = Harness::new(1);
+    let mut indexer = harness.start_indexer(FollowerOptions::default());
+    harness.open_sqlite().execute_batch("UPDATE progress SET revision = revision + 1 WHERE id = 0").unwrap();
+    harness.append_freezes(0, 1..2);
+    assert!(matches!(wait_for_error(&mut indexer), IndexError::ConcurrentWriter));
+    assert_eq!(harness.list_feed(), []);
 }
 
 #[test]

@@ -75,3 +75,38 @@ fn cursor_survives_a_restored_database_only_if_the_order_is_the_same() {
         }
     }
 }
+
+fn delete_database(harness: &Harness) {
+    for file in std::fs::read_dir(harness.get_database_path().parent().unwrap()).unwrap() {
+        std::fs::remove_file(file.unwrap().path()).unwrap();
+    }
+}
+
+#[test]
+fn reader_follows_a_replaced_file() {
+    let harness = Harness::new(1);
+    harness.append_freezes(0, 1..2);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let reader = harness.open_reader();
+    let old_cursor = reader.get_status().unwrap().end_cursor;
+    drop(indexer);
+
+    delete_database(&harness);
+    assert!(matches!(reader.get_status(), Err(IndexError::Database(_))));
+    assert!(!harness.get_database_path().exists());
+    harness.append_freezes(0, 2..3);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    assert_eq!(reader.list_changes(None, 9).unwrap().entries.len(), 2);
+    assert!(matches!(reader.list_changes(Some(old_cursor), 9), Err(IndexError::ForeignCursor)));
+}
+
+#[test]
+fn indexer_stops_when_its_file_is_deleted() {
+    let harness = Harness::new(1);
+    let mut indexer = harness.start_indexer(FollowerOptions::default());
+    delete_database(&harness);
+    let error = wait_for_error(&mut indexer);
+    assert!(error.to_string().contains("deleted or replaced"), "{error}");
+}

@@ -135,6 +135,10 @@ impl Harness {
         self.directory.path().join("index.sqlite")
     }
 
+    pub fn open_sqlite(&self) -> rusqlite::Connection {
+        rusqlite::Connection::open(self.get_database_path()).unwrap()
+    }
+
     pub fn set_hidden(&self, shard: usize, is_hidden: bool) {
         self.logs.0.lock().unwrap()[shard].is_hidden = is_hidden;
     }

@@ -6,17 +6,14 @@ use mojave_types::*;
 
 use crate::harness::*;
 
-fn open_sqlite(harness: &Harness) -> rusqlite::Connection {
-    rusqlite::Connection::open(harness.get_database_path()).unwrap()
-}
-
 /// Indexes the log of one shard, and then removes all that version 2 added. Returns the end cursor of version 1.
 fn write_version_1(harness: &Harness, height: u64) -> Cursor {
     let indexer = harness.start_indexer(FollowerOptions::default());
     harness.wait_for_heights(&[height]);
     drop(indexer);
     let cursor = harness.open_reader().get_status().unwrap().end_cursor;
-    let connection = open_sqlite(harness);
+    let connection = harness.open_sqlite();
+    connection.execute_batch("DELETE FROM progress WHERE id > 0").unwrap();
     let mut state: Vec<u8> =
         connection.query_row("SELECT state FROM progress", [], |row| row.get(0)).unwrap();
     let added_fields = (vec![Some(Digest::default())], None::<()>, 0_u64, Digest::default(), 0_u64);
@@ -33,7 +30,7 @@ fn released_database_and_cursor_work_before_and_after_the_migration() {
     let mut harness = Harness::new(2);
     harness.network =
         Network::new(serde_json::from_str(include_str!("../v1/genesis.json")).unwrap()).unwrap();
-    open_sqlite(&harness).execute_batch(include_str!("../v1/index.sql")).unwrap();
+    harness.open_sqlite().execute_batch(include_str!("../v1/index.sql")).unwrap();
     let feed: serde_json::Value = serde_json::from_str(include_str!("../v1/feed.json")).unwrap();
     let cursor: Cursor = decode(&const_hex::decode(feed["next_cursor"].as_str().unwrap()).unwrap()).unwrap();
     let reader = harness.open_reader();
@@ -65,7 +62,7 @@ fn migration_that_fails_in_any_transaction_resumes() {
     harness.append_block(0, vec![], entries.collect());
     let cursor = write_version_1(&harness, 1);
     let feed = harness.list_feed();
-    let connection = open_sqlite(&harness);
+    let connection = harness.open_sqlite();
     // Revision 2 creates the tables, and the next three backfill. The trigger fails the last statement of each.
     for revision in 2..=5 {
         let trigger = format!(

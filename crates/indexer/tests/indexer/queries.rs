@@ -128,3 +128,40 @@ fn failed_order_is_marked_at_once_and_has_its_code_after_the_return() {
         assert_eq!(feed, [order]);
     }
 }
+
+#[test]
+fn ticket_history_has_no_rejection_but_a_second_scan() {
+    let harness = Harness::new(1);
+    let ticket = TicketId { event: EventId { issuer: build_account(9), number: 1 }, seat: 4 };
+    let build_rejection =
+        |operation| build_request(1, 0, operation, Status::Rejected(RejectCode::TicketRedeemed));
+    let entries = [
+        build_rejection(Operation::RedeemTicket { ticket }),
+        build_rejection(Operation::ListTicket { ticket, price: 1 }),
+        build_rejection(Operation::TransferTicket { ticket, to: build_account(1) }),
+        build_rejection(Operation::RefundTicket { ticket }),
+    ];
+    // The last entry is indexed as a scan and then replaced, so it has the posting that older releases wrote.
+    harness.append_block(0, vec![], [&entries[..], &entries[..1], &entries[..1]].concat());
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let sql = "UPDATE entries SET entry = ? WHERE sequence = 5";
+    harness.open_sqlite().execute(sql, [encode(&entries[1])]).unwrap();
+    let reader = harness.open_reader();
+    let first_page = reader.list_ticket_entries(ticket, None, 1).unwrap();
+    let second_page = reader.list_ticket_entries(ticket, first_page.next_cursor, 1).unwrap();
+    assert_eq!([first_page.entries[0].sequence, second_page.entries[0].sequence], [4, 0]);
+    assert_eq!(second_page.next_cursor, None);
+}
+
+#[test]
+fn missing_row_is_an_error() {
+    let harness = Harness::new(1);
+    harness.append_freezes(0, 1..4);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[3]);
+    harness.open_sqlite().execute_batch("DELETE FROM entries WHERE sequence = 1").unwrap();
+    let reader = harness.open_reader();
+    assert!(matches!(reader.list_changes(None, 9), Err(IndexError::Damaged(_))));
+    assert!(matches!(reader.list_account_entries(build_account(0), None, 9), Err(IndexError::Damaged(_))));
+}
