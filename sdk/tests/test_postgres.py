@@ -1,10 +1,11 @@
-"""The indexer and the gateway on a PostgreSQL that hangs, or that release 0.1.0 wrote."""
+"""The indexer and the gateway on a PostgreSQL that is down, slow or hanging, or that release 0.1.0 wrote."""
 
 import contextlib
 import json
 import re
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -105,3 +106,88 @@ def test_listings_are_cheapest_first_and_follow_a_resale(localnet: Localnet, pos
         assert ledger.get_past_balance(seller.account, resale.ledger_time_ms - 1) == 960
         assert ledger.read_changes(about=event).items[0].kind == "issue_tickets"
     assert listings == [mojave.Listing(seat, seller.account, 90 - seat) for seat in (3, 1, 0)]
+
+
+def list_server_options(localnet: Localnet, url: str) -> list[object]:
+    return ["--network", localnet.directory, "--database", url, "--listen", "127.0.0.1:0"]
+
+
+def test_role_that_cannot_read_sale_amounts_gets_an_error(localnet: Localnet, postgres: Postgres) -> None:
+    issuer, buyer = localnet.open_wallets(2, 1000)
+    event, seats = mojave.EventId(issuer.account, 1), mojave.SeatRange(0, 1, mojave.TicketTerms(10, 0, 100))
+    localnet.settle_operations(issuer, [mojave.IssueTickets(1, seats)])
+    localnet.settle_operations(buyer, [mojave.Purchase(issuer.account, event, mojave.AnySeats(1), 10)])
+    arguments = ["statement", issuer.account, "--database", postgres.url.replace("mojave@", "reader@")]
+    with start_server("indexer", *list_server_options(localnet, postgres.url)) as indexer:
+        wait_until(lambda: get_statement_result(indexer, buyer.account) == 4)
+        tables = "progress, entries, posting_pages, feed_digests, returns"
+        run_query(postgres.url, f"CREATE ROLE reader LOGIN; GRANT SELECT ON {tables} TO reader")
+        result = localnet.run_command(*arguments, check=False)
+        assert result.returncode != 0 and "permission denied for table sale_parts" in result.stderr
+        run_query(postgres.url, "GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader")
+        [sale] = [row.split(",") for row in localnet.run_command(*arguments).stdout.split() if ",order," in row]
+        assert sale[8] == "10"
+
+
+def test_commit_may_take_longer_than_the_timeout(localnet: Localnet, postgres: Postgres) -> None:
+    options = list_server_options(localnet, postgres.url)
+    with start_server("indexer", *options):
+        pass
+    wallets = localnet.open_wallets(400, 1)
+    # The next 700 entries take 35 s, as on a slow link.
+    first_sequence = int(run_query(postgres.url, "SELECT count(*) FROM entries"))
+    run_query(
+        postgres.url,
+        "CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS "
+        "'BEGIN PERFORM pg_sleep(0.05); RETURN new; END'; CREATE TRIGGER delay BEFORE INSERT ON entries "
+        f"FOR EACH ROW WHEN (new.sequence < {first_sequence + 700}) EXECUTE FUNCTION delay_row()",
+    )
+    assert run_query(postgres.url, "SELECT count(*) FROM pg_trigger WHERE tgname = 'delay'") == "1"
+    with start_server("indexer", *options) as indexer:
+        sql = f"SELECT count(*) FROM entries WHERE account = decode('{wallets[-1].account}', 'hex')"
+        wait_until(lambda: indexer.poll() is not None or run_query(postgres.url, sql) == "2")
+        assert indexer.poll() is None
+
+
+def test_gateway_starts_without_its_database(localnet: Localnet, postgres: Postgres) -> None:
+    options = list_server_options(localnet, postgres.url)
+    [wallet] = localnet.open_wallets(1, 1)
+    postgres.control_server("stop")
+    with contextlib.ExitStack() as servers:
+        try:
+            gateway = servers.enter_context(start_server("gateway", *options))
+        finally:
+            postgres.control_server("start")
+        wait_until(lambda: httpx.get(f"{gateway.url}/ready", timeout=TEST_TIMEOUT_S).status_code == 200)
+        assert get_statement_result(gateway, wallet.account) == "the index database is unavailable"
+        servers.enter_context(start_server("indexer", *options))
+        wait_until(lambda: get_statement_result(gateway, wallet.account) == 2)
+
+
+def test_reads_that_wait_for_a_connection_are_unavailable_too(localnet: Localnet, postgres: Postgres) -> None:
+    options = list_server_options(localnet, postgres.url)
+    with start_server("indexer", *options):
+        pass
+    # With 16 connections and 5 s for each read, the last reads would wait for 40 s.
+    read_count = 128
+    with (
+        start_server("gateway", *options) as gateway,
+        httpx.Client(timeout=TEST_TIMEOUT_S, limits=httpx.Limits(max_connections=read_count)) as client,
+        postgres.hold_transaction("LOCK progress"),
+        ThreadPoolExecutor(read_count) as pool,
+    ):
+        responses = pool.map(client.get, [f"{gateway.url}/v1/index?timeout_ms=25000"] * read_count)
+        assert {response.json()["error"]["code"] for response in responses} == {"unavailable"}
+
+
+@pytest.mark.parametrize("uses_pooler", [False, True])
+def test_second_indexer_is_refused_at_its_start(localnet: Localnet, postgres: Postgres, uses_pooler: bool) -> None:
+    with postgres.start_pooler() if uses_pooler else contextlib.nullcontext(postgres.url) as url:
+        with start_server("indexer", *list_server_options(localnet, url)) as indexer:
+            result = localnet.run_command("indexer", "--database", url, "--listen", "no-port", check=False)
+            assert "another indexer writes to this database" in result.stderr
+            [wallet] = localnet.open_wallets(1, 1)
+            wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)
+            indexer.kill()
+        with start_server("indexer", *list_server_options(localnet, url)) as indexer:
+            wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)

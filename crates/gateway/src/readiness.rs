@@ -33,7 +33,7 @@ async fn report_index(services: &Services, report: &mut Report) -> Option<String
     let Ok(Ok(status)) = status else {
         return Some("the index database does not answer, or has a broken chain".to_owned());
     };
-    let lags = services.monitor.measure_lags(&status.shards).await;
+    let lags = services.monitor.measure_lags(&status.shards, Duration::MAX).await;
     for (index, (shard, lag)) in status.shards.iter().zip(lags).enumerate() {
         let labels = vec![("shard", index.to_string())];
         report.set_gauge(

@@ -77,7 +77,7 @@ impl Services {
         [light, busy].map(|clients| clients[turn % clients.len()].clone())
     }
 
-    /// A call that ends while it waits for a slot leaves no work queued.
+    /// The index's timeout includes the wait for a slot. A call that ends during that wait leaves no work queued.
     pub async fn query_index<T: Send + 'static>(
         &self,
         query: impl FnOnce(&IndexReader) -> Result<T, IndexError> + Send + 'static,
@@ -88,21 +88,33 @@ impl Services {
                 "history needs `mojave indexer` and the gateway's --database",
             )
         })?;
-        let slot = self.index_slots.clone().acquire_owned().await;
-        let result = tokio::task::spawn_blocking(move || {
-            let _slot = slot;
-            query(&index)
-        });
-        Ok(result.await.map_err(|error| ApiError::new(Code::Internal, error))??)
+        let timeout = index.get_timeout();
+        let run_query = async {
+            let slot = self.index_slots.clone().acquire_owned().await;
+            let task = tokio::task::spawn_blocking(move || {
+                let _slot = slot;
+                query(&index)
+            });
+            task.await
+        };
+        let result = tokio::time::timeout(timeout, run_query).await;
+        let result = result.map_err(|_| IndexError::Database(format!("no result within {timeout:?}")))?;
+        Ok(result.map_err(|error| ApiError::new(Code::Internal, error))??)
     }
 
-    /// Returns an upper bound of the age of the oldest block that an index at `shards` lacks, and its shard.
-    pub async fn measure_index_lag(&self, shards: &[ShardProgress]) -> (Duration, usize) {
-        self.monitor.measure_lags(shards).await.into_iter().zip(0..).max().unwrap_or_default()
+    /// Returns an upper bound of the age of the oldest block that an index at `shards` lacks, and its shard. See
+    /// [`Monitor::measure_lags`] for `tolerance`.
+    pub async fn measure_index_lag(
+        &self,
+        shards: &[ShardProgress],
+        tolerance: Duration,
+    ) -> (Duration, usize) {
+        self.monitor.measure_lags(shards, tolerance).await.into_iter().zip(0..).max().unwrap_or_default()
     }
 
     pub async fn require_current_index(&self, shards: &[ShardProgress]) -> Result<(), ApiError> {
-        let ((lag, shard), limit) = (self.measure_index_lag(shards).await, self.max_index_lag);
+        let limit = self.max_index_lag;
+        let (lag, shard) = self.measure_index_lag(shards, limit).await;
         if lag <= limit {
             return Ok(());
         }
@@ -116,7 +128,7 @@ impl Services {
     /// Waits until the index has every entry on `account`, which depends only on the shard that owns it. Returns
     /// false if that shard is behind too.
     pub async fn wait_for_account_entries(&self, account: AccountId, shards: &[ShardProgress]) -> bool {
-        let lags = self.monitor.measure_lags(shards).await;
+        let lags = self.monitor.measure_lags(shards, self.max_index_lag).await;
         let wait = async {
             lags.iter().find(|lag| **lag <= self.max_index_lag)?;
             let read = self.client.read(Query::Account(account)).await.ok()?;

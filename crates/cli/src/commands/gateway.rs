@@ -10,7 +10,7 @@ use mojave_gateway::{
     Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, Role,
     TokenFile, TokenSet,
 };
-use mojave_indexer::{DatabaseLocation, IndexReader};
+use mojave_indexer::{DatabaseLocation, IndexError, IndexReader};
 use mojave_network::LinkEmulation;
 use mojave_node::Interrupt;
 use mojave_types::Network;
@@ -129,8 +129,19 @@ pub fn load_authentication(token_file: Option<&TokenFile>) -> Result<Authenticat
     Ok(Authentication::Tokens(tokens))
 }
 
+/// Only a database that is known to be the wrong one is an error, since payments must not depend on the index.
 pub fn open_index(database: DatabaseLocation, network: &Network) -> Result<IndexReader> {
-    IndexReader::open(database.clone(), network).with_context(|| format!("cannot read {database}"))
+    let index = IndexReader::new(database.clone(), network);
+    match index.get_status() {
+        Ok(_) => {}
+        Err(error @ (IndexError::WrongNetwork { .. } | IndexError::WrongFormat(_))) => {
+            return Err(error).with_context(|| format!("cannot read {database}"));
+        }
+        Err(error) => {
+            tracing::warn!(%error, "cannot read {database}; history is unavailable until that succeeds")
+        }
+    }
+    Ok(index)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

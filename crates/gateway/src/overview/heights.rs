@@ -16,7 +16,10 @@ struct Observation {
     height: Height,
     ledger_time_ms: u64,
     first_seen_at: Instant,
-    last_seen_at: Instant,
+    /// The start of the last read. Every later block was certified after it.
+    last_asked_at: Instant,
+    /// Whether the header's time was later than this machine's clock when it was first seen.
+    is_ahead_of_clock: bool,
 }
 
 #[derive(Default)]
@@ -33,12 +36,13 @@ fn measure_wall_age(ledger_time_ms: u64) -> Option<Duration> {
 }
 
 impl HeightHistory {
-    /// `reply` is the newest header and the time of its arrival. Returns whether its height is new.
-    pub fn record_reply(&mut self, reply: Option<(&BlockHeader, Instant)>) -> bool {
+    /// `reply` is the newest header, the time of its arrival and its latency. Returns whether its height is new.
+    pub fn record_reply(&mut self, reply: Option<((&BlockHeader, Instant), Duration)>) -> bool {
         self.sampled_at = reply.map(|_| Instant::now());
-        let Some((header, received_at)) = reply else { return false };
+        let Some(((header, received_at), latency)) = reply else { return false };
+        let last_asked_at = received_at - latency;
         if let Some(newest) = self.observations.back_mut().filter(|newest| newest.height == header.height) {
-            newest.last_seen_at = received_at;
+            newest.last_asked_at = last_asked_at;
             return false;
         }
         self.observations.retain(|observation| observation.height < header.height);
@@ -49,7 +53,9 @@ impl HeightHistory {
             height: header.height,
             ledger_time_ms: header.ledger_time_ms,
             first_seen_at: received_at,
-            last_seen_at: received_at,
+            last_asked_at,
+            is_ahead_of_clock: measure_wall_age(header.ledger_time_ms)
+                .is_none_or(|age| age < received_at.elapsed()),
         });
         true
     }
@@ -79,22 +85,31 @@ impl HeightHistory {
             .unwrap_or_default()
     }
 
-    /// Returns an upper bound of the age of the block after `indexed`, or zero if a quorum says that there is none.
+    /// Returns whether a quorum answers and has shown no block above `height`.
+    pub fn may_be_newest(&self, height: Height) -> bool {
+        self.has_quorum() && self.observations.back().is_some_and(|newest| newest.height <= height)
+    }
+
+    /// Returns an upper bound of the age of the block after `indexed`, which may exist although no read has shown it.
     ///
     /// That block is younger than `indexed`, and younger than the last quorum read that did not show it.
     pub fn measure_lag(&self, indexed: &ShardProgress) -> Duration {
         let index = self.observations.partition_point(|observation| observation.height <= indexed.height);
+        let (earlier, later) =
+            (index.checked_sub(1).map(|index| &self.observations[index]), self.observations.get(index));
+        let read_age = earlier.map_or(Duration::MAX, |earlier| earlier.last_asked_at.elapsed());
+        // Such a ledger time may stand still, and makes `indexed` seem younger than it is.
+        if earlier.is_some_and(|earlier| {
+            earlier.is_ahead_of_clock || later.is_some_and(|later| later.is_ahead_of_clock)
+        }) {
+            return read_age;
+        }
         // Unlike the wall age, this one is right on a machine whose clock is slow.
-        let ledger_age = match self.observations.get(index) {
-            None if self.has_quorum() => return Duration::ZERO,
-            None => Duration::ZERO,
-            Some(later) => {
-                let difference_ms = later.ledger_time_ms.saturating_sub(indexed.ledger_time_ms);
-                later.first_seen_at.elapsed() + Duration::from_millis(difference_ms)
-            }
-        };
+        let ledger_age = later.map_or(Duration::ZERO, |later| {
+            let difference_ms = later.ledger_time_ms.saturating_sub(indexed.ledger_time_ms);
+            later.first_seen_at.elapsed() + Duration::from_millis(difference_ms)
+        });
         let wall_age = measure_wall_age(indexed.ledger_time_ms).or(measure_wall_age(0)).unwrap_or_default();
-        let last_current_at = index.checked_sub(1).map(|index| self.observations[index].last_seen_at);
-        wall_age.max(ledger_age).min(last_current_at.map_or(Duration::MAX, |time| time.elapsed()))
+        wall_age.max(ledger_age).min(read_age)
     }
 }

@@ -18,10 +18,11 @@ use std::time::Duration;
 
 use mojave_client::Client;
 use mojave_indexer::ShardProgress;
-use mojave_types::{CONTROL_SHARD, ValidatorId};
+use mojave_types::{CONTROL_SHARD, Query, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
+use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use self::connection_error::ConnectionError;
@@ -35,6 +36,9 @@ use self::sample::{Sample, Sampler};
 use self::shard::ShardOverview;
 use self::timeline::ShardTimeline;
 pub use self::topology::Topology;
+
+/// After this time, the bound of the lag comes from the samples alone.
+const HEIGHT_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
@@ -119,15 +123,37 @@ impl Monitor {
     }
 
     /// Returns for each shard how outdated an index at `shards` can be. It waits for the gateway's first sample.
-    pub async fn measure_lags(&self, shards: &[ShardProgress]) -> Vec<Duration> {
+    ///
+    /// The samples give a bound that includes their own age. If that exceeds `tolerance` and the index may be current,
+    /// a new quorum read decides whether it is.
+    pub async fn measure_lags(&self, shards: &[ShardProgress], tolerance: Duration) -> Vec<Duration> {
         self.first_sample.wait().await;
-        let history = self.lock_history();
-        history
-            .timelines
-            .iter()
+        let start_read = |((shard, timeline), indexed): ((_, &ShardTimeline), &ShardProgress)| {
+            let heights = &timeline.heights;
+            let is_needed = heights.measure_lag(indexed) > tolerance && heights.may_be_newest(indexed.height);
+            is_needed.then(|| self.client.read_shard(shard, Query::Header))
+        };
+        let reads: Vec<_> = self
+            .client
+            .network()
+            .shards()
+            .zip(&self.lock_history().timelines)
             .zip(shards)
-            .map(|(timeline, shard)| timeline.heights.measure_lag(shard))
-            .collect()
+            .map(start_read)
+            .collect();
+        let (deadline, mut are_current) = (Instant::now() + HEIGHT_READ_TIMEOUT, Vec::new());
+        for (read, indexed) in reads.into_iter().zip(shards) {
+            are_current.push(match read {
+                Some(read) => {
+                    matches!(timeout_at(deadline, read).await, Ok(Ok(read)) if read.height <= indexed.height)
+                }
+                None => false,
+            });
+        }
+        let measure_lag = |((timeline, indexed), is_current): ((&ShardTimeline, _), bool)| {
+            if is_current { Duration::ZERO } else { timeline.heights.measure_lag(indexed) }
+        };
+        self.lock_history().timelines.iter().zip(shards).zip(are_current).map(measure_lag).collect()
     }
 
     pub async fn build_overview(&self) -> Overview {

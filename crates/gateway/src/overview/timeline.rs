@@ -50,7 +50,10 @@ impl ShardTimeline {
     }
 
     pub fn record_header(&mut self, sample: &ShardSample) {
-        if self.heights.record_reply(sample.header.as_ref().zip(sample.header_received_at)) {
+        if self
+            .heights
+            .record_reply(sample.header.as_ref().zip(sample.header_received_at).zip(sample.header_latency))
+        {
             self.waiting_since = None;
         }
     }

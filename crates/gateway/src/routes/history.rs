@@ -1,5 +1,7 @@
 //! Statements, ticket histories and the change feed, from the indexer's database.
 
+use std::time::Duration;
+
 use axum::Json;
 use mojave_indexer::{Cursor, FeedFilter, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Operation, ReceiptBody, Step};
@@ -327,6 +329,6 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
         end_cursor: OpaqueCursor(status.end_cursor),
         shards: shards.collect(),
         gaps: gaps.collect(),
-        lag_ms: services.measure_index_lag(&status.shards).await.0.as_millis() as u64,
+        lag_ms: services.measure_index_lag(&status.shards, Duration::ZERO).await.0.as_millis() as u64,
     }))
 }

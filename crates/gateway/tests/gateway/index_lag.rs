@@ -1,7 +1,7 @@
 //! History from an index that trails the ledger, on a gateway that has just started.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use mojave_client::{ClientConfig, ClientError};
 use mojave_gateway::GatewayConfig;
@@ -102,4 +102,22 @@ fn index_is_refused_while_no_quorum_can_confirm_it() {
     assert_eq!(list_statuses(&fixture, AccountId([1; 16])), [200; 3]);
     drop(state);
     wait_until(|| list_statuses(&fixture, AccountId([1; 16])) == [503; 3]);
+}
+
+#[test]
+fn lag_covers_a_block_that_no_sample_has_shown() {
+    // With a ledger time that is ahead, the indexed block seems 10 minutes younger than it is.
+    for lead_ms in [0, 10 * MINUTE_MS] {
+        let (network, state) = start_committee();
+        let ledger_time_ms = get_wall_time_ms() + lead_ms;
+        state.lock().unwrap().header.ledger_time_ms = ledger_time_ms;
+        let (fixture, _directory) = start_gateway(network, ledger_time_ms, 10);
+        wait_until(|| get_lag_ms(&fixture) == 0);
+        state.lock().unwrap().header.height = Height(2);
+        let certified_at = Instant::now();
+        std::thread::sleep(Duration::from_millis(10));
+        let age_ms = certified_at.elapsed().as_millis() as u64;
+        let lag_ms = get_lag_ms(&fixture);
+        assert!(lag_ms >= age_ms, "lag_ms is {lag_ms} for a block that is {age_ms} ms old");
+    }
 }
