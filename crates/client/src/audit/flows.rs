@@ -1,34 +1,47 @@
 //! What each request has taken from and given to accounts, from the certified blocks around a cut.
+//!
+//! A cut is one height per shard. Hops are ordered by their position on the route, since ledger times differ between
+//! shards.
 
 use foldhash::HashMap;
-use mojave_types::{AccountId, BlockHeader, Entry, Height, Operation, ReceiptBody, RequestKey, Step, Value};
+use mojave_types::{
+    AccountId, BlockHeader, Entry, Height, Operation, ReceiptBody, RequestKey, ShardId, Step, Value,
+};
 
-use super::{AuditError, InFlightRequest};
-use crate::{Client, ClientError};
+use super::InFlightRequest;
 
-/// The most by which the ledger times of two shards are assumed to differ. A larger difference only makes the
-/// audit read more blocks.
-const MAX_LEDGER_TIME_SKEW_MS: u64 = 1000;
+#[derive(Clone, Copy)]
+struct Hop {
+    shard: ShardId,
+    height: Height,
+    /// The position on the route. Every hop with a lower index is a cause of this one.
+    index: u8,
+    balance_change: i64,
+    /// The value of the receipt that the hop applied.
+    received: Value,
+    sent_ticket_count: u64,
+    /// The entry of a refund claim with a face price of 0 is the same whether it emits `Refund` or `ReturnTicket`.
+    may_return_ticket: bool,
+}
 
 #[derive(Default)]
 struct Flow {
     /// The ledger time and the counterparty of the request's own entry, if that was read.
     origin: Option<(u64, Option<AccountId>)>,
-    /// The money that the hops inside the cut took from accounts, net. It wraps around.
-    money: u64,
-    /// The last hop inside the cut, and the tickets that it sent on.
-    last_hop: Option<(u8, u64)>,
-    first_hop_after_cut: Option<u8>,
+    hops: Vec<Hop>,
+}
+
+/// Value that a request sent inside the cut, and that no block that was read receives.
+#[derive(Clone, Copy)]
+pub struct UnmatchedValue {
+    pub key: RequestKey,
+    pub started_at_ms: u64,
+    pub value: Value,
+    pub may_include_ticket: bool,
 }
 
 #[derive(Default)]
-pub struct Flows {
-    requests: HashMap<RequestKey, Flow>,
-    /// Every block from this ledger time up to the cut was read.
-    complete_from_ms: u64,
-    pub block_count: u64,
-    pub has_earlier_blocks: bool,
-}
+pub struct Flows(HashMap<RequestKey, Flow>);
 
 /// Returns the position of `entry` on its route and the number of tickets that it sends on.
 fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
@@ -79,9 +92,11 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
         Step::Receipt(ReceiptBody::Order { .. } | ReceiptBody::Recall { .. }) => {
             (1, entry.seats.len() as u64)
         }
-        Step::Receipt(ReceiptBody::RefundClaim { .. }) => (1, (entry.balance_change == 0).into()),
-        // These branch off the route, so they leave the order's tickets in flight.
-        Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }) => (1, 0),
+        Step::Receipt(ReceiptBody::RefundClaim { seat, .. }) => {
+            (1, (entry.balance_change == 0 && seat.terms.face_price > 0).into())
+        }
+        // An order emits these together with its delivery, so the three arrive in any order.
+        Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }) => (2, 0),
         Step::Receipt(ReceiptBody::Cancellation { .. }) => (1, 0),
         Step::Receipt(
             ReceiptBody::Delivery { .. }
@@ -95,106 +110,126 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
     })
 }
 
+impl Hop {
+    fn is_inside(&self, cut: &[Height]) -> bool {
+        self.height <= cut[self.shard.index()]
+    }
+}
+
 impl Flow {
-    fn merge(&mut self, other: Self) {
-        self.origin = self.origin.or(other.origin);
-        self.money = self.money.wrapping_add(other.money);
-        self.last_hop = self.last_hop.max(other.last_hop);
-        self.first_hop_after_cut =
-            self.first_hop_after_cut.into_iter().chain(other.first_hop_after_cut).min();
+    /// Returns the value of the receipts that were emitted inside `cut`, and applied after it and inside `end`.
+    fn sum_arrivals(&self, cut: &[Height], end: &[Height]) -> Value {
+        let later_hops = || self.hops.iter().filter(|hop| !hop.is_inside(cut));
+        let first_index = later_hops().map(|hop| hop.index).min();
+        let arrivals = later_hops().filter(|hop| Some(hop.index) == first_index && hop.is_inside(end));
+        arrivals.map(|hop| hop.received).fold(Value::default(), Value::wrapping_add)
+    }
+
+    fn find_unmatched(&self, key: RequestKey, cut: &[Height], end: &[Height]) -> Option<UnmatchedValue> {
+        let (started_at_ms, _) = self.origin?;
+        let (mut sent, mut may_include_ticket) = (Value::default(), false);
+        for hop in self.hops.iter().filter(|hop| hop.is_inside(cut)) {
+            let tickets = hop.sent_ticket_count.wrapping_sub(hop.received.tickets);
+            sent = sent
+                .wrapping_add(Value { money: hop.balance_change.wrapping_neg().cast_unsigned(), tickets });
+            may_include_ticket |= hop.may_return_ticket;
+        }
+        may_include_ticket &= !self.hops.iter().any(|hop| hop.index == 2 && hop.is_inside(end));
+        let mut value = sent.wrapping_sub(self.sum_arrivals(cut, end));
+        // A `ReturnTicket` after a claim with a face price of 0 receives a ticket that `sent` does not count.
+        value.tickets = value.tickets.cast_signed().max(0).cast_unsigned();
+        // A negative amount means that a hop which debits an account precedes the blocks that were read.
+        let is_open = value.money.cast_signed() >= 0 && (value != Value::default() || may_include_ticket);
+        is_open.then_some(UnmatchedValue { key, started_at_ms, value, may_include_ticket })
     }
 }
 
 impl Flows {
-    /// Reads at most `block_count` blocks up to `cut`, and the blocks after it up to `last_height`.
-    pub fn read(
-        client: &Client,
-        cut: &BlockHeader,
-        block_count: u64,
-        last_height: Height,
-    ) -> Result<Self, AuditError> {
-        let mut height = cut.height.saturating_sub(block_count) + 1;
-        let mut flows = Self { has_earlier_blocks: height > Height(1), ..Self::default() };
-        let mut parent = (height == Height(1)).then_some(client.network().id);
-        while height <= last_height {
-            let blocks = match client.get_blocks(cut.shard, height).wait() {
-                Err(ClientError::BlocksUnavailable { next_height: Some(next_height), .. })
-                    if flows.block_count == 0 && next_height <= cut.height =>
-                {
-                    (height, parent, flows.has_earlier_blocks) = (next_height, None, false);
-                    continue;
-                }
-                blocks => blocks?,
-            };
-            for block in blocks.iter().take_while(|block| block.certificate.header.height <= last_height) {
-                let header = &block.certificate.header;
-                if parent.is_some_and(|parent| parent != header.parent)
-                    || (height == cut.height && header != cut)
-                {
-                    return Err(AuditError::Conflict { shard: cut.shard, height });
-                }
-                if parent.replace(header.compute_hash()).is_none() {
-                    flows.complete_from_ms = header.ledger_time_ms.saturating_add(MAX_LEDGER_TIME_SKEW_MS);
-                }
-                for entry in &block.entries {
-                    flows.add_entry(entry, header.ledger_time_ms, height <= cut.height);
-                }
-                flows.block_count += 1;
-                height += 1;
+    pub fn add_entry(&mut self, header: &BlockHeader, entry: &Entry) {
+        let Some((index, sent_ticket_count)) = classify_hop(entry) else { return };
+        let flow = self.0.entry(entry.key).or_default();
+        let (mut received, mut may_return_ticket) = (Value::default(), false);
+        match &entry.step {
+            Step::Request { operation, .. } => {
+                flow.origin = Some((header.ledger_time_ms, operation.get_counterparty()))
             }
+            Step::Receipt(body) => {
+                received = body.get_value();
+                may_return_ticket =
+                    matches!(body, ReceiptBody::RefundClaim { seat, .. } if seat.terms.face_price == 0);
+            }
+            Step::Replay => {}
         }
-        Ok(flows)
+        flow.hops.push(Hop {
+            shard: header.shard,
+            height: header.height,
+            index,
+            balance_change: entry.balance_change,
+            received,
+            sent_ticket_count,
+            may_return_ticket,
+        });
     }
 
-    fn add_entry(&mut self, entry: &Entry, ledger_time_ms: u64, is_inside_cut: bool) {
-        let Some((hop, ticket_count)) = classify_hop(entry) else { return };
-        let flow = if is_inside_cut {
-            let origin = match &entry.step {
-                Step::Request { operation, .. } => Some((ledger_time_ms, operation.get_counterparty())),
-                _ => None,
-            };
-            let money = entry.balance_change.wrapping_neg().cast_unsigned();
-            Flow { origin, money, last_hop: Some((hop, ticket_count)), first_hop_after_cut: None }
-        } else {
-            Flow { first_hop_after_cut: Some(hop), ..Flow::default() }
-        };
-        self.requests.entry(entry.key).or_default().merge(flow);
-    }
-
-    pub fn merge(mut self, other: Self) -> Self {
-        for (key, flow) in other.requests {
-            self.requests.entry(key).or_default().merge(flow);
+    pub fn merge(&mut self, other: Self) {
+        for (key, other) in other.0 {
+            let flow = self.0.entry(key).or_default();
+            flow.origin = flow.origin.or(other.origin);
+            flow.hops.extend(other.hops);
         }
-        self.complete_from_ms = self.complete_from_ms.max(other.complete_from_ms);
-        self.block_count += other.block_count;
-        self.has_earlier_blocks |= other.has_earlier_blocks;
-        self
     }
 
     pub fn count_requests(&self) -> usize {
-        self.requests.len()
+        self.0.len()
     }
 
-    /// Returns whether no hop inside the cut follows a hop outside it.
-    pub fn is_consistent(&self) -> bool {
-        let hops = self.requests.values().filter_map(|flow| flow.last_hop.zip(flow.first_hop_after_cut));
-        hops.into_iter().all(|((inside, _), outside)| inside <= outside)
+    /// Raises `cut` until it holds the causes of all its hops. The blocks with those causes must have been added.
+    pub fn close_cut(&self, cut: &mut [Height]) {
+        let mut has_changed = true;
+        while std::mem::take(&mut has_changed) {
+            for Flow { hops, .. } in self.0.values() {
+                let last_index = hops.iter().filter(|hop| hop.is_inside(cut)).map(|hop| hop.index).max();
+                for cause in hops.iter().filter(|hop| Some(hop.index) < last_index) {
+                    if !cause.is_inside(cut) {
+                        (cut[cause.shard.index()], has_changed) = (cause.height, true);
+                    }
+                }
+            }
+        }
     }
 
-    /// Returns the requests with value in flight, among those whose hops up to the cut were all read.
-    pub fn list_in_flight(&self) -> Vec<InFlightRequest> {
-        let to_request = |(key, flow): (&RequestKey, &Flow)| {
-            let (started_at_ms, counterparty) =
-                flow.origin.filter(|(time_ms, _)| *time_ms >= self.complete_from_ms)?;
-            let value = Value { money: flow.money, tickets: flow.last_hop?.1 };
-            (value != Value::default()).then_some(InFlightRequest {
-                key: *key,
-                counterparty,
-                started_at_ms,
-                value,
-            })
+    /// Returns the value per request that is in flight at `cut` and arrives inside `end`. The blocks with the causes of
+    /// all hops inside `end` must have been added.
+    pub fn list_arrivals(&self, cut: &[Height], end: &[Height]) -> Vec<(RequestKey, Value)> {
+        let arrivals = self.0.iter().map(|(key, flow)| (*key, flow.sum_arrivals(cut, end)));
+        arrivals.filter(|(_, value)| *value != Value::default()).collect()
+    }
+
+    /// Returns the value that has not arrived inside `end`, newest first. It includes value that had arrived before the
+    /// first block that was read from its destination.
+    pub fn list_unmatched(&self, cut: &[Height], end: &[Height]) -> Vec<UnmatchedValue> {
+        let mut unmatched: Vec<_> =
+            self.0.iter().filter_map(|(key, flow)| flow.find_unmatched(*key, cut, end)).collect();
+        unmatched.sort_by_key(|item| std::cmp::Reverse((item.started_at_ms, item.key)));
+        unmatched
+    }
+
+    /// Adds up `values` per request, oldest first.
+    pub fn describe_requests(
+        &self,
+        values: impl Iterator<Item = (RequestKey, Value)>,
+    ) -> Vec<InFlightRequest> {
+        let mut sums = HashMap::<RequestKey, Value>::default();
+        for (key, value) in values.filter(|(_, value)| *value != Value::default()) {
+            let sum = sums.entry(key).or_default();
+            *sum = sum.wrapping_add(value);
+        }
+        let describe_request = |(key, value): (RequestKey, Value)| {
+            let origin = self.0.get(&key).and_then(|flow| flow.origin);
+            let (started_at_ms, counterparty) = origin.unwrap_or((key.id.timestamp_ms(), None));
+            InFlightRequest { key, counterparty, started_at_ms, value }
         };
-        let mut requests: Vec<_> = self.requests.iter().filter_map(to_request).collect();
+        let mut requests: Vec<_> = sums.into_iter().map(describe_request).collect();
         requests.sort_by_key(|request| (request.started_at_ms, request.key));
         requests
     }

@@ -1,29 +1,31 @@
 //! A trial balance of the whole network that trusts no single validator.
 //!
-//! The cut is one header per shard, read at about the same time. The headers' totals say how much value is in
-//! flight. The entries of the certified blocks before the cut must account for exactly that value, request by
-//! request, and the blocks after it must not hold the cause of anything inside it.
+//! The cut is one header per shard, raised until it holds the cause of everything inside it. The headers' totals say how
+//! much value is in flight. The entries of the certified blocks around the cut must account for exactly that value,
+//! request by request.
 
 mod accounts;
 mod flows;
+mod in_flight;
 mod report;
+mod source;
+#[cfg(test)]
+mod tests;
+mod window;
 
 use std::time::{Duration, Instant};
 
-use flows::Flows;
-use mojave_types::{Answer, BlockHeader, Height, MovePhase, Query, ShardId};
+use in_flight::itemize_in_flight;
+use mojave_types::{BlockHeader, Epoch, Height, MovePhase, ShardId};
 pub use report::{AccountSum, AuditReport, InFlightRequest, ShardBalance};
+use source::AuditSource;
+use window::BlockWindow;
 
 use crate::{Client, ClientError};
 
-/// A cut is discarded if it is inconsistent or a bucket is between its owners. Further attempts follow until the client's
-/// timeout.
-const MIN_ATTEMPTS: usize = 30;
-const RETRY_DELAY: Duration = Duration::from_millis(300);
-/// The blocks per shard that are read first. The count grows until the value in flight is itemized.
-const FIRST_BLOCK_COUNT: u64 = 64;
-const MAX_REQUEST_COUNT: usize = 4_000_000;
-const MAX_UNITEMIZED_ATTEMPTS: usize = 3;
+/// A cut is discarded if a bucket is between its owners. Further attempts follow until the client's timeout.
+const MIN_ATTEMPTS: usize = 100;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default)]
 pub struct AuditOptions {
@@ -44,13 +46,16 @@ pub enum AuditError {
 
 pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, AuditError> {
     let (started_at, timeout) = (Instant::now(), Duration::from_micros(client.get_timeout()));
-    let mut unitemized_count = 0;
     for _ in (0..).take_while(|attempt| *attempt < MIN_ATTEMPTS || started_at.elapsed() < timeout) {
-        if let Some(report) = audit_current_cut(client, options)? {
-            unitemized_count += 1;
-            if report.is_itemized() || unitemized_count == MAX_UNITEMIZED_ATTEMPTS {
-                return Ok(report);
-            }
+        let start = client.read_headers()?;
+        let view = client.get_control_view().wait()?;
+        let sum_accounts = |header: &BlockHeader| {
+            options.sums_accounts.then(|| accounts::sum_accounts(client, &view.ownership, header)).transpose()
+        };
+        if view.moves.iter().all(|status| status.phase != MovePhase::Switched)
+            && let Some(report) = audit_current_cut(client, &start, view.ownership.epoch, sum_accounts)?
+        {
+            return Ok(report);
         }
         std::thread::sleep(RETRY_DELAY);
     }
@@ -68,54 +73,29 @@ fn map_shards<T: Send>(
     })
 }
 
-fn read_headers(client: &Client) -> Result<Vec<BlockHeader>, AuditError> {
-    let reads: Vec<_> =
-        client.network().shards().map(|shard| client.read_shard(shard, Query::Header)).collect();
-    let headers = reads.into_iter().map(|read| {
-        let read = read.wait()?;
-        match read.answer {
-            Answer::Header(header) if (header.shard, header.height) == (read.shard, read.height) => {
-                Ok(*header)
-            }
-            _ => Err(AuditError::Conflict { shard: read.shard, height: read.height }),
-        }
-    });
-    headers.collect()
-}
-
-fn audit_current_cut(client: &Client, options: &AuditOptions) -> Result<Option<AuditReport>, AuditError> {
-    // The first round opens the connections, so that the second reaches all shards at the same time.
-    read_headers(client)?;
-    let view = client.get_control_view().wait()?;
-    let cut = read_headers(client)?;
-    if view.moves.iter().any(|status| status.phase == MovePhase::Switched)
-        || cut.iter().any(|header| header.epoch != view.ownership.epoch)
-    {
+/// Returns `None` if a shard has yet to start `epoch`. The control state must have been seen in `epoch`, with all handoffs
+/// complete, after `start` was read.
+fn audit_current_cut(
+    source: &impl AuditSource,
+    start: &[BlockHeader],
+    epoch: Epoch,
+    sum_accounts: impl Fn(&BlockHeader) -> Result<Option<AccountSum>, AuditError> + Sync,
+) -> Result<Option<AuditReport>, AuditError> {
+    // The causes of all entries up to `start` are inside `first_cut`, so only entries in the window can raise the cut.
+    let first_cut = source.read_headers()?;
+    if first_cut.iter().any(|header| header.epoch < epoch) {
         return Ok(None);
     }
-    // A shard executes only certified messages, so every cause of an entry in the cut is at or below these.
-    let later_headers = read_headers(client)?;
-    let mut report = AuditReport::new(client.network(), &cut);
-    if options.sums_accounts {
-        let sums = map_shards(&cut, |header| accounts::sum_accounts(client, &view.ownership, header))?;
-        report.shards.iter_mut().zip(sums).for_each(|(shard, sum)| shard.accounts = Some(sum));
-    }
-
-    let mut block_count = FIRST_BLOCK_COUNT;
-    loop {
-        let read_flows = |header: &BlockHeader| {
-            Flows::read(client, header, block_count, later_headers[header.shard.index()].height)
-        };
-        let flows = map_shards(&cut, read_flows)?.into_iter().fold(Flows::default(), Flows::merge);
-        if !flows.is_consistent() {
-            return Ok(None);
-        }
-        report.verified_block_count = flows.block_count;
-        report.requests = flows.list_in_flight();
-        if report.is_itemized() || !flows.has_earlier_blocks || flows.count_requests() > MAX_REQUEST_COUNT / 4
-        {
-            return Ok(Some(report));
-        }
-        block_count = block_count.saturating_mul(4);
-    }
+    let mut window = BlockWindow::new(source, start);
+    window.read_later_blocks()?;
+    // No entry has its cause in a later epoch, so the cut stays inside this one.
+    let limit_height = |header: &BlockHeader| header.height.min(window.find_last_height(header.shard, epoch));
+    let mut cut: Vec<_> = first_cut.iter().map(limit_height).collect();
+    window.flows.close_cut(&mut cut);
+    let headers = window.list_headers(&cut)?;
+    let mut report = AuditReport::new(source.get_network(), &headers);
+    let sums = map_shards(&headers, sum_accounts)?;
+    report.shards.iter_mut().zip(sums).for_each(|(shard, sum)| shard.accounts = sum);
+    itemize_in_flight(source, window, &cut, &mut report)?;
+    Ok(Some(report))
 }

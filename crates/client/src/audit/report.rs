@@ -44,8 +44,12 @@ pub struct AuditReport {
     /// On channels: all that was sent minus all that was received.
     pub in_flight: Value,
     pub shards: Vec<ShardBalance>,
-    /// Oldest first. They add up to `parked` plus `in_flight`.
+    /// Oldest first. With `sent_before_window`, they add up to `parked` plus `in_flight`.
     pub requests: Vec<InFlightRequest>,
+    /// The part of `in_flight` that a stalled channel has held since before the oldest blocks that could be read.
+    pub sent_before_window: Value,
+    /// The blocks whose header and entries disagree about the change in held money.
+    pub mismatched_blocks: Vec<(ShardId, Height)>,
     pub verified_block_count: u64,
 }
 
@@ -73,16 +77,18 @@ impl AuditReport {
             in_flight: sum(|totals| totals.sent.wrapping_sub(totals.received)),
             shards: shards.collect(),
             requests: Vec::new(),
+            sent_before_window: Value::default(),
+            mismatched_blocks: Vec::new(),
             verified_block_count: 0,
         }
     }
 
-    fn sum_requests(&self) -> Value {
+    pub(super) fn sum_requests(&self) -> Value {
         sum_values(self.requests.iter().map(|request| request.value))
     }
 
-    pub(super) fn is_itemized(&self) -> bool {
-        self.sum_requests() == self.parked.wrapping_add(self.in_flight)
+    fn is_itemized(&self) -> bool {
+        self.sum_requests().wrapping_add(self.sent_before_window) == self.parked.wrapping_add(self.in_flight)
     }
 
     fn compute_total(&self) -> Value {
@@ -99,6 +105,12 @@ impl AuditReport {
             let Value { money, tickets } = self.sum_requests();
             discrepancies
                 .push(format!("the requests in flight add up to money {money} and {tickets} tickets"));
+        }
+        if let Some((shard, height)) = self.mismatched_blocks.first() {
+            discrepancies.push(format!(
+                "the totals of {} blocks differ from their entries, such as block {height} of shard {shard}",
+                self.mismatched_blocks.len()
+            ));
         }
         for shard in
             self.shards.iter().filter(|shard| shard.accounts.is_some_and(|sum| sum.held != shard.totals.held))
@@ -156,6 +168,13 @@ impl fmt::Display for AuditReport {
         }
         if self.requests.len() > limit {
             writeln!(formatter, "and {} more", self.requests.len() - limit)?;
+        }
+        if self.sent_before_window != Value::default() {
+            let Value { money, tickets } = self.sent_before_window;
+            writeln!(
+                formatter,
+                "\nOn a stalled channel, and too old to list: money {money} and {tickets} tickets"
+            )?;
         }
         match self.list_discrepancies() {
             discrepancies if discrepancies.is_empty() => write!(formatter, "\nBalanced."),

@@ -1,0 +1,112 @@
+//! Attributes the value that is in flight at a cut to requests.
+//!
+//! The blocks after the cut show each receipt as it arrives, which needs no clock and no old block. Only what a stalled
+//! channel holds back is searched for in the blocks before the cut.
+
+use std::time::{Duration, Instant};
+
+use mojave_types::{Height, RequestKey, Value};
+
+use super::AuditError;
+use super::flows::UnmatchedValue;
+use super::report::AuditReport;
+use super::source::AuditSource;
+use super::window::BlockWindow;
+
+/// The blocks per shard before the cut that are always read. Each further read takes twice as many.
+const FIRST_BLOCK_COUNT: u64 = 64;
+const MAX_REQUEST_COUNT: usize = 1_000_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Unmatched value that was sent within this time of the window's start may have arrived before the window, since ledger
+/// times differ between shards. It decides when to read more blocks and which requests to list, but not the verdict.
+const WINDOW_MARGIN_MS: u64 = 60_000;
+
+fn subtract_value(total: Value, part: Value) -> Option<Value> {
+    Some(Value {
+        money: total.money.checked_sub(part.money)?,
+        tickets: total.tickets.checked_sub(part.tickets)?,
+    })
+}
+
+/// Returns the length of the shortest prefix of `unmatched` that adds up to `remainder`.
+fn find_matching_prefix(unmatched: &[UnmatchedValue], mut remainder: Value) -> Option<usize> {
+    let mut optional_ticket_count = 0;
+    for (index, item) in unmatched.iter().enumerate() {
+        remainder = subtract_value(remainder, item.value)?;
+        optional_ticket_count += u64::from(item.may_include_ticket);
+        if remainder.money == 0 && remainder.tickets <= optional_ticket_count {
+            return Some(index + 1);
+        }
+    }
+    None
+}
+
+/// Returns the requests that hold `remainder`, as far as the blocks before `cut` show them.
+fn find_stalled_value(
+    window: &mut BlockWindow<'_, impl AuditSource>,
+    (cut, end): (&[Height], &[Height]),
+    remainder: Value,
+) -> Result<Vec<(RequestKey, Value)>, AuditError> {
+    let mut block_count = FIRST_BLOCK_COUNT;
+    let stalled = loop {
+        let mut unmatched = window.flows.list_unmatched(cut, end);
+        let Some(start_time_ms) = window.find_start_time_ms() else { break unmatched };
+        let recent_count = unmatched
+            .partition_point(|item| item.started_at_ms >= start_time_ms.saturating_add(WINDOW_MARGIN_MS));
+        let prefix_length = find_matching_prefix(&unmatched, remainder);
+        let is_last_read = !window.has_earlier_blocks() || window.flows.count_requests() > MAX_REQUEST_COUNT;
+        if is_last_read || prefix_length.is_some_and(|length| length <= recent_count) {
+            unmatched.truncate(prefix_length.unwrap_or(recent_count));
+            break unmatched;
+        }
+        block_count = block_count.saturating_mul(2);
+        window.read_earlier_blocks(block_count)?;
+    };
+    let mut ticket_count =
+        stalled.iter().map(|item| item.value.tickets).fold(remainder.tickets, u64::saturating_sub);
+    let assign_ticket = |item: UnmatchedValue| {
+        let tickets = ticket_count.min(item.may_include_ticket.into());
+        ticket_count -= tickets;
+        (item.key, item.value.wrapping_add(Value { money: 0, tickets }))
+    };
+    Ok(stalled.into_iter().map(assign_ticket).collect())
+}
+
+/// Fills in the requests of `report`, whose headers are those at `cut`.
+pub fn itemize_in_flight<S: AuditSource>(
+    source: &S,
+    mut window: BlockWindow<'_, S>,
+    cut: &[Height],
+    report: &mut AuditReport,
+) -> Result<(), AuditError> {
+    window.read_earlier_blocks(FIRST_BLOCK_COUNT)?;
+    let expected = report.parked.wrapping_add(report.in_flight);
+    let (mut values, mut remainder) = (Vec::new(), expected);
+    let (mut progressed_at, mut end_read_at) = (Instant::now(), Instant::now());
+    while remainder != Value::default() {
+        // `end` comes from the previous read, so the timeout counts only up to the start of that one.
+        let has_timed_out = end_read_at.saturating_duration_since(progressed_at) > S::ARRIVAL_TIMEOUT;
+        end_read_at = Instant::now();
+        let end = window.list_last_heights();
+        window.read_later_blocks()?;
+        values = window.flows.list_arrivals(cut, &end);
+        let next_remainder = values.iter().map(|(_, value)| *value).fold(expected, Value::wrapping_sub);
+        if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
+            progressed_at = Instant::now();
+        } else if has_timed_out {
+            values.extend(find_stalled_value(&mut window, (cut, &end), remainder)?);
+            break;
+        } else {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    report.requests = window.flows.describe_requests(values.into_iter());
+    // No block is left to show value that a channel has held since before the window.
+    let earlier = subtract_value(expected, report.sum_requests())
+        .filter(|earlier| *earlier != Value::default() && window.find_start_time_ms().is_some())
+        .filter(|earlier| subtract_value(report.supply, *earlier).is_some() && source.has_channel_backlog());
+    report.sent_before_window = earlier.unwrap_or_default();
+    report.verified_block_count = window.block_count;
+    report.mismatched_blocks = window.mismatched_blocks;
+    Ok(())
+}

@@ -1,0 +1,285 @@
+//! Audits of scripted chains, in which the test decides what each read of the headers sees.
+
+use std::sync::Mutex;
+
+use mojave_crypto::Digest;
+use mojave_types::testing::{build_genesis, certify_header};
+use mojave_types::{
+    AccountId, CertifiedBlock, Entry, EventId, Network, Operation, ReceiptBody, RejectCode, RequestId,
+    RequestKey, Seat, SeatChoice, Status, Step, TicketId, TicketTerms, Totals, Value,
+};
+
+use super::*;
+
+const ACCOUNT: AccountId = AccountId([2; 16]);
+const EVENT: EventId = EventId { issuer: ACCOUNT, number: 1 };
+const FREE_SEAT: Seat =
+    Seat { number: 1, terms: TicketTerms { face_price: 0, royalty_bps: 0, resale_cap: 0 } };
+const HOUR_MS: u64 = 3_600_000;
+
+struct ScriptedLedger {
+    network: Network,
+    /// Per shard, from height 0.
+    chains: Vec<Vec<CertifiedBlock>>,
+    /// Per shard, the time of its next block.
+    times_ms: [u64; 3],
+    /// Per shard, the oldest block that validators have.
+    first_heights: [u64; 3],
+    /// The heights of the first two reads of the headers. Later reads see every block.
+    first_reads: Mutex<Vec<[usize; 3]>>,
+    has_channel_backlog: bool,
+}
+
+fn make_key(number: u128) -> RequestKey {
+    RequestKey { account: ACCOUNT, id: RequestId::new(1, number) }
+}
+
+fn make_value(money: u64, tickets: u64) -> Value {
+    Value { money, tickets }
+}
+
+impl ScriptedLedger {
+    fn new() -> Self {
+        let network = Network::new(build_genesis(3, 4)).unwrap();
+        let create_chain = |shard: ShardId| {
+            let held = make_value([600_000, 400_000, 0][shard.index()], 5);
+            let totals = Totals { held, issued_tickets: 5, ..Totals::default() };
+            let certificate =
+                certify_header(&network, BlockHeader { shard, totals, ..BlockHeader::default() });
+            vec![CertifiedBlock { certificate, events: Vec::new(), entries: Vec::new() }]
+        };
+        let chains = network.shards().map(create_chain).collect();
+        let first_reads = Mutex::default();
+        Self {
+            network,
+            chains,
+            times_ms: [HOUR_MS; 3],
+            first_heights: [1; 3],
+            first_reads,
+            has_channel_backlog: false,
+        }
+    }
+
+    fn push_block(&mut self, shard: usize, entries: Vec<Entry>, change_totals: impl FnOnce(&mut Totals)) {
+        let mut block = self.chains[shard].last().unwrap().clone();
+        let header = &mut block.certificate.header;
+        header.parent = if header.height == Height(0) { self.network.id } else { header.compute_hash() };
+        (header.height, header.ledger_time_ms) = (header.height + 1, self.times_ms[shard]);
+        change_totals(&mut header.totals);
+        self.times_ms[shard] += 10;
+        self.chains[shard].push(CertifiedBlock { entries, ..block });
+    }
+
+    /// Adds a block with one hop of the request `number`, which puts `sent` on channels.
+    fn push_hop(&mut self, shard: usize, number: u128, step: Step, sent: Value) {
+        let received = if let Step::Receipt(body) = &step { body.get_value() } else { Value::default() };
+        let change = received.wrapping_sub(sent);
+        let entry = Entry {
+            key: make_key(number),
+            digest: Digest::default(),
+            account: ACCOUNT,
+            step,
+            status: if sent == Value::default() { Status::Settled } else { Status::Saved },
+            balance_change: change.money.cast_signed(),
+            balance: 0,
+            seats: vec![1; sent.tickets as usize],
+        };
+        self.push_block(shard, vec![entry], |totals| {
+            totals.held = totals.held.wrapping_add(change);
+            totals.sent = totals.sent.wrapping_add(sent);
+            totals.received = totals.received.wrapping_add(received);
+        });
+    }
+
+    fn push_request(&mut self, shard: usize, number: u128, operation: Operation, sent: Value) {
+        self.push_hop(shard, number, Step::Request { expires_at_ms: None, operation }, sent);
+    }
+
+    fn push_transfer(&mut self, shard: usize, number: u128) {
+        self.push_request(
+            shard,
+            number,
+            Operation::Transfer { to: ACCOUNT, amount: 100 },
+            make_value(100, 0),
+        );
+    }
+
+    fn push_last_hop(&mut self, shard: usize, number: u128, body: ReceiptBody) {
+        self.push_hop(shard, number, Step::Receipt(body), Value::default());
+    }
+
+    fn push_empty_blocks(&mut self, shard: usize, block_count: usize) {
+        (0..block_count).for_each(|_| self.push_block(shard, Vec::new(), |_| {}));
+    }
+
+    fn audit_at(&self, heights: [usize; 3]) -> AuditReport {
+        *self.first_reads.lock().unwrap() = vec![heights, [0; 3]];
+        self.audit_last_blocks()
+    }
+
+    fn audit_last_blocks(&self) -> AuditReport {
+        audit_current_cut(self, &self.read_headers().unwrap(), Epoch(0), |_| Ok(None)).unwrap().unwrap()
+    }
+}
+
+impl AuditSource for ScriptedLedger {
+    const ARRIVAL_TIMEOUT: Duration = Duration::ZERO;
+
+    fn get_network(&self) -> &Network {
+        &self.network
+    }
+
+    fn read_headers(&self) -> Result<Vec<BlockHeader>, AuditError> {
+        let heights = self.first_reads.lock().unwrap().pop();
+        let get_header = |(shard, chain): (usize, &Vec<CertifiedBlock>)| {
+            chain[heights.map_or(chain.len() - 1, |heights| heights[shard])].certificate.header.clone()
+        };
+        Ok(self.chains.iter().enumerate().map(get_header).collect())
+    }
+
+    fn read_blocks(&self, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
+        let first_height = Height(self.first_heights[shard.index()]);
+        if height < first_height {
+            return Err(ClientError::BlocksUnavailable { shard, height, next_height: Some(first_height) });
+        }
+        Ok(self.chains[shard.index()][height.0 as usize..].iter().take(10).cloned().collect())
+    }
+
+    fn has_channel_backlog(&self) -> bool {
+        self.has_channel_backlog
+    }
+}
+
+#[track_caller]
+fn assert_balanced(report: &AuditReport, expected: &[(u128, Value)]) {
+    assert!(report.is_balanced(), "{report}");
+    let actual: Vec<_> = report.requests.iter().map(|request| (request.key, request.value)).collect();
+    assert_eq!(
+        actual,
+        expected.iter().map(|(number, value)| (make_key(*number), *value)).collect::<Vec<_>>()
+    );
+}
+
+#[test]
+fn every_cut_of_a_resale_with_a_fee_and_a_royalty_balances() {
+    let mut ledger = ScriptedLedger::new();
+    let seats = SeatChoice::Any(1);
+    let purchase =
+        Operation::Purchase { seller: ACCOUNT, event: EVENT, seats: seats.clone(), max_total: 100 };
+    ledger.push_request(0, 1, purchase, make_value(100, 0));
+    let order = ReceiptBody::Order { event: EVENT, seats, payment: 100 };
+    ledger.push_hop(1, 1, Step::Receipt(order), make_value(20 + 3 + 7, 1));
+    ledger.push_last_hop(0, 1, ReceiptBody::Delivery { event: EVENT, seats: vec![FREE_SEAT], change: 20 });
+    ledger.push_last_hop(2, 1, ReceiptBody::Fee { amount: 3 });
+    ledger.push_last_hop(2, 1, ReceiptBody::Royalty { amount: 7 });
+    for (heights, expected_heights, expected_value) in [
+        ([1, 0, 0], [1, 0, 0], make_value(100, 0)),
+        ([1, 1, 0], [1, 1, 0], make_value(30, 1)),
+        ([2, 1, 0], [2, 1, 0], make_value(10, 0)),
+        ([2, 1, 1], [2, 1, 1], make_value(7, 0)),
+        // These lack the cause of a hop.
+        ([0, 1, 0], [1, 1, 0], make_value(30, 1)),
+        ([0, 0, 1], [1, 1, 1], make_value(27, 1)),
+        ([2, 0, 0], [2, 1, 0], make_value(10, 0)),
+    ] {
+        let report = ledger.audit_at(heights);
+        assert_balanced(&report, &[(1, expected_value)]);
+        assert_eq!(report.shards.iter().map(|shard| shard.height.0).collect::<Vec<_>>(), expected_heights);
+    }
+}
+
+#[test]
+fn transfer_that_arrived_in_a_deleted_block_is_not_in_flight_whatever_the_clocks() {
+    for destination_time_ms in [HOUR_MS - 3000, HOUR_MS / 2, 2 * HOUR_MS] {
+        let mut ledger = ScriptedLedger::new();
+        ledger.times_ms[1] = destination_time_ms;
+        ledger.push_transfer(0, 1);
+        ledger.push_last_hop(1, 1, ReceiptBody::Credit { amount: 100 });
+        ledger.push_empty_blocks(1, 5);
+        ledger.first_heights[1] = 2;
+        assert_balanced(&ledger.audit_last_blocks(), &[]);
+        ledger.push_transfer(0, 2);
+        assert_balanced(&ledger.audit_last_blocks(), &[(2, make_value(100, 0))]);
+    }
+}
+
+#[test]
+fn stalled_transfer_is_found_before_newer_ones_of_the_same_amount() {
+    let mut ledger = ScriptedLedger::new();
+    ledger.push_transfer(0, 1);
+    ledger.push_transfer(0, 2);
+    ledger.push_last_hop(1, 2, ReceiptBody::Credit { amount: 100 });
+    ledger.push_empty_blocks(1, 500);
+    assert_balanced(&ledger.audit_last_blocks(), &[(1, make_value(100, 0))]);
+}
+
+#[test]
+fn value_that_was_sent_in_a_deleted_block_balances_if_it_arrives_or_a_channel_is_stalled() {
+    let mut ledger = ScriptedLedger::new();
+    ledger.push_transfer(0, 1);
+    ledger.push_empty_blocks(0, 2);
+    ledger.first_heights[0] = 2;
+    assert!(!ledger.audit_last_blocks().is_balanced(), "no channel holds the value");
+
+    ledger.has_channel_backlog = true;
+    let report = ledger.audit_last_blocks();
+    assert_balanced(&report, &[]);
+    assert_eq!(report.sent_before_window, make_value(100, 0));
+
+    ledger.has_channel_backlog = false;
+    ledger.push_last_hop(1, 1, ReceiptBody::Credit { amount: 100 });
+    *ledger.first_reads.lock().unwrap() = vec![[3, 0, 0]; 2];
+    assert_balanced(&ledger.audit_last_blocks(), &[(1, make_value(100, 0))]);
+}
+
+#[test]
+fn refund_of_zero_balances_before_and_after_its_last_hop() {
+    let returned =
+        ReceiptBody::ReturnTicket { event: EVENT, seat: FREE_SEAT, code: RejectCode::EventNotCancelled };
+    for last_hop in [ReceiptBody::Refund { amount: 0 }, returned] {
+        let mut ledger = ScriptedLedger::new();
+        let refund = Operation::RefundTicket { ticket: TicketId { event: EVENT, seat: 1 } };
+        ledger.push_request(0, 1, refund, make_value(0, 1));
+        let (claim, value) =
+            (ReceiptBody::RefundClaim { event: EVENT, seat: FREE_SEAT }, last_hop.get_value());
+        ledger.push_hop(1, 1, Step::Receipt(claim), value);
+        ledger.push_transfer(1, 2);
+        let expected = [(1, value), (2, make_value(100, 0))];
+        let expected = &expected[usize::from(value.tickets == 0)..];
+        assert_balanced(&ledger.audit_last_blocks(), expected);
+        ledger.push_last_hop(0, 1, last_hop);
+        assert_balanced(&ledger.audit_at([1, 2, 0]), expected);
+    }
+}
+
+#[test]
+fn cut_ends_before_a_handoff_that_starts_during_the_audit() {
+    let mut ledger = ScriptedLedger::new();
+    ledger.push_transfer(0, 1);
+    ledger.push_block(0, Vec::new(), |totals| {
+        (totals.held.money, totals.sent.money) = (totals.held.money - 5000, totals.sent.money + 5000)
+    });
+    ledger.chains[0][2].certificate.header.epoch = Epoch(1);
+    ledger.push_last_hop(1, 1, ReceiptBody::Credit { amount: 100 });
+    assert_balanced(&ledger.audit_at([2, 0, 0]), &[(1, make_value(100, 0))]);
+}
+
+#[test]
+fn ledger_with_wrong_totals_fails() {
+    let corruptions: [fn(&mut Totals); 6] = [
+        |totals| totals.held.money += 1,
+        |totals| totals.held.tickets += 1,
+        |totals| totals.sent.money += 1,
+        // These keep the total equal to the supply.
+        |totals| (totals.held.money, totals.sent.money) = (totals.held.money - 1, totals.sent.money + 1),
+        |totals| (totals.held.money, totals.sent.money) = (totals.held.money + 100, totals.sent.money - 100),
+        |totals| (totals.held.tickets, totals.sent.tickets) = (totals.held.tickets - 1, 1),
+    ];
+    for (index, corrupt_totals) in corruptions.into_iter().enumerate() {
+        let mut ledger = ScriptedLedger::new();
+        ledger.has_channel_backlog = true;
+        ledger.push_transfer(0, 1);
+        ledger.push_block(0, Vec::new(), corrupt_totals);
+        assert!(!ledger.audit_last_blocks().is_balanced(), "corruption {index}");
+    }
+}
