@@ -18,8 +18,6 @@ const MAX_OPENINGS_PER_BUCKET: usize = 4;
 const MAX_TOTAL_PERCENT: u64 = 60;
 /// That of one bucket is at most this fraction of a shard's mean load, so it displaces no other bucket.
 const MIN_BUCKETS_PER_SHARD: u64 = 16;
-/// The limits of a quieter network are those of this cost per second.
-const MIN_MEASURED_COST: u64 = 25_000;
 
 /// A range of seats that is not open yet, from an issuer in `bucket`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,7 +48,14 @@ impl SaleForecast {
     }
 
     /// Adds the sales that open soon after `ledger_time_ms` to the measured `loads`, which are indexed by bucket.
-    pub fn add_costs(&self, loads: &mut [BucketLoad], shard_count: usize, ledger_time_ms: u64) {
+    /// The limits apply to a measured cost of at least `min_base_cost`.
+    pub fn add_costs(
+        &self,
+        loads: &mut [BucketLoad],
+        min_base_cost: u64,
+        shard_count: usize,
+        ledger_time_ms: u64,
+    ) {
         let mut seat_counts: BTreeMap<BucketId, u64> = BTreeMap::new();
         for (&(bucket, opens_at_ms), seat_count) in &self.seat_counts {
             if (1..=LEAD_TIME_MS).contains(&opens_at_ms.saturating_sub(ledger_time_ms)) {
@@ -58,7 +63,7 @@ impl SaleForecast {
             }
         }
         let measured_cost =
-            loads.iter().map(|load| u64::from(load.cost_per_s)).sum::<u64>().max(MIN_MEASURED_COST);
+            loads.iter().map(|load| u64::from(load.cost_per_s)).sum::<u64>().max(min_base_cost);
         let max_bucket_cost = measured_cost / shard_count as u64 / MIN_BUCKETS_PER_SHARD;
         let compute_cost =
             |seat_count: &u64| (seat_count * COST_PER_SEAT / SALE_DURATION_S).min(max_bucket_cost);

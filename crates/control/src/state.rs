@@ -268,7 +268,9 @@ impl ControlState {
             if is_outdated { BucketLoad { cost_per_s: 0, ..*load } } else { *load }
         });
         let mut loads: Vec<_> = loads.collect();
-        self.sales.add_costs(&mut loads, self.reported_at_ms.len(), ledger_time_ms);
+        let protocol = self.system.config.protocol_version.find_config();
+        let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);
+        self.sales.add_costs(&mut loads, min_base_cost, self.reported_at_ms.len(), ledger_time_ms);
         let cooling_down = (self.move_ended_at_ms.iter())
             .map(|(bucket, ended_at_ms)| (*bucket, ended_at_ms.saturating_add(self.cooldown_ms)))
             .filter(|(_, until_ms)| ledger_time_ms < *until_ms);

@@ -2,8 +2,8 @@
 
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
-    BucketId, BucketLoad, BucketMove, ControlView, Epoch, MoveId, MovePhase, Network, Plan, PlanAction,
-    PlanRejection, ShardEvent, ShardId, SignedPlan, decode, encode,
+    BucketId, BucketLoad, BucketMove, ControlView, Epoch, Genesis, MoveId, MovePhase, Network, Plan,
+    PlanAction, PlanRejection, ProtocolVersion, ShardEvent, ShardId, SignedPlan, decode, encode,
 };
 
 use crate::verdict_history::MAX_STALE_VERDICTS_PER_AUTHOR;
@@ -259,4 +259,19 @@ fn moved_bucket_keeps_its_cost_until_the_destination_has_measured_it() {
     fixture.now_ms += 2000;
     fixture.report(2, &[(1, 900)], 100);
     assert_eq!(fixture.build_view().loads[1].cost_per_s, 900);
+}
+
+#[test]
+fn forecasts_on_a_quiet_network_are_bounded_by_its_measured_load_from_protocol_4() {
+    for (protocol_version, expected_cost) in [(ProtocolVersion::V3, 7800), (ProtocolVersion::V4, 20 * 62)] {
+        let network = Network::new(Genesis { protocol_version, ..build_genesis(4, 4) }).unwrap();
+        let mut fixture = Fixture { state: ControlState::new(&network), network, now_ms: 1_000_000 };
+        fixture.report(0, &[(0, 4000)], 100);
+        for bucket in (1..=20).map(BucketId) {
+            let sale = UpcomingSale { bucket, opens_at_ms: fixture.now_ms + 100_000, seat_count: 100_000 };
+            fixture.state.apply_upcoming_sale(sale, fixture.now_ms);
+        }
+        let forecast_cost: u32 = fixture.build_view().loads[1..].iter().map(|load| load.cost_per_s).sum();
+        assert_eq!(forecast_cost, expected_cost, "protocol {protocol_version}");
+    }
 }

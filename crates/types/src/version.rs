@@ -114,6 +114,8 @@ pub struct ProtocolConfig {
     pub separates_parked_receipts: bool,
     /// Whether the loads in the control state include those expected of sales that open soon.
     pub forecasts_sales: bool,
+    /// The limits of forecasts treat a lower measured load as this cost per second.
+    pub min_forecast_base_cost: u64,
     /// The largest segment of a channel. A block that sends more makes several, which several authors can order.
     pub segment_limit_bytes: usize,
     /// Whether segments are relayed before their block is certified. It decides no block, but a committee must switch
@@ -170,6 +172,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     switches_on_staging: false,
     separates_parked_receipts: false,
     forecasts_sales: false,
+    min_forecast_base_cost: 25_000,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
     has_state_quotas: false,
@@ -206,6 +209,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     scales_staging_grace: false,
     switches_on_staging: false,
     separates_parked_receipts: false,
+    min_forecast_base_cost: 25_000,
     forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
@@ -243,6 +247,7 @@ const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
 
 const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
+    min_forecast_base_cost: 0,
     has_shard_timer: true,
     keeps_volumes_of_moved_buckets: true,
     frees_returned_payouts: true,
