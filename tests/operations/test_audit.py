@@ -16,7 +16,7 @@ seed = 1
 network = { shards = 3, validators_per_shard = 4 }
 parameters = { fee_bps = 300 }
 population = { wallets = 5000, initial_balance = 1_000_000_000, zipf_exponent = 0.0 }
-promoters = [{ name = "tour", accounts = 12, tickets = 200_000, placement = "spread", extra_state_bytes = 0 }]
+promoters = [{ name = "tour", accounts = 12, tickets = 200_000, placement = "hashed", extra_state_bytes = 0 }]
 [[phases]]
 duration_s = 600
 rate_start = 1000
