@@ -10,9 +10,13 @@ and need not have the decision on a block that was signed tentatively. The block
 **Fix.** Every validator writes each block whole at once, syncs it within 200 ms, and serves it even if its log does not yield that height. The
 waiting blocks and the rotating keepers are gone. Saving only the certificates would have left the blocks whose decision the log lacks.
 
-**Cost.** All validators compress and write each block, instead of f+1, and hold it for the deletion delay: 2.5 times the blocks in a committee of 10.
-That also applies with a delay of 0. Each validator syncs up to 5 more times per second. A survivor that is killed before it has a
-block's certificate still lacks that block.
+Another shard accepts a block from its tentative signatures, before the survivor has decided it. So with an archive, a validator writes a block as
+soon as it has 2f+1 signatures. Without that step the scenario still failed in 2 of 6 runs, and with it in none of 16.
 
-**Test.** `archive::restarted_survivor_serves_its_newest_blocks_without_a_quorum` in `mojave-validator`, and
+**Cost.** All validators compress and write each block, instead of f+1, and hold it for the deletion delay: 2.5 times the blocks in a committee of 10.
+That also applies with a delay of 0. Each validator syncs up to 5 more times per second. A survivor that is killed before it has
+those signatures still lacks that block.
+
+**Test.** `archive::restarted_survivor_serves_its_newest_blocks_without_a_quorum` and
+`archive::block_is_written_once_it_has_a_certificate_even_before_its_decision` in `mojave-validator`, and
 `archive::a_block_reaches_its_file_without_a_flush` in `mojave-storage`.

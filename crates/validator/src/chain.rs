@@ -65,7 +65,7 @@ impl Chain {
         self.tip.as_ref().map_or(Height(0), |tip| tip.certificate.header.height)
     }
 
-    /// Returns whether `height` was certified before a restart, but not yet in this process.
+    /// Returns whether `height` is on the disk, but was certified before a restart or ahead of its decision here.
     pub fn awaits_replay(&self, height: Height) -> bool {
         self.get_height() < height && height <= self.blocks.get_newest_height()
     }
@@ -77,13 +77,22 @@ impl Chain {
         self.blocks.mark_unchecked(self.get_height());
     }
 
-    pub fn append(&mut self, tip: CertifiedTip, block: RecentBlock, events: &[ShardEvent]) {
+    /// Writes a block unless the disk has it, and returns the part of its encoding between the certificate and the entries.
+    pub fn write_block(
+        &mut self,
+        certificate: &Certificate,
+        events: &[ShardEvent],
+        entries: &EntryList,
+    ) -> Vec<u8> {
         // The three parts are the encoding of a `CertifiedBlock`.
-        let (certificate, prefix) =
-            (encode(&block.certificate), encode(&(events, block.entries.len() as u32)));
-        let parts = [&certificate, &prefix, block.entries.as_bytes()];
-        self.blocks.append(&block.certificate.header, &parts);
+        let prefix = encode(&(events, entries.len() as u32));
+        self.blocks.append(&certificate.header, &[&encode(certificate), &prefix, entries.as_bytes()]);
+        prefix
+    }
 
+    pub fn append(&mut self, tip: CertifiedTip, block: RecentBlock, events: &[ShardEvent]) {
+        let prefix = self.write_block(&block.certificate, events, &block.entries);
+        self.blocks.skip_entryless_block(block.certificate.header.height);
         self.tip = Some(tip);
         self.recent.push_back((block, prefix));
         while self.recent.len() > MAX_RECENT_BLOCKS

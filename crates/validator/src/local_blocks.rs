@@ -48,9 +48,6 @@ impl LocalBlocks {
 
     /// The first of `parts` is the certificate.
     pub fn append(&mut self, header: &BlockHeader, parts: &[&[u8]]) {
-        if self.has_archive && !self.has_entries && self.archived_height + 1 == header.height {
-            self.archived_height = header.height;
-        }
         self.disk.append(
             header.height,
             header.ledger_time_ms,
@@ -58,7 +55,14 @@ impl LocalBlocks {
         );
     }
 
-    /// After a restart, it can be above the height that the log yields.
+    /// Advances the archived height over a new block of which it stores only the certificate.
+    pub fn skip_entryless_block(&mut self, height: Height) {
+        if self.has_archive && !self.has_entries && self.archived_height + 1 == height {
+            self.archived_height = height;
+        }
+    }
+
+    /// It can be above the height that the log yields.
     pub fn get_newest_height(&self) -> Height {
         self.disk.get_newest_height()
     }

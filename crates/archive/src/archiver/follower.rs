@@ -16,10 +16,9 @@ use super::shard::ShardContext;
 use crate::objects::ignore_damage;
 use crate::restores::OutdatedGenesis;
 
-/// It decides the cost of the requests. A longer one costs less, but validators write the blocks that a flush finds
-/// unconfirmed.
+/// It decides the cost of the requests. A longer one costs less, but leaves more blocks without a backup.
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(3);
-/// Few blocks are cheap to write, and the time of a rebuild follows the number of segments. So a segment below this size
+/// The time of a rebuild follows the number of segments. So a segment below this size
 /// waits longer, but less than validators wait for an announcement.
 const SMALL_SEGMENT_BYTES: usize = 128 << 10;
 const SMALL_SEGMENT_INTERVAL: Duration = Duration::from_secs(8);

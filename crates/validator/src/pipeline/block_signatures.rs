@@ -43,6 +43,10 @@ impl BlockSignatures {
         self.by_signer.get(&signer).copied()
     }
 
+    pub fn list_invalid_signers(&self) -> ValidatorSet {
+        self.invalid
+    }
+
     /// Returns the validators that have decided on another header than the one with `hash`.
     pub fn list_dissenters(&self, hash: &Digest) -> ValidatorSet {
         let differing = self.by_signer.iter().filter(|(_, signature)| signature.header_hash != *hash);

@@ -266,6 +266,31 @@ impl Certification {
         signatures.assemble_certificate((hash, header), &mut self.misbehaving, &self.config, &mut self.rng)
     }
 
+    /// Returns the block at `height`, which is pending or among `tentative`, if 2f+1 have signed it. It stays uncertified.
+    pub fn find_signed_block<'a>(
+        &'a mut self,
+        height: Height,
+        tentative: &'a [PendingBlock],
+    ) -> Option<(Certificate, &'a ExecutedBlock)> {
+        let signatures = self.signatures.get_mut(&height)?;
+        let mut blocks = self.pending.iter().map(|(_, pending)| pending).chain(tentative);
+        let pending = blocks.find(|pending| pending.block.header.height == height)?;
+        if let Some(signature) = pending.tentative_signature {
+            signatures.insert(self.config.id.index, signature, true);
+        }
+        let header = &pending.block.header;
+        // A peer that has signed another header may be right, since this one may be tentative.
+        let mut suspects = self.misbehaving;
+        let certificate = signatures.assemble_certificate(
+            (&header.compute_hash(), header),
+            &mut suspects,
+            &self.config,
+            &mut self.rng,
+        );
+        self.misbehaving.0 |= signatures.list_invalid_signers().0;
+        Some((certificate?, &pending.block))
+    }
+
     /// Asks two peers in turn, since any of them may be silent, and repeats the newest own signature.
     fn request_certificate(&self, outbox: &mut Outbox) {
         let request = PeerMessage::GetCertificate {

@@ -126,6 +126,22 @@ impl Pipeline {
         self.postponed_until.is_some()
     }
 
+    /// Writes the blocks that 2f+1 have signed, without waiting for their decision or for a postponed turn. Another shard
+    /// may already depend on them, and a restore would have to discard its later blocks if they were lost.
+    pub fn write_signed_blocks(&mut self) {
+        let tentative = self.speculation.get_tentative().map_or(&[][..], |tentative| &tentative.blocks);
+        while self.chain.blocks.has_archive
+            && let Some((certificate, block)) =
+                self.certification.find_signed_block(self.chain.blocks.get_newest_height() + 1, tentative)
+        {
+            self.chain.write_block(&certificate, &block.events, &block.entries);
+            // The disk refuses an oversized block.
+            if self.chain.blocks.get_newest_height() < certificate.header.height {
+                return;
+            }
+        }
+    }
+
     /// Returns whether the next commit, if it is like the last, takes about as long as a log sync at most.
     pub fn has_small_blocks(&self) -> bool {
         self.last_entry_count <= MAX_SMALL_BLOCK_ENTRIES

@@ -30,6 +30,7 @@ impl Validator {
             self.serve_peer_message(class, message, now);
         }
         self.outbox.schedule_poll(self.peer_queue.get_turn_time());
+        self.pipeline.write_signed_blocks();
         self.sync.poll(now);
         self.process_sync_outputs(now);
         let was_behind = self.readiness.is_behind;

@@ -8,7 +8,7 @@ use mojave_types::storage::BlockArchive;
 use mojave_types::testing::derive_key;
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::*;
-use mojave_validator::Tuning;
+use mojave_validator::{PeerMessage, Tuning};
 
 use crate::committee::Committee;
 
@@ -249,6 +249,24 @@ fn restarted_survivor_serves_its_newest_blocks_without_a_quorum() {
         let blocks = fixture.fetch_blocks(height).unwrap_or_default();
         assert!(blocks.first() == Some(&fixture.blocks[height - 1]), "block {height} is not served");
     }
+}
+
+#[test]
+fn block_is_written_once_it_has_a_certificate_even_before_its_decision() {
+    let Fixture { mut committee, .. } = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+    let is_signature = |message: &PeerMessage| matches!(message, PeerMessage::TentativeSignature(_));
+    let mut has_signed = false;
+    for _ in 0..100 {
+        committee.run_for_ms(1);
+        has_signed |=
+            committee.in_flight.iter().any(|(from, _, message)| *from == 0 && is_signature(message));
+        committee.in_flight.retain(|(_, to, message)| !has_signed || *to != 0 || is_signature(message));
+    }
+    assert_eq!([0, 1].map(|index| committee.get_status(index).certified_height.0), [0, 1]);
+    let bytes = committee.members[0].disk.open().archive.read(Height(1)).expect("the block is written");
+    let block: CertifiedBlock = decode(&bytes).unwrap();
+    block.verify(&committee.network, &mut rand::rng()).unwrap();
 }
 
 #[test]
