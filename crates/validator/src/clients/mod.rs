@@ -12,6 +12,7 @@ mod subscription;
 #[cfg(test)]
 mod tests;
 mod waiting_queries;
+mod watch_lookups;
 mod watches;
 
 use std::collections::BTreeSet;
@@ -23,7 +24,7 @@ use mojave_execution::{ExecutedBlock, RefusedItem, StoreReads};
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
-    Query, Refusal, RequestKey, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus, add_duration,
+    Query, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus, add_duration,
 };
 use rand_chacha::ChaCha20Rng;
 
@@ -31,7 +32,7 @@ pub(crate) use self::archive_queries::ArchiveQuery;
 use self::archive_queries::{ArchiveQueries, read_pages};
 pub(crate) use self::client_query::{ClientClass, ClientQuery};
 pub(crate) use self::context::ClientContext;
-use self::queries::{collect_page, prove_status, read_answers};
+use self::queries::{collect_page, read_answers};
 use self::query_queue::QueryQueue;
 use self::subscription::ChainTime;
 use self::watches::{Watch, Watches};
@@ -42,8 +43,6 @@ use crate::disk_reads::StateTask;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 
-/// Every validator of the shard executes an ordered proof.
-const PROOF_COST: Cost = 50_000;
 /// How often expired watches and queries are dropped.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -122,7 +121,7 @@ impl ClientService {
                 }
                 let (awaits_final, created_at) = (account == key.account, context.get_chain_time());
                 let watch = Watch { client, account, awaits_final, signature: None, created_at };
-                self.queries.push(client, ClientQuery::Watch(key, watch), now);
+                self.receive_watch(key, watch, context);
             }
             ClientMessage::EnableTentativeEntries => _ = self.watches.tentative_clients.insert(client),
             ClientMessage::ProbeHeight { id } => {
@@ -186,47 +185,6 @@ impl ClientService {
             && [network.genesis.planner_key, network.genesis.operator_key].contains(&signed.public_key)
     }
 
-    /// Returns the proof that `watch` asks for if a recent block has it, and adds the search to `work`. Otherwise it
-    /// registers the watch, and orders a proof if the record exists already. It does nothing if `reads` gains a miss.
-    fn start_watch(
-        &mut self,
-        key: RequestKey,
-        watch: Watch,
-        (reads, work): (&mut StoreReads, &mut Cost),
-        context: &mut ClientContext<'_>,
-    ) -> Result<Option<ServerMessage>, Refusal> {
-        if !context.can_read_state {
-            return Err(OverloadCause::NotReady.into());
-        }
-        if !self.watches.has_capacity(watch.client) {
-            return Err(OverloadCause::ConnectionLimit.into());
-        }
-        let record =
-            match context.executor.try_read(reads, |executor| executor.get_record(key, watch.account)) {
-                None => return Ok(None),
-                // The watch starts again when the bucket is activated.
-                Some(Err(Refusal::Migrating { .. })) => None,
-                Some(result) => result?,
-            };
-        if let Some(record) = record.filter(|record| record.status.is_final() || !watch.awaits_final) {
-            if let Some(block) = context.chain.get_recent(record.height) {
-                let (proof, search_cost) = prove_status(block, key, record.status);
-                *work += search_cost;
-                if proof.is_some() {
-                    return Ok(proof);
-                }
-            }
-            *work += PROOF_COST;
-            for (client, (key, account)) in
-                context.mempool.protocol_queue.push_proof(watch.client, (key, watch.account))
-            {
-                context.outbox.refuse(client, key, account, OverloadCause::PendingRequests.into());
-            }
-        }
-        self.watches.insert(key, watch);
-        Ok(None)
-    }
-
     /// Sends the entries of a newly certified block, and the refusals of its execution, to those who watch them.
     pub fn notify_watchers(
         &mut self,
@@ -270,7 +228,7 @@ impl ClientService {
         }
         if !buckets.is_empty() {
             for (key, watch) in self.watches.take_buckets(|bucket| buckets.contains(&bucket)) {
-                self.queries.push(watch.client, ClientQuery::Watch(key, watch), context.now);
+                self.receive_watch(key, watch, context);
             }
         }
     }

@@ -1,4 +1,5 @@
-//! Queues all work for clients except submissions, and shares a fixed part of the protocol thread among them.
+//! Queues all work for clients except submissions and watches that precede their entry, and shares a fixed part of the
+//! protocol thread among them.
 //!
 //! A query is charged after it is served, for the work that it caused, so a flood delays neither payments nor another
 //! client by much.
