@@ -1,5 +1,5 @@
 //! A watch that starts after its entry needs a proof of its own, which costs many times more. These tests count the
-//! proofs that are ordered for watches that have arrived in time.
+//! proofs that are ordered.
 
 use std::collections::BTreeSet;
 
@@ -11,11 +11,12 @@ use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id, 
 
 const CONNECTION: usize = 0;
 const WATCHING_CONNECTION_COUNT: usize = 4;
+const OLD_KEY_COUNT: usize = 30_000;
 const RECIPIENT_SHARD: ShardId = ShardId(1);
 
-fn send_watch(script: &mut Script, connection: usize, key: RequestKey) {
+fn send_watch(script: &mut Script, connection: usize, validator_index: u8, key: RequestKey) {
     let watch = ClientMessage::Watch { key, account: get_account_id(1) };
-    script.send_raw(connection, get_validator_id(RECIPIENT_SHARD.0, 0), &watch);
+    script.send_raw(connection, get_validator_id(RECIPIENT_SHARD.0, validator_index), &watch);
 }
 
 fn submit_transfer(script: &mut Script) -> RequestKey {
@@ -25,33 +26,61 @@ fn submit_transfer(script: &mut Script) -> RequestKey {
     key
 }
 
+/// Returns the keys of settled transfers that are behind the last 64 blocks, so that a watch on one orders a proof.
+fn settle_old_transfers(script: &mut Script) -> Result<Vec<RequestKey>, String> {
+    let mut keys = Vec::new();
+    while keys.len() < OLD_KEY_COUNT {
+        keys.extend((0..200).map(|_| submit_transfer(script)));
+        script.run_for(100 * MILLISECOND)?;
+    }
+    (0..70).try_for_each(|_| script.transfer(0, 1, 1).map(drop))?;
+    Ok(keys)
+}
+
 /// Returns how many of `keys` have been answered, and how many proofs have been ordered for them.
 fn count_answers_and_proofs(script: &Script, keys: &BTreeSet<RequestKey>) -> (usize, usize) {
-    let answered = script.list_raw_replies(CONNECTION).flat_map(|reply| match reply {
+    let answers = script.list_raw_replies(CONNECTION).flat_map(|reply| match reply {
         ServerMessage::Entries { entries, .. } => entries.as_slice(),
         _ => &[],
     });
+    let answered_keys: BTreeSet<_> = answers.map(|entry| entry.key).collect();
     let entries = script.get_blocks(RECIPIENT_SHARD).iter().flat_map(|block| &block.entries);
     (
-        answered.filter(|entry| keys.contains(&entry.key)).count(),
+        answered_keys.intersection(keys).count(),
         entries.filter(|entry| entry.step == Step::Replay && keys.contains(&entry.key)).count(),
     )
+}
+
+/// Each validator gets a quarter of the watches, and then the client's resends of the other three.
+#[test]
+fn resends_of_a_queued_watch_to_other_validators_order_no_further_proofs() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let old_keys = settle_old_transfers(&mut script)?;
+    for attempt in 0..4 {
+        for (index, key) in old_keys.iter().enumerate() {
+            send_watch(&mut script, CONNECTION, ((index + attempt) % 4) as u8, *key);
+        }
+        script.run_for(MILLISECOND)?;
+    }
+    script.run_for(10 * SECOND)?;
+    let (answer_count, proof_count) = count_answers_and_proofs(&script, &old_keys.into_iter().collect());
+    assert_eq!(answer_count, OLD_KEY_COUNT);
+    // The validators repeat only the proofs that are in flight when they reach the resends.
+    assert!(proof_count < OLD_KEY_COUNT * 3 / 2, "{proof_count} proofs for {OLD_KEY_COUNT} keys");
+    script.finish()
 }
 
 /// An outage has left late watches whose proofs take 12 s.
 #[test]
 fn backlog_of_late_watches_causes_no_proofs_for_new_requests() -> TestResult {
     let mut script = Script::start_quiet(2)?;
-    let old_key = script.transfer(0, 1, 1)?.entry().key;
-    // Beyond the last 64 blocks, a watch is answered by ordering a proof.
-    (0..65).try_for_each(|_| script.transfer(0, 1, 1).map(drop))?;
-    for connection in (0..WATCHING_CONNECTION_COUNT).cycle().take(120_000) {
-        send_watch(&mut script, connection, old_key);
+    for key in settle_old_transfers(&mut script)? {
+        (0..WATCHING_CONNECTION_COUNT).for_each(|connection| send_watch(&mut script, connection, 0, key));
     }
     let mut new_keys = BTreeSet::new();
     for _ in 0..200 {
         let key = submit_transfer(&mut script);
-        send_watch(&mut script, CONNECTION, key);
+        send_watch(&mut script, CONNECTION, 0, key);
         new_keys.insert(key);
         script.run_for(10 * MILLISECOND)?;
     }
@@ -77,7 +106,7 @@ fn watch_between_execution_and_certification_orders_no_proof() -> TestResult {
     let status = script.get_status(node).ok_or("the validator has no status")?;
     assert_eq!((status.executed_entry_count, status.certified_height.0), (1, 0));
 
-    send_watch(&mut script, CONNECTION, key);
+    send_watch(&mut script, CONNECTION, 0, key);
     script.run_for(SECOND)?;
     *is_blocked.borrow_mut() = false;
     script.run_for(5 * SECOND)?;

@@ -302,7 +302,7 @@ impl ClientService {
     ) -> Option<ServerMessage> {
         match *query {
             ClientQuery::Watch(key, watch) => {
-                self.start_watch(key, watch, (reads, work), context).unwrap_or_else(|refusal| {
+                self.serve_watch(key, watch, (reads, work), context).unwrap_or_else(|refusal| {
                     Some(ServerMessage::Refused { key, account: watch.account, signature: None, refusal })
                 })
             }

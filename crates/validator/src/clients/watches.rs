@@ -49,6 +49,13 @@ fn get_weight(other_count: usize) -> usize {
     if other_count < MAX_UNCROWDED_WATCHES { 1 } else { CROWDED_WEIGHT }
 }
 
+/// Returns the index of `watch` among the `watches` of `key`, or else the index at which to insert it.
+fn find_index(watches: &[RegisteredWatch], key: RequestKey, watch: &Watch) -> Result<usize, usize> {
+    // A client has at most two watches per key: on the sender and on the counterparty.
+    let get_sort_key = |watch: &Watch| (watch.client, watch.account == key.account);
+    watches.binary_search_by_key(&get_sort_key(watch), |other| get_sort_key(&other.watch))
+}
+
 pub(super) struct Watches {
     /// Sorted by client, and then by whether the watch is on the sender.
     by_key: HashMap<RequestKey, Vec<RegisteredWatch>>,
@@ -75,9 +82,7 @@ impl Watches {
 
     pub fn insert(&mut self, key: RequestKey, watch: Watch) {
         let watches = self.by_key.entry(key).or_insert_with(|| Vec::with_capacity(1));
-        // A client has at most two watches per key: on the sender and on the counterparty.
-        let get_sort_key = |watch: &Watch| (watch.client, watch.account == key.account);
-        match watches.binary_search_by_key(&get_sort_key(&watch), |other| get_sort_key(&other.watch)) {
+        match find_index(watches, key, &watch) {
             Ok(index) => {
                 let old = &mut watches[index].watch;
                 *old = Watch {
@@ -93,6 +98,24 @@ impl Watches {
                     RegisteredWatch { watch, notified_height: Height(0), refused_height: Height(0) },
                 );
             }
+        }
+    }
+
+    /// Returns false once `watch` is answered or has expired.
+    pub fn contains(&self, key: RequestKey, watch: &Watch) -> bool {
+        self.by_key.get(&key).is_some_and(|watches| find_index(watches, key, watch).is_ok())
+    }
+
+    /// Removes `watch`, unless a submission shares it and awaits its own result.
+    pub fn remove_answered(&mut self, key: RequestKey, watch: &Watch) {
+        let Some(watches) = self.by_key.get_mut(&key) else { return };
+        if let Ok(index) = find_index(watches, key, watch)
+            && watches[index].watch.signature.is_none()
+        {
+            watches.remove(index);
+        }
+        if watches.is_empty() {
+            self.by_key.remove(&key);
         }
     }
 
