@@ -76,7 +76,7 @@ impl<'a> BatchBuilder<'a> {
             if self.bytes.len() > MAX_BATCH_BYTES {
                 self.bytes.truncate(previous_length);
                 self.witnessed.clear();
-                // An item that fits no batch is dropped; no honest peer or client produces one.
+                // The relay passes on only what `fits_in_batch`, and other items are far smaller. Any other is dropped.
                 if let Some(item) =
                     self.items.drain(previous_count..).next_back().filter(|_| previous_count > 0)
                 {

@@ -39,6 +39,11 @@ fn read_item_count(bytes: &[u8]) -> usize {
     bytes.first_chunk().map_or(0, |count| u32::from_le_bytes(*count) as usize)
 }
 
+/// Returns whether a batch with `item` alone is within `MAX_BATCH_BYTES`.
+pub(crate) fn fits_in_batch(item: &Item) -> bool {
+    borsh::object_length(std::slice::from_ref(item)).is_ok_and(|size_bytes| size_bytes <= MAX_BATCH_BYTES)
+}
+
 /// Returns the bytes that a batch counts as in its author's budget. Even an item of one byte costs memory and a step of
 /// execution, so a batch with the most items counts as a full one.
 pub(crate) fn compute_batch_weight(bytes: &[u8]) -> usize {

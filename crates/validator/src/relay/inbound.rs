@@ -18,6 +18,7 @@ use super::repairs::split_repair;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::message::BundlePurpose;
+use crate::prepared_batch::fits_in_batch;
 
 const MAX_HELD_BUNDLES_PER_SENDER: usize = 64;
 const MAX_HELD_BYTES_PER_SENDER: usize = 2 << 20;
@@ -155,7 +156,9 @@ impl InboundRelay {
         executor: &Executor,
         now: Micros,
     ) -> bool {
-        self.invalid_bundles.has_credit(&from, now)
+        // Execution ignores an earlier generation, whose segments have the sequence numbers of current ones.
+        bundle.certificate.header.epoch.get_generation() == self.config.network.get_generation()
+            && self.invalid_bundles.has_credit(&from, now)
             && is_useful(bundle, &executor.get_channel_progress(from.shard))
     }
 
@@ -328,9 +331,14 @@ impl InboundRelay {
         items
     }
 
-    /// Returns whether this validator has not recently proposed all of the bundle in `item`, and notes that it now has.
+    /// Returns whether this validator can propose the bundle in `item` and has not recently proposed all of it, and notes
+    /// that it now has.
     fn claim_proposal(&mut self, item: &VerifiedItem, executor: &Executor, now: Micros) -> bool {
         let Item::Bundle(bundle) = item.item() else { return false };
+        // Assembly and trimming change the size, so only this one counts. A bundle that no batch takes must claim nothing.
+        if !fits_in_batch(item.item()) {
+            return false;
+        }
         let progress = executor.get_channel_progress(bundle.source());
         let repeat_at = self.create_execution_deadline(now);
         let proposals = &mut self.proposals[bundle.source().index()];
