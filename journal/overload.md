@@ -154,4 +154,4 @@ model they timed out. Queued calls now follow the move, and the model's longest 
 Two more runs had 12.9 s without the planner and 5.8 s with it, as the worst p99 of an interval of 5 s, with 97,000 and 43,000 refusals as `overloaded`. Nothing was unresolved.
 
 The last run was slow only where the account's debits begin. That fits the [window for busy senders](../docs/fairness.md#windows), which lasts until 6 s after the last occasional
-user. The other two were also slow during the credits, which that does not explain. No run was made without the throttle, so the cause is not confirmed.
+user. The other two were also slow during the credits, which that does not explain. With the throttle unchanged, the slowdown ended with the fix in [late-watches.md](late-watches.md).
