@@ -9,4 +9,4 @@ ledger time to the expiry that it submits, so that a new revocation holds under 
 
 **Cost.** The configuration keeps up to 1,024 expired revocations of 40 bytes.
 
-**Test.** `revocation_outlasts_a_jump_of_ledger_time` and `scripts/test-clock-correction`.
+**Test.** `revocation_outlasts_a_jump_of_ledger_time`, `revocation_follows_the_wall_clock_while_ledger_time_is_ahead` and `scripts/test-clock-correction`.

@@ -9,7 +9,7 @@ use mojave_crypto::{Digest, PublicKey, SecretKey};
 use mojave_network::read_wall_clock;
 use mojave_types::{
     Credential, CredentialError, MAX_CREDENTIAL_NAME_BYTES, MAX_REVOKED_CREDENTIALS, Network, PlanAction,
-    SignedCredential, hash_value,
+    SignedCredential, SystemConfig, hash_value,
 };
 use serde_json::json;
 
@@ -198,6 +198,23 @@ fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result
     Ok((key, compute_expiry_ms(MAX_LIFETIME)))
 }
 
+/// Credentials expire by the wall clock, but the ledger drops revocations by its own time, which may be ahead.
+fn build_revocation(
+    config: &SystemConfig,
+    (ledger_time_ms, wall_time_ms): (u64, u64),
+    key: PublicKey,
+    expires_at_ms: u64,
+) -> Result<PlanAction> {
+    let needed_revocations = (config.revoked_credentials.iter())
+        .filter(|(other_key, expires_at_ms)| **other_key != key && **expires_at_ms > wall_time_ms);
+    ensure!(
+        needed_revocations.count() < MAX_REVOKED_CREDENTIALS,
+        "{MAX_REVOKED_CREDENTIALS} revoked credentials have not expired yet, which is the limit; nothing was revoked"
+    );
+    let expires_at_ms = expires_at_ms.saturating_add(ledger_time_ms.saturating_sub(wall_time_ms));
+    Ok(PlanAction::RevokeCredential { key, expires_at_ms })
+}
+
 fn revoke_credential(
     mut options: NetworkArguments,
     signer: &str,
@@ -210,16 +227,10 @@ fn revoke_credential(
     ensure!(key != network.genesis.operator_key, "the operator's key cannot be revoked");
     options.credential.set_default_path(options.get_names().get_key_path(signer));
     let session = options.connect()?;
-    let (view, wall_time_ms) = (session.client.get_control_view().wait()?, read_wall_clock() / 1000);
-    // Credentials expire by the wall clock, but the ledger drops revocations by its own time, which may be ahead.
-    let needed_revocations = (view.system_config.revoked_credentials.iter())
-        .filter(|(other_key, expires_at_ms)| **other_key != key && **expires_at_ms > wall_time_ms);
-    ensure!(
-        needed_revocations.count() < MAX_REVOKED_CREDENTIALS,
-        "{MAX_REVOKED_CREDENTIALS} revoked credentials have not expired yet, which is the limit; nothing was revoked"
-    );
-    let expires_at_ms = expires_at_ms.saturating_add(view.ledger_time_ms.saturating_sub(wall_time_ms));
-    submit_action(&session, signer, PlanAction::RevokeCredential { key, expires_at_ms })?;
+    let view = session.client.get_control_view().wait()?;
+    let times_ms = (view.ledger_time_ms, read_wall_clock() / 1000);
+    let action = build_revocation(&view.system_config, times_ms, key, expires_at_ms)?;
+    submit_action(&session, signer, action)?;
     session.options.print(format!("revoked   {key}"), json!({ "revoked": key }))
 }
 
@@ -230,5 +241,24 @@ pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
         }
         Command::Revoke { target, unchecked } => revoke_credential(network, &from, &target, unchecked),
         Command::Show { file } => show_credential(&network, file),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn revocation_follows_the_wall_clock_while_ledger_time_is_ahead() {
+        let build_key = |index: usize| PublicKey(mojave_types::hash_value("key", &index).0);
+        let revoked_credentials =
+            (0..MAX_REVOKED_CREDENTIALS).map(|index| (build_key(index), 2000)).collect();
+        let (config, key) =
+            (SystemConfig { revoked_credentials, ..SystemConfig::default() }, build_key(usize::MAX));
+        assert!(build_revocation(&config, (9000, 1999), key, 3000).is_err());
+        for (ledger_time_ms, expires_at_ms) in [(9000, 10_000), (1000, 3000)] {
+            let action = build_revocation(&config, (ledger_time_ms, 2000), key, 3000).unwrap();
+            assert_eq!(action, PlanAction::RevokeCredential { key, expires_at_ms });
+        }
     }
 }
