@@ -19,7 +19,7 @@ T = TypeVar("T")
 ProcessKey = tuple[int, int]
 
 # How long a waiter can be delayed if the thread that should wake it is interrupted.
-_POLL_INTERVAL_S = 0.5
+_POLL_INTERVAL_S = 2.0
 
 # A forked process must not use inherited connections, whose responses go to whichever process reads first.
 _loops_by_process: dict[ProcessKey, asyncio.AbstractEventLoop] = {}
@@ -116,8 +116,8 @@ class Waiter(Generic[T]):
         deadline = time.monotonic() + timeout_s
         try:
             start_work()
-            while self._result is None and time.monotonic() < deadline:
-                self._lock.acquire(timeout=_POLL_INTERVAL_S)
+            while self._result is None and (remaining_s := deadline - time.monotonic()) > 0:
+                self._lock.acquire(timeout=min(remaining_s, _POLL_INTERVAL_S))
             return self._result
         finally:
             # After an interrupt, this waiter is skipped, or it was already chosen and passes its turn on here.

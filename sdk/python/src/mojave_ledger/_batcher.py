@@ -46,6 +46,7 @@ class Batcher:
         self._transport, self._network, self._loop = transport, network, loop
         self._queue: collections.deque[Submission] = collections.deque()
         self._next_flush_index, self._scheduled_flush_index = 0, -1
+        self._is_flush_pending = False
         self._flushed_at, self._cpu_time_at_flush = time.monotonic(), time.process_time()
         self._utilization = 0.0
         self._open_calls: set[asyncio.Task[None]] = set()
@@ -61,6 +62,9 @@ class Batcher:
             self._scheduled_flush_index = flush_index
 
     def _schedule_flush(self) -> None:
+        if self._is_flush_pending:
+            return
+        self._is_flush_pending = True
         interval_s = len(self._open_calls) * _INTERVAL_PER_OPEN_CALL_S + self._utilization * _BUSY_INTERVAL_S
         delay_s = self._flushed_at + interval_s - time.monotonic()
         if self._unanswered_count and delay_s > 0:
@@ -70,6 +74,7 @@ class Batcher:
 
     def _flush_queue(self) -> None:
         self._next_flush_index += 1
+        self._is_flush_pending = False
         now, cpu_time = time.monotonic(), time.process_time()
         self._utilization = min((cpu_time - self._cpu_time_at_flush) / max(now - self._flushed_at, 1e-6), 1.0)
         self._flushed_at, self._cpu_time_at_flush = now, cpu_time
