@@ -156,7 +156,7 @@ def test_reads_of_a_stopped_shard_block_no_other_call(
             calls = asyncio.gather(ledger.get_account(SIGNER.account), ledger.submit(TRANSFER))
             account, outcome = await asyncio.wait_for(calls, HANG_TIMEOUT_S)
             assert (account.id, outcome.status) == (SIGNER.account, "settled")
-            assert not any(read.done() for read in stopped_reads)
+            assert all(read.cancel() for read in stopped_reads)
 
     gateway.script = [answer_by_shard]
     # No attempt times out, which would release its connection.
