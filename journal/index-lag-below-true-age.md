@@ -6,6 +6,6 @@
 
 **Fix.** The bound includes the time since the start of the last read that showed no newer block, and uses only that if ledger time was seen ahead. It is 0 only after a new quorum read, which `/v1/index` makes, and other routes only before they would refuse.
 
-**Cost.** `/v1/index` reads the height of each shard that seems current, and waits up to 1 s for that. `index_lag_seconds` is up to 2 s for a current index.
+**Cost.** `/v1/index` reads the height of each shard that seems current, and waits up to 2 s for that. `index_lag_seconds` is up to 2 s for a current index.
 
 **Test.** `lag_covers_a_block_that_no_sample_has_shown`.

@@ -38,7 +38,7 @@ use self::timeline::ShardTimeline;
 pub use self::topology::Topology;
 
 /// After this time, the bound of the lag comes from the samples alone.
-const HEIGHT_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const HEIGHT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
