@@ -291,3 +291,36 @@ tests:
       - expr: *firing
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveIndexBehind"}', value: 1 }]
+
+  - name: a validator that is cut off
+    interval: 5s
+    input_series:
+      - { series: mojave_has_quorum, values: 1x12 0x12 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="MojaveValidatorCutOff"}', value: 1 }]
+
+  - name: a restart loop of processes that never become ready
+    interval: 5s
+    input_series:
+      - { series: mojave_ready, values: 1x12 0x2 stale 0x2 stale 0x2 stale }
+      - { series: mojave_indexer_ready, values: 1x12 0x2 stale 0x2 stale 0x2 stale }
+      - { series: mojave_indexer_index_lag_seconds, values: 0x12 20x2 stale 40x2 stale 60x2 stale }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="MojaveValidatorNotReady"}', value: 1 }
+          - { labels: '{alertname="MojaveServiceNotReady"}', value: 1 }
+          - { labels: '{alertname="MojaveIndexBehind"}', value: 1 }
+
+  - name: a restart loop of a ready service, and one restart of a validator
+    interval: 5s
+    input_series:
+      - { series: 'mojave_indexer_start_time_seconds{instance="a"}', values: 0x12 stale 70x3 stale 95x5 }
+      - { series: 'mojave_start_time_seconds{instance="b"}', values: 0x12 stale 70x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="MojaveProcessRestarting"}', value: 1 }]

@@ -1,4 +1,5 @@
 # Prometheus alert rules. They need the job name `mojave`, and scrape and evaluation intervals of at most 5 s.
+# The series of a stopped process are stale, so `last_over_time` keeps a restart from resetting the `for` of a rule.
 groups:
   - name: mojave
     interval: 5s
@@ -9,12 +10,25 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The process does not answer. If it is a validator, one of the f faults is in use.
+      - alert: MojaveProcessRestarting
+        expr: |
+          changes(mojave_start_time_seconds[5m]) >= 2
+          or changes({__name__=~"mojave_(gateway|indexer|planner|archiver)_start_time_seconds"}[5m]) >= 2
+        labels: { severity: warning }
+        annotations:
+          summary: The process has restarted twice in 5 minutes. Its log has the cause.
+      - alert: MojaveValidatorCutOff
+        expr: last_over_time(mojave_has_quorum[15s]) == 0
+        for: 20s
+        labels: { severity: warning }
+        annotations:
+          summary: The validator reaches no quorum of its committee. Its links have failed, or more than f other members.
       - alert: MojaveValidatorNotReady
-        expr: mojave_ready == 0
+        expr: last_over_time(mojave_ready[20s]) == 0
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: The validator is recovering, catching up or out of disk space.
+          summary: The validator is recovering, catching up, cut off or out of disk space.
       - alert: MojaveShardStalled
         expr: mojave_pending_requests > 0 and changes(mojave_certified_height[20s]) == 0
         for: 20s
@@ -134,19 +148,19 @@ groups:
         annotations:
           summary: The median commit takes over 1 s. Look for packet loss, a slow disk or too little CPU.
       - alert: MojaveServiceNotReady
-        expr: '{__name__=~"mojave_(gateway|indexer|planner|archiver)_ready"} == 0'
+        expr: 'last_over_time({__name__=~"mojave_(gateway|indexer|planner|archiver)_ready"}[20s]) == 0'
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: The service cannot do its job. Its /ready gives the reasons.
       - alert: MojaveShardUnreachable
-        expr: '{__name__=~"mojave_(gateway|indexer)_shard_has_quorum"} == 0'
+        expr: 'last_over_time({__name__=~"mojave_(gateway|indexer)_shard_has_quorum"}[20s]) == 0'
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: No quorum of this shard answers the service.
       - alert: MojaveIndexBehind
-        expr: '{__name__=~"mojave_(gateway|indexer)_index_lag_seconds"} > 10'
+        expr: 'last_over_time({__name__=~"mojave_(gateway|indexer)_index_lag_seconds"}[20s]) > 10'
         for: 30s
         labels: { severity: warning }
         annotations:

@@ -1,14 +1,16 @@
 """Causes each failure of docs/operations.md, and waits for its alert."""
 
+import functools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
 
-from deployment import EXECUTABLE, HOSTS, Deployment, wait_until
+from deployment import ALERT_TIMEOUT_S, EXECUTABLE, HOSTS, PACKAGE_ROOT, Deployment, wait_until
 
 WORKLOAD_PATH = Path(__file__).parents[2] / "workloads/on-sale-small.toml"
 
@@ -231,3 +233,39 @@ def test_stopped_indexer(deployment: Deployment) -> None:
     with deployment.send_transfers():
         deployment.kill_process("indexer")
         deployment.expect_alerts("IndexBehind")
+
+
+def test_processes_that_restart_between_scrapes(deployment: Deployment) -> None:
+    deployment.create_network()
+    deployment.start_network()
+    deployment.start_service("indexer", "--network h1")
+    deployment.start_prometheus()
+
+    def count_alerts_after_restart() -> int:
+        for name in ("h4", "indexer"):
+            deployment.kill_process(name)
+        deployment.start_host(4)
+        deployment.start_service("indexer", "--network h1")
+        time.sleep(12)
+        return len(deployment.query_series('ALERTS{alertname="MojaveProcessRestarting", alertstate="firing"}'))
+
+    assert count_alerts_after_restart() == 0, "one restart is an upgrade"
+    wait_until("both alerts fire", lambda: count_alerts_after_restart() == 2, ALERT_TIMEOUT_S)
+
+
+def test_every_metric_in_the_rules_exists(deployment: Deployment) -> None:
+    names = set()
+    rules = (PACKAGE_ROOT / "usr/share/mojave/alerts.yml").read_text()
+    for services, suffix in re.findall(r"mojave_(?:\(([a-z|]+)\))?(\w+)", rules):
+        names |= {f"mojave_{service}{suffix}" for service in services.split("|")}
+    assert {"mojave_ready", "mojave_archiver_gaps_total", "mojave_indexer_index_lag_seconds"} <= names
+    deployment.create_network()
+    deployment.start_network()
+    deployment.start_planner()
+    deployment.start_service("indexer", "--network h1 --database index.sqlite")
+    wait_until("the index exists", lambda: "gateway" in (deployment.root / "indexer.log").read_text())
+    deployment.start_service("gateway", "--network h1 --database index.sqlite")
+    deployment.start_prometheus()
+    deployment.send_transfer()
+    for name in sorted(names):
+        wait_until(f"{name} exists", functools.partial(deployment.query_series, name))

@@ -13,6 +13,8 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use crate::get_start_time_s;
+
 pub const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Their values must come from a small set, and need no escaping.
@@ -63,6 +65,7 @@ impl Report {
         self.set_gauge("ready", "1 if the service can do its job now.", vec![], self.problems.is_empty());
         let release = vec![("release", env!("CARGO_PKG_VERSION").to_owned())];
         self.set_gauge("build_info", "Always 1.", release, 1);
+        self.set_gauge("start_time_seconds", "When the process started.", vec![], get_start_time_s() as f64);
         let mut registry = Registry::with_prefix(format!("mojave_{service}"));
         registry.register_collector(Box::new(self));
         let mut text = String::new();
@@ -95,6 +98,7 @@ pub fn build_routes<F: Future<Output = Report> + Send + 'static>(
     service: &'static str,
     build_report: impl Fn() -> F + Clone + Send + Sync + 'static,
 ) -> Router {
+    get_start_time_s();
     let build_metrics_report = build_report.clone();
     let get_readiness = async move || match &build_report().await.problems[..] {
         [] => (StatusCode::OK, "ready\n".to_owned()),

@@ -144,7 +144,7 @@ pub struct ValidatorStatus {
     pub supported_protocol: ProtocolVersion,
     /// The protocol version under which it executes its next commit.
     pub active_protocol: ProtocolVersion,
-    /// False while it recovers, syncs, catches up or lacks disk space.
+    /// False while it recovers, syncs, catches up, lacks disk space or is cut off from a quorum.
     pub is_ready: bool,
     pub round: Round,
     pub executed_height: Height,

@@ -20,6 +20,7 @@ use super::jobs::JobThreads;
 use super::metrics::Sample;
 use super::monitor::Monitor;
 use super::protocol::Protocol;
+use super::quorum_watch::QuorumWatch;
 use super::start_gate::StartGate;
 
 /// The capacity that the encoding buffer keeps between messages.
@@ -47,13 +48,14 @@ pub(super) struct EventLoop {
     monitor: Option<Monitor>,
     disk_watch: DiskWatch,
     channel_watch: ChannelWatch,
+    quorum_watch: QuorumWatch,
     start_gate: StartGate,
     buffer: Vec<u8>,
 }
 
 impl EventLoop {
     pub fn new(
-        protocol: Box<dyn Protocol>,
+        mut protocol: Box<dyn Protocol>,
         endpoint: Endpoint,
         clock: Clock,
         jobs: JobThreads,
@@ -61,7 +63,9 @@ impl EventLoop {
         disk_watch: DiskWatch,
         start_gate: StartGate,
     ) -> Self {
+        let config = protocol.get_validator().get_config();
         Self {
+            quorum_watch: QuorumWatch::new(config.id, config.network.committee_size),
             endpoint,
             jobs,
             protocol,
@@ -100,9 +104,15 @@ impl EventLoop {
                 self.start_gate.open();
             }
             self.apply_revocations();
+            self.quorum_watch.poll(self.protocol.get_validator(), &mut self.endpoint, now);
             self.endpoint.flush();
             if let Some(monitor) = &mut self.monitor {
                 monitor.answer_requests(|| Sample {
+                    has_quorum: self.quorum_watch.has_quorum(
+                        self.protocol.get_validator(),
+                        &self.endpoint,
+                        now,
+                    ),
                     status: self.protocol.get_validator().get_status(now),
                     lacks_unarchived_blocks: self.protocol.get_validator().lacks_unarchived_blocks(),
                     transport: self.endpoint.get_statistics(),
@@ -199,7 +209,11 @@ impl EventLoop {
                     let peers = to.iter().map(|index| Peer::Validator(ValidatorId { shard, index }));
                     self.send_message(peers, message.lane(), &message);
                 }
-                Effect::SendClient { to, message } => {
+                Effect::SendClient { to, mut message } => {
+                    if let ServerMessage::Status { status, .. } = &mut message {
+                        status.is_ready &=
+                            self.quorum_watch.has_quorum(self.protocol.get_validator(), &self.endpoint, now);
+                    }
                     self.send_message([Peer::Client(to)], Lane::Data, &message)
                 }
                 Effect::Run { queue, job } => self.jobs.submit_job(queue, job),

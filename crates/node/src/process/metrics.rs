@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use mojave_monitor::get_start_time_s;
 use mojave_network::Statistics;
 use mojave_types::{Micros, ValidatorId, ValidatorStatus};
 use mojave_validator::DiskPressure;
@@ -17,12 +18,19 @@ const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sample {
     pub status: ValidatorStatus,
+    pub has_quorum: bool,
     pub lacks_unarchived_blocks: bool,
     pub transport: Statistics,
     pub disk_pressure: DiskPressure,
     pub disk_available_bytes: u64,
     pub channel_stall: Micros,
     pub wall_time_ms: u64,
+}
+
+impl Sample {
+    pub fn is_ready(&self) -> bool {
+        self.status.is_ready && self.has_quorum
+    }
 }
 
 pub(super) fn encode_metrics(id: ValidatorId, sample: Sample) -> String {
@@ -42,9 +50,11 @@ impl Collector for Sample {
         } = self;
         #[rustfmt::skip]
         let gauges = [
-            ("ready", "1 unless the validator is recovering, catching up or out of disk space.", status.is_ready.into()),
+            ("ready", "1 unless the validator is recovering, catching up, cut off or out of disk space.", self.is_ready().into()),
+            ("has_quorum", "1 if it is connected to 2f other members, and no round is overdue.", self.has_quorum.into()),
+            ("start_time_seconds", "When the process started.", get_start_time_s()),
             ("intact", "1 if it is ready and has every volume and unarchived block. Replace a disk only while all other members are intact.",
-                (status.is_ready && status.missing_volume_count == 0 && !self.lacks_unarchived_blocks).into()),
+                (self.is_ready() && status.missing_volume_count == 0 && !self.lacks_unarchived_blocks).into()),
             ("disk_pressure", "0 normally, 1 as a warning, 2 while it refuses requests, 3 while it pauses.", *disk_pressure as u64),
             ("disk_available_bytes", "The free space of the data directory's file system.", *disk_available_bytes),
             ("round", "The current consensus round.", status.round.0),
@@ -160,7 +170,7 @@ mod tests {
     fn validator_that_lacks_unarchived_blocks_is_not_intact() {
         for (lacks_unarchived_blocks, expected) in [(false, 1), (true, 0)] {
             let status = ValidatorStatus { is_ready: true, ..ValidatorStatus::default() };
-            let sample = Sample { status, lacks_unarchived_blocks, ..Sample::default() };
+            let sample = Sample { status, has_quorum: true, lacks_unarchived_blocks, ..Sample::default() };
             let text = encode_metrics(ValidatorId { shard: ShardId(0), index: ValidatorIndex(0) }, sample);
             assert!(
                 text.contains(&format!(r#"mojave_intact{{shard="0",validator="0-0"}} {expected}"#)),

@@ -10,6 +10,7 @@ mod jobs;
 mod metrics;
 mod monitor;
 mod protocol;
+mod quorum_watch;
 mod resources;
 mod sockets;
 mod start_gate;

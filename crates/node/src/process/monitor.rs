@@ -12,7 +12,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use mojave_monitor::{METRICS_CONTENT_TYPE, start_listener};
+use mojave_monitor::{METRICS_CONTENT_TYPE, get_start_time_s, start_listener};
 use mojave_network::Waker;
 use mojave_types::ValidatorId;
 use tokio::sync::{mpsc, oneshot};
@@ -36,6 +36,7 @@ type Failure = (StatusCode, &'static str);
 
 impl Monitor {
     pub fn start(address: SocketAddr, id: ValidatorId, waker: Waker) -> Result<Self> {
+        get_start_time_s();
         let (requests, receiver) = mpsc::channel(MAX_PENDING_REQUESTS);
         let router = Router::new()
             .route("/health", get(get_health))
@@ -74,10 +75,10 @@ async fn get_health(State(sampler): State<Sampler>) -> Result<&'static str, Fail
 }
 
 async fn get_readiness(State(sampler): State<Sampler>) -> Result<&'static str, Failure> {
-    let is_ready = sampler.take_sample().await?.status.is_ready;
+    let is_ready = sampler.take_sample().await?.is_ready();
     is_ready
         .then_some("ready\n")
-        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, catching up or out of disk space\n"))
+        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, catching up, cut off or out of disk space\n"))
 }
 
 async fn get_metrics(State(sampler): State<Sampler>) -> Result<impl IntoResponse, Failure> {

@@ -14,7 +14,7 @@ use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
 use mojave_types::storage::Log;
 use mojave_types::{
-    ClientId, ClientMessage, Epoch, Micros, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
+    ClientId, ClientMessage, Epoch, Micros, Round, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
 };
 use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
@@ -324,6 +324,21 @@ impl Validator {
             now,
         };
         (&mut self.clients, context)
+    }
+
+    pub fn get_config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Returns the current round if the validator needs further ones.
+    pub fn get_active_round(&self) -> Option<Round> {
+        let status = self.consensus.get_status();
+        status.is_active.then_some(status.round)
+    }
+
+    /// Returns the measured round trip within the committee.
+    pub fn get_round_trip(&self) -> Micros {
+        self.consensus.get_round_trip()
     }
 
     /// Returns the progress of the channels with every other shard.
