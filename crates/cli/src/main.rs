@@ -1,5 +1,7 @@
 //! The `mojave` command.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod allocator;
 mod amount_text;
 mod commands;
@@ -9,6 +11,7 @@ mod escaping;
 mod logging;
 mod output_file;
 mod session;
+mod standard_output;
 mod terminal;
 
 use std::io::Write;

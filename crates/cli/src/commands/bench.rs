@@ -9,6 +9,7 @@ use mojave_testbed::report::Report;
 use mojave_testbed::workload::Workload;
 use mojave_testbed::{Bench, BenchOptions, Progress};
 
+use crate::standard_output::print_result;
 use crate::terminal::Terminal;
 
 /// Run a workload on a new local network, check the recorded history and report
@@ -83,13 +84,13 @@ impl ReportArguments {
             result.with_context(|| format!("cannot write {}", path.display()))?;
         }
         match self.timeline {
-            Some(TimelineStep::Second) => println!("{}", report.format_seconds()),
-            Some(TimelineStep::Window) => println!("{}", report.format_windows()),
+            Some(TimelineStep::Second) => print_result(report.format_seconds())?,
+            Some(TimelineStep::Window) => print_result(report.format_windows())?,
             None => {}
         }
-        println!("{report}");
+        print_result(report)?;
         if let Some(directory) = &report.directory {
-            println!("data        {}", directory.display());
+            print_result(format!("data        {}", directory.display()))?;
         }
         ensure!(report.check.passed, "the history check failed");
         Ok(())

@@ -10,6 +10,8 @@ use mojave_node::deployment::{
 };
 use mojave_types::CommitteeSize;
 
+use crate::standard_output::print_result;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LISTED_FILES: usize = 10;
 
@@ -73,16 +75,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
         }
         if missing_files.is_empty() {
-            println!("Finished. Exchange the confirmation files, then run `mojave genesis`.");
+            print_result("Finished. Exchange the confirmation files, then run `mojave genesis`.")?;
             return Ok(());
         }
         if missing_files != reported_files {
-            println!("Waiting for {} files of other operators, such as:", missing_files.len());
-            missing_files.iter().take(MAX_LISTED_FILES).for_each(|path| println!("  {}", path.display()));
+            print_result(format!("Waiting for {} files of other operators, such as:", missing_files.len()))?;
+            for path in missing_files.iter().take(MAX_LISTED_FILES) {
+                print_result(format!("  {}", path.display()))?;
+            }
             reported_files = missing_files;
         }
         if !arguments.wait {
-            println!("Exchange the files, then run this command again.");
+            print_result("Exchange the files, then run this command again.")?;
             return Ok(());
         }
         std::thread::sleep(POLL_INTERVAL);

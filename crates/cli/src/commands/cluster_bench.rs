@@ -8,6 +8,7 @@ use mojave_node::deployment::HostsFile;
 use mojave_testbed::{CheckPeers, ClusterBench, LoadPart, Progress};
 
 use super::bench::{ReportArguments, WorkloadArguments};
+use crate::standard_output::print_result;
 use crate::terminal::Terminal;
 
 /// Run a workload on several machines: prepare each, generate load from some, then check on one or several
@@ -133,8 +134,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Step::Prepare { hosts, host, .. } => {
             let (network_id, validators) = bench.prepare(HostsFile::load(&hosts)?, host.as_deref())?;
             terminal.clear();
-            println!("prepared {} validators in {}", validators.len(), directory.display());
-            println!("network id: {network_id}");
+            print_result(format!("prepared {} validators in {}", validators.len(), directory.display()))?;
+            print_result(format!("network id: {network_id}"))?;
             Ok(())
         }
         Step::Load { part, .. } => {
@@ -148,7 +149,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             if peers.index == 0 {
                 return output.publish(&report);
             }
-            println!("{}", report.check);
+            print_result(&report.check)?;
             ensure!(report.check.passed, "the history check failed");
             Ok(())
         }

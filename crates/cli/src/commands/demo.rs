@@ -9,6 +9,7 @@ use mojave_testbed::workload::Workload;
 use mojave_testbed::{Bench, BenchOptions, LiveSecond};
 
 use super::localnet::{ANY_LOOPBACK_PORT, start_local_gateway};
+use crate::standard_output::{print_progress, print_result};
 use crate::terminal::Terminal;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/on-sale-small.toml");
@@ -99,14 +100,14 @@ impl LiveView {
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut workload = Workload::parse(WORKLOAD)?;
     workload.scale_rates(arguments.rate_scale)?;
-    println!(
+    print_progress(format!(
         "{} shards of {} validator processes, {} funded wallets, an emulated round trip of {} ms.",
         workload.network.shards,
         workload.network.validators_per_shard,
         HumanCount(workload.population.wallets.into()),
         workload.wan.unwrap_or_default().rtt_ms
-    );
-    println!("After 5 s a sale opens on one shard, and the planner moves its buckets to the others.\n");
+    ));
+    print_progress("After 5 s a sale opens on one shard, and the planner moves its buckets to the others.\n");
     let mut view = LiveView {
         output: Term::stdout(),
         duration_s: workload.get_duration_s(),
@@ -123,7 +124,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut bench = Bench::start(workload, options, console)?;
     let gateway = start_local_gateway(&bench.local, ANY_LOOPBACK_PORT, None)?;
     terminal.clear();
-    println!("The dashboard is at {} while the demo runs.\n", gateway.get_url());
+    print_progress(format!("The dashboard is at {} while the demo runs.\n", gateway.get_url()));
     let recording = bench.run(console, &mut |second| {
         terminal.clear();
         // A closed output ends the command when it prints the results.
@@ -135,7 +136,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         console.run_interruptibly(move || mojave_client::audit(&client, &Default::default()), || ())??;
     let report = bench.finish(recording, console)?;
     terminal.clear();
-    println!("\n{audit}\n\n{report}");
+    print_result(format!("\n{audit}\n\n{report}"))?;
     ensure!(audit.is_balanced(), "the audit does not balance");
     ensure!(report.check.passed, "the history check failed");
     Ok(())

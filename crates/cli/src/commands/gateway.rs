@@ -17,6 +17,7 @@ use mojave_types::Network;
 
 use crate::credential::CredentialArguments;
 use crate::session::{load_network, locate_network};
+use crate::standard_output::print_progress;
 
 const TOKEN_VARIABLE: &str = "MOJAVE_GATEWAY_TOKEN";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -107,8 +108,7 @@ impl ServerArguments {
             ..GatewayConfig::default()
         };
         let gateway = Gateway::start(connect_client, gateway_config)?;
-        println!("id        {}", network.id);
-        println!("gateway   {}", gateway.get_url());
+        print_progress(format!("id        {}\ngateway   {}", network.id, gateway.get_url()));
         while !interrupt.is_set() {
             check_health()?;
             token_file.iter_mut().for_each(TokenFile::reload_tokens);

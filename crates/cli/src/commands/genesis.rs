@@ -11,6 +11,7 @@ use mojave_node::{load_network, save_genesis};
 use mojave_types::Network;
 
 use crate::logging::print_notice;
+use crate::standard_output::print_result;
 
 /// Place validators on hosts and write genesis.json.
 ///
@@ -55,8 +56,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
              {max_faulty} faults; the loss of that site stops the shard"
         ));
     }
-    println!("wrote {}", directory.get_genesis_path().display());
-    println!("network id: {}", network.id);
+    print_result(format!("wrote {}", directory.get_genesis_path().display()))?;
+    print_result(format!("network id: {}", network.id))?;
     Ok(())
 }
 

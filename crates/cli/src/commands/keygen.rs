@@ -9,6 +9,7 @@ use mojave_node::deployment::generate_validator_keys;
 use mojave_types::AccountId;
 
 use super::ceremony::HostArguments;
+use crate::standard_output::print_result;
 
 /// Generate private keys for a real network.
 #[derive(clap::Args)]
@@ -39,11 +40,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let host = arguments.load_host()?;
             for assignment in &host.assignments {
                 generate_validator_keys(assignment.id, host.committee_size, &host.directory, &host.exchange)?;
-                println!("validator {} will listen on {}", assignment.id, assignment.address);
             }
-            println!(
-                "Copy the exchange directory's files to the other operators, then run `mojave ceremony`."
-            );
+            for assignment in &host.assignments {
+                print_result(format!("validator {} will listen on {}", assignment.id, assignment.address))?;
+            }
+            print_result(
+                "Copy the exchange directory's files to the other operators, then run `mojave ceremony`.",
+            )?;
             Ok(())
         }
         Kind::Account { path } => generate_key_file(path, Some(AccountId(rand::random()))),
@@ -55,9 +58,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
 fn generate_key_file(path: PathBuf, account: Option<AccountId>) -> Result<()> {
     let key_file = KeyFile { account, secret_key: SecretKey::from_seed(&rand::random()) };
     key_file.save(path)?;
-    if let Some(account) = account {
-        println!("id = \"{account}\"");
-    }
-    println!("key = \"{}\"", key_file.secret_key.public_key());
-    Ok(())
+    let id_line = account.map(|account| format!("id = \"{account}\"\n")).unwrap_or_default();
+    print_result(format!("{id_line}key = \"{}\"", key_file.secret_key.public_key()))
 }

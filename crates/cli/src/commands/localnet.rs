@@ -13,6 +13,7 @@ use mojave_types::ValidatorId;
 
 use super::gateway::{load_authentication, open_index};
 use super::indexer::{DEFAULT_DATABASE_NAME, start_indexer};
+use crate::standard_output::print_progress;
 use crate::terminal::Terminal;
 
 pub const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
@@ -144,12 +145,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut indexer = database.as_ref().map(start).transpose()?;
     let gateway = start_local_gateway(&local, &arguments.listen, database)?;
     terminal.clear();
-    println!("network   {}", local.directory.get_root().display());
-    println!("shards    {} of {} validators", network.shard_count(), network.committee_size.0);
-    println!("id        {}", network.id);
-    println!("gateway   {}", gateway.get_url());
-    println!("treasury  {}", network.genesis.fee_account);
-    println!("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
+    print_progress(format!("network   {}", local.directory.get_root().display()));
+    print_progress(format!("shards    {} of {} validators", network.shard_count(), network.committee_size.0));
+    print_progress(format!("id        {}", network.id));
+    print_progress(format!("gateway   {}", gateway.get_url()));
+    print_progress(format!("treasury  {}", network.genesis.fee_account));
+    print_progress("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
     while !terminal.interrupt.is_set() {
         let restarted = local.restart_exited(terminal.get_console())?;
         set_behavior(&mut local, restarted, arguments.byzantine)?;

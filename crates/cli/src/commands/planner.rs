@@ -10,6 +10,8 @@ use mojave_monitor::ServiceStatus;
 use mojave_planner::{PlannerConfig, run_planner};
 use mojave_types::ClientCredential;
 
+use crate::standard_output::print_progress;
+
 /// Run the planner, which moves buckets away from hot shards
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,7 +51,7 @@ impl MonitorArguments {
     pub fn start_monitor(&self, service: &'static str) -> Result<ServiceStatus> {
         let status = ServiceStatus::default();
         if let Some(address) = self.metrics_listen {
-            println!("metrics   http://{}", status.start_listener(service, address)?);
+            print_progress(format!("metrics   http://{}", status.start_listener(service, address)?));
         }
         Ok(status)
     }

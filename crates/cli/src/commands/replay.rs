@@ -14,6 +14,7 @@ use crate::amount_text::{AmountFormat, Rounding, format_amount};
 use crate::csv_input::{Columns, read_rows};
 use crate::escaping::escape_cell;
 use crate::output_file;
+use crate::standard_output::print_result;
 use crate::terminal::Terminal;
 
 /// Replay the transfers of a CSV file on a new local network and write each account's final balance
@@ -35,6 +36,9 @@ pub struct Arguments {
     /// Round amounts that have more decimal places, instead of refusing them; a point is then always a decimal mark
     #[arg(long, value_name = "MODE")]
     round: Option<Rounding>,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     shape: ShapeArguments,
 }
@@ -99,12 +103,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let balances = replay.run(LaunchOptions::for_current_executable()?, terminal.get_console())?;
     terminal.clear();
     write_balances(output_path, &names, &balances, arguments.decimals)?;
-    println!(
+    if arguments.json {
+        let json = serde_json::json!({
+            "transfer_count": transfers.len(), "shard_count": arguments.shape.shards, "account_count": names.len(),
+            "balances": output_path.to_string_lossy(),
+        });
+        return print_result(format!("{json:#}"));
+    }
+    print_result(format!(
         "Settled {} transfers on {} shards. Each of the {} accounts holds exactly its inflow: {}",
         transfers.len(),
         arguments.shape.shards,
         names.len(),
         output_path.display()
-    );
+    ))?;
     Ok(())
 }

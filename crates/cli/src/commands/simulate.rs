@@ -7,6 +7,8 @@ use indicatif::ProgressBar;
 use mojave_simulator::{RunSummary, Scenario, simulate_seed};
 use rayon::prelude::*;
 
+use crate::standard_output::{print_progress, print_result};
+
 /// Run whole networks with faults under a seeded scheduler. Exits 1 on a violation.
 ///
 /// A seed always gives the same run. To see its events, run it alone with RUST_LOG=info.
@@ -26,7 +28,7 @@ thread_local! {
 }
 
 fn print_failure(seed: u64, violation: &str) {
-    println!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed));
+    print_progress(format!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed)));
 }
 
 /// A release build cannot catch a panic, so the first one ends the command.
@@ -44,11 +46,7 @@ fn report_seed_on_panic() {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let filter = tracing_subscriber::EnvFilter::builder()
         .with_default_directive(tracing_subscriber::filter::LevelFilter::OFF.into());
-    tracing_subscriber::fmt()
-        .without_time()
-        .with_writer(std::io::stderr)
-        .with_env_filter(filter.from_env_lossy())
-        .init();
+    crate::logging::configure_logging().without_time().with_env_filter(filter.from_env_lossy()).init();
     let progress = ProgressBar::new(arguments.seed_count);
     let failure_count = AtomicU64::new(0);
     let seeds = arguments.seed_start..arguments.seed_start.saturating_add(arguments.seed_count);
@@ -71,7 +69,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     progress.finish_and_clear();
 
     let failure_count = failure_count.into_inner();
-    print!("{} seeds passed, with\n{summary}", progress.position() - failure_count);
+    let text = format!("{} seeds passed, with\n{summary}", progress.position() - failure_count);
+    print_result(text.trim_end())?;
     anyhow::ensure!(failure_count == 0, "{failure_count} seeds failed");
     Ok(())
 }

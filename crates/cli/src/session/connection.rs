@@ -13,6 +13,7 @@ use super::names::Names;
 use super::reports;
 use crate::credential::CredentialArguments;
 use crate::escaping::escape_controls;
+use crate::standard_output::{ignore_closed_pipe, print_result};
 
 /// The timeout of a call without `--timeout`, at a round trip of up to 1 s.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -71,11 +72,11 @@ impl NetworkArguments {
     /// Prints `json` with `--json`, and `text` without.
     pub fn print(&self, text: impl std::fmt::Display, json: impl serde::Serialize) -> Result<()> {
         let output = if self.json { serde_json::to_string_pretty(&json)? } else { text.to_string() };
-        match writeln!(std::io::stdout(), "{}", escape_controls(output.trim_end())) {
-            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(anyhow::Error::new(error)
-                .context(format!("{}\ncannot write this result to standard output", output.trim_end()))),
-            _ => Ok(()),
-        }
+        print_result(escape_controls(output.trim_end()))
+    }
+
+    pub fn prints_json(&self) -> bool {
+        self.json
     }
 
     /// Like [`Self::print`], for output that is too large to hold in memory. `text` has no control characters.
@@ -86,10 +87,8 @@ impl NetworkArguments {
         } else {
             write!(output, "{text}")
         };
-        match result.and_then(|()| writeln!(output)).and_then(|()| output.flush()) {
-            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
-            result => result.context("cannot write the result to standard output"),
-        }
+        ignore_closed_pipe(result.and_then(|()| writeln!(output)).and_then(|()| output.flush()))
+            .context("cannot write the result to standard output")
     }
 
     pub fn get_explicit_timeout(&self) -> Option<Duration> {

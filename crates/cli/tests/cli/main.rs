@@ -10,6 +10,7 @@ mod host_failures;
 mod localnet;
 mod payouts;
 mod replay;
+mod standard_output;
 mod support;
 mod tour;
 mod user_commands;

@@ -17,6 +17,15 @@ fn each_account_ends_with_its_inflow_under_its_own_name() {
 }
 
 #[test]
+fn result_is_printed_as_json() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    shell.write("in.csv", "from,to,amount\na,b,1\nb,c,2\n");
+    let expected = serde_json::json!({ "transfer_count": 2, "shard_count": 1, "account_count": 3, "balances": "out.csv" });
+    assert_eq!(shell.run(&format!("{} --shards 1", COMMAND.join(" "))), expected);
+}
+
+#[test]
 fn a_bad_file_is_refused_with_its_cause() {
     let directory = tempfile::tempdir().unwrap();
     let cases = [

@@ -152,6 +152,13 @@ impl Background {
         Self { child: command.spawn().unwrap(), output: BufReader::new(reader) }
     }
 
+    /// Reads only standard error.
+    pub fn spawn_with_output(command: &mut Command, output: Stdio) -> Self {
+        let (reader, writer) = std::io::pipe().unwrap();
+        command.stdin(Stdio::null()).stdout(output).stderr(writer);
+        Self { child: command.spawn().unwrap(), output: BufReader::new(reader) }
+    }
+
     /// Starts `mojave localnet ARGUMENTS` and waits until it is ready.
     pub fn start_localnet(directory: &Path, arguments: &[&str]) -> Self {
         let mut localnet = Self::start(directory, &[&["localnet"], arguments].concat());

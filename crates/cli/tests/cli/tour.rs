@@ -112,6 +112,11 @@ fn check_statement(shell: &Shell) {
         list_rows(&["--since-ms", &resale[0], "--until-ms", &resale[0]]),
         [rows[0].clone(), resale.clone()]
     );
+    let entries = shell.run("statement alice");
+    assert_eq!(entries.as_array().unwrap().len(), rows.len() - 1);
+    let entry = &entries[rows.iter().position(|row| row == resale).unwrap() - 1];
+    assert_eq!([&entry["kind"], &entry["gross"], &entry["tickets"][0]], ["order", "250", &resale[11]]);
+    assert_eq!(shell.run("statement alice --until-ms 1"), serde_json::json!([]));
 }
 
 #[test]
