@@ -10,8 +10,8 @@ use mojave_state::{AccountSlot, Bucket, BucketSummary, BucketTable, CacheConfig,
 use mojave_types::storage::{ChangeSet, Partition, SharedReader};
 use mojave_types::{
     AccountId, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, CertifiedBlock, Entry, Epoch, EventId,
-    Height, Network, Operation, Ownership, Receipt, ReceiptBody, Record, Request, RequestKey, ShardId,
-    SignedRequest, Status, Step, encode,
+    Height, Network, Operation, Ownership, Receipt, ReceiptBody, Record, RejectCode, Request, RequestKey,
+    ShardId, SignedRequest, Status, Step, encode,
 };
 
 use super::list_buckets;
@@ -144,6 +144,7 @@ impl ReplayedLedger {
             }
             Step::Receipt(body) => {
                 let receipt = self.take_receipt(entry).ok_or("applies a receipt that was not sent")?;
+                let receipt = Receipt { body: body.clone(), ..receipt };
                 let slot = self.load_account(entry.account);
                 let is_returned = matches!(body, ReceiptBody::Order { .. }) && entry.seats.is_empty();
                 (
@@ -251,5 +252,9 @@ impl ReplayedLedger {
 }
 
 fn is_applied_by(receipt: &Receipt, entry: &Entry) -> bool {
-    receipt.account == entry.account && matches!(&entry.step, Step::Receipt(body) if *body == receipt.body)
+    let Step::Receipt(body) = &entry.step else { return false };
+    // After a repeated cancellation, the snapshot of an older release may have an order's return with the wrong code.
+    let is_corrected = matches!(*body, ReceiptBody::Return { amount, code: RejectCode::EventCancelled }
+        if receipt.body == ReceiptBody::Return { amount, code: RejectCode::RouteCongested });
+    receipt.account == entry.account && (*body == receipt.body || is_corrected)
 }

@@ -193,6 +193,10 @@ impl Replay {
     }
 
     fn learn_cancellation(&mut self, shard: ShardId, event: EventId) {
+        // Before `rejects_repeated_cancellations`, an event may be announced more than once.
+        if self.cancellations.contains(&event) {
+            return;
+        }
         self.ledger.set_cancellation_known(event, true);
         let shards = self.partial_cancellations.entry(event).or_default();
         shards.insert(shard);

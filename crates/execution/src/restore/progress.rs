@@ -70,6 +70,8 @@ impl Replay {
         };
         (replay.control.system, replay.ledger.receipts) = (system, receipts);
         for event in &replay.cancellations {
+            // The snapshot of an older release may have a repeated cancellation in both.
+            replay.partial_cancellations.remove(event);
             replay.ledger.set_cancellation_known(*event, true);
         }
         Ok(replay)

@@ -1,8 +1,11 @@
 //! A cancellation reaches every shard before it settles.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use mojave_types::RejectCode::*;
 use mojave_types::Status::{Rejected, Saved, Settled};
 use mojave_types::*;
+use rand::{RngExt, SeedableRng};
 
 use crate::harness::*;
 
@@ -120,4 +123,81 @@ fn issuer_has_a_daily_quota_that_moves_with_it() {
     test.now_ms += 24 * 3_600_000;
     assert_eq!(test.run(issuer, CANCEL), Settled);
     test.verify_history();
+}
+
+/// Cancels the event again on shard 2, which owns the issuer before it has heard of the first cancellation. Then a resale
+/// and a partial refund on shard 0 are rejected. Returns the first status of the second cancellation.
+fn repeat_cancellation(test: &mut TestNetwork) -> Status {
+    let ([holder, _, buyer], issuer) = (test.get_wallets(), test.get_genesis_event().issuer);
+    let purchase = list_ticket(test, holder, 0);
+    let signed = test.sign(issuer, CANCEL);
+    assert_eq!(test.submit(&signed).unwrap().status, Saved);
+    for (destination, shards) in [(0, [0, 1]), (2, [0, 2])] {
+        test.start_move(issuer.bucket(), destination);
+        test.drain_shards(&shards);
+    }
+    let repeated = test.sign(issuer, CANCEL);
+    let status = test.submit_to(2, &repeated).unwrap().status;
+    test.drain_shards(&[0, 2]);
+    test.relay(2, 1);
+    let signed = test.sign(buyer, purchase);
+    assert_eq!(test.settle(&signed).status, Rejected(EventCancelled));
+    let ticket = TicketId { event: test.get_genesis_event(), seat: 0 };
+    let recall = Operation::RecallTicket { ticket, holder, refund: 1, premium: 0 };
+    assert_eq!(test.run(issuer, recall), Rejected(InvalidArgument));
+    status
+}
+
+#[test]
+fn cancellation_is_not_repeated_on_a_shard_that_has_not_heard_of_it() {
+    let mut test = TestNetwork::new(3);
+    assert_eq!(repeat_cancellation(&mut test), Rejected(EventCancelled));
+    test.verify_history();
+}
+
+#[test]
+fn repeated_cancellation_of_protocol_3_is_replayed_in_any_order() {
+    let parameters = Parameters { fee_bps: 250, ..Parameters::default() };
+    let genesis = Genesis { parameters, protocol_version: ProtocolVersion::V3, ..build_test_genesis(3, 3) };
+    let mut test = TestNetwork::from_genesis(genesis);
+    assert_eq!(repeat_cancellation(&mut test), Saved);
+    let expected: Vec<_> = test.shards.iter().map(|shard| Height(shard.blocks.len() as u64)).collect();
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    for _ in 0..30 {
+        let replay = test.replay_blocks(&[usize::MAX; 3], |count| rng.random_range(0..count));
+        assert_eq!(replay.build_restore().heights, expected);
+    }
+}
+
+#[test]
+fn replay_continues_from_a_snapshot_that_has_misread_a_repeated_cancellation() {
+    let parameters = Parameters { fee_bps: 250, ..Parameters::default() };
+    let genesis = Genesis { parameters, protocol_version: ProtocolVersion::V3, ..build_test_genesis(3, 3) };
+    let mut test = TestNetwork::from_genesis(genesis);
+    repeat_cancellation(&mut test);
+    let event = test.get_genesis_event();
+    let encode_sets =
+        |partial: BTreeMap<EventId, BTreeSet<ShardId>>| encode(&(BTreeSet::from([event]), partial));
+    let encode_return = |code| encode(&ReceiptBody::Return { amount: 9000, code });
+    let edits = [
+        (encode_sets(BTreeMap::new()), encode_sets([(event, [ShardId(2)].into())].into())),
+        (encode_return(EventCancelled), encode_return(RouteCongested)),
+    ];
+    let expected: Vec<_> = test.shards.iter().map(|shard| Height(shard.blocks.len() as u64)).collect();
+    for (correct_bytes, wrong_bytes) in edits {
+        let mut edit_count = 0;
+        let edit_progress = |mut progress: Vec<u8>| {
+            if let Some(offset) =
+                progress.windows(correct_bytes.len()).rposition(|bytes| bytes == correct_bytes)
+            {
+                progress.splice(offset..offset + correct_bytes.len(), wrong_bytes.iter().copied());
+                edit_count += 1;
+            }
+            progress
+        };
+        let replay = test.replay_with_edited_snapshots(&[usize::MAX; 3], |_| 0, edit_progress);
+        assert_eq!(replay.build_restore().heights, expected);
+        assert_eq!(replay.list_receipts_in_transit().len(), 0);
+        assert!(edit_count > 0);
+    }
 }

@@ -19,7 +19,17 @@ impl TestNetwork {
 
     /// Replays at most `limits[shard]` blocks of each shard. `choose_index` picks one of a number of applicable blocks,
     /// and decides when the replay is flushed and resumed as from a snapshot.
-    pub fn replay_blocks(&self, limits: &[usize], mut choose_index: impl FnMut(usize) -> usize) -> Replay {
+    pub fn replay_blocks(&self, limits: &[usize], choose_index: impl FnMut(usize) -> usize) -> Replay {
+        self.replay_with_edited_snapshots(limits, choose_index, |progress| progress)
+    }
+
+    /// Like `replay_blocks`. `edit_progress` changes the encoded progress of each snapshot.
+    pub fn replay_with_edited_snapshots(
+        &self,
+        limits: &[usize],
+        mut choose_index: impl FnMut(usize) -> usize,
+        mut edit_progress: impl FnMut(Vec<u8>) -> Vec<u8>,
+    ) -> Replay {
         let store = MemoryDisk::new(Vec::new()).open().store;
         self.network.shards().for_each(|shard| store.ingest(genesis::plan_rows(&self.network, shard)));
         let mut replay = Replay::open(self.network.clone(), store.clone());
@@ -40,8 +50,12 @@ impl TestNetwork {
                 store.allow_expiry(&changes.live_partitions, &watermarks);
                 if choose_index(2) == 0 {
                     store.delete_partitions(&[Partition::SHARD]);
-                    replay = Replay::resume(self.network.clone(), store.clone(), &replay.encode_progress())
-                        .unwrap();
+                    replay = Replay::resume(
+                        self.network.clone(),
+                        store.clone(),
+                        &edit_progress(replay.encode_progress()),
+                    )
+                    .unwrap();
                 }
             }
             if heads.is_empty() {
