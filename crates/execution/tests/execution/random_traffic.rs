@@ -81,7 +81,11 @@ impl Run {
     }
 
     fn with_sales(seed: u64) -> Self {
-        let mut run = Self { sale_share: 0.5, ..Self::new(seed, ProtocolVersion::LATEST) };
+        Self::with_sales_under(seed, ProtocolVersion::LATEST)
+    }
+
+    fn with_sales_under(seed: u64, protocol_version: ProtocolVersion) -> Self {
+        let mut run = Self { sale_share: 0.5, ..Self::new(seed, protocol_version) };
         let rules = SaleRules {
             hold_ms: Some(500),
             escrow_until_ms: Some(START_TIME_MS + 4000),
@@ -347,6 +351,30 @@ fn replicas_agree_with_each_other_and_with_the_checker() {
             "seed {seed} moved too few buckets to test anything"
         );
     }
+}
+
+/// The release of protocol 3 wrote the fixture. An operation of a later protocol must draw no random number here.
+#[test]
+fn protocol_3_history_format_is_pinned() {
+    let mut lines = Vec::new();
+    for seed in 0..12 {
+        let mut run = Run::with_sales_under(seed, ProtocolVersion::V3);
+        (0..STEP_COUNT).for_each(|_| run.run_step());
+        // Ledger time stands still, and then jumps.
+        run.test.clock_lags_ms[1] += 540_000;
+        (0..3).for_each(|_| run.test.wait_for_snapshots());
+        run.test.now_ms += 3_600_000;
+        (0..3).for_each(|_| run.test.wait_for_snapshots());
+        for (index, shard) in run.test.shards.iter().enumerate() {
+            let header_hash = shard.blocks.last().unwrap().header.compute_hash();
+            let rows = encode(&shard.primary.read_partitions(&shard.primary.live_partitions).0);
+            lines.push(format!(
+                "seed {seed}, shard {index}: header {header_hash}, rows {}",
+                mojave_crypto::hash_bulk(&rows)
+            ));
+        }
+    }
+    mojave_fixtures::assert_fixture("protocol-3-histories", lines);
 }
 
 #[test]
