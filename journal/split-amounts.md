@@ -43,7 +43,7 @@ Our first weights accepted fewer split amounts (25 / 18 / 11 with random invoice
 
 **Cause.** Other rows cannot prove what a row means, so every weighting pays some split amount.
 
-**Fix.** The weights are deleted. A row is refused if joining unquoted cells gives another plausible payment, and the error shows both ways to quote it.
+**Fix.** The weights are deleted. A row is refused if joining unquoted cells gives another plausible payment, and the error names the remedy for each reading. The tester of this fix found rows that a list of currencies and of lengths still missed, such as `2,500 pesos` and `1041,1042` before the amount, so the list is gone too.
 
 **Cost.** A valid comma-separated row such as `a,100,101` needs quotes or semicolons. The tests that expected such rows to be read now expect the refusal.
 

@@ -9,24 +9,19 @@ use super::Columns;
 use super::table::{Record, Table};
 use crate::amount_text::GROUP_SEPARATORS;
 
-/// Other words after an integer are a note, as in `100 chairs`, unless they have the form of a currency code.
-const CURRENCY_NAMES: &str = "aud brl cad chf cny czk dkk eur gbp hkd huf inr jpy krw mxn nok nzd pln sek sgd usd zar \
-                              dollar dollars euro euros fr ft kr kč pound pounds rs zł 円 元";
-/// Any quantity may have this many digits after a decimal comma.
-const MIN_FRACTION_DIGITS: usize = 2;
+/// A spreadsheet may pad the digits after a decimal comma with zeros, up to this many.
+const MAX_PADDED_DIGITS: usize = 4;
+/// The most letters of a currency that is attached to its number, as in `Rp1`.
+const MAX_PREFIX_LETTERS: usize = 3;
 
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Returns whether `word` may be attached to an amount: nothing, a sign, a symbol or a currency.
-fn is_money_affix(word: &str) -> bool {
-    let letters: String = word.chars().filter(|character| character.is_alphabetic()).collect();
+/// Returns whether `word` is nothing, a symbol or a currency code.
+fn is_money_unit(word: &str) -> bool {
     let is_code = word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase());
-    (letters.is_empty() && !word.contains(['%', '"']))
-        || is_code
-        || word.contains('$')
-        || CURRENCY_NAMES.split(' ').any(|name| name == letters.to_lowercase())
+    is_code || !word.contains(|character: char| character.is_alphabetic() || "%\"".contains(character))
 }
 
 /// The start of a cell such as `500`, `500.00 EUR` or `500 chairs`, but not of a date.
@@ -49,7 +44,12 @@ impl<'a> LeadingNumber<'a> {
     }
 
     fn is_money(self) -> bool {
-        self.has_fraction || is_money_affix(self.unit)
+        self.has_fraction || is_money_unit(self.unit)
+    }
+
+    /// Any word may be a currency, except after one digit, as in `2 tickets`.
+    fn can_end_amount(self) -> bool {
+        self.is_money() || (self.digits.len() > 1 && self.unit.contains(char::is_alphabetic))
     }
 }
 
@@ -66,7 +66,9 @@ fn find_trailing_integer(cell: &str) -> Option<Vec<&str>> {
         integer.split(|character| character == '.' || GROUP_SEPARATORS.contains(&character)).collect();
     let is_integer =
         groups.iter().all(|group| is_digits(group)) && groups.iter().skip(1).all(|group| group.len() == 3);
-    (is_integer && is_money_affix(prefix)).then_some(groups)
+    let is_code = prefix.ends_with('-') && prefix.contains(char::is_alphabetic);
+    let letter_count = prefix.chars().filter(|character| character.is_alphabetic()).count();
+    (is_integer && !is_code && letter_count <= MAX_PREFIX_LETTERS).then_some(groups)
 }
 
 pub struct StructureCheck<'a> {
@@ -104,10 +106,10 @@ impl<'a> StructureCheck<'a> {
         }
         // The number must be money if it is the amount, or if the right cell could be an account with a numeric name.
         let is_money = index == amount_index || account_indexes.contains(&(index + 1));
-        if right.starts_with(' ') {
-            // As in `March 3, 2027`.
-            return !is_money && !has_padded_cells;
+        if right.starts_with(' ') && (is_money || !has_padded_cells) {
+            return !is_money;
         }
+        let right = right.trim_start();
         let (Some(groups), Some(number)) = (find_trailing_integer(left), LeadingNumber::parse(right)) else {
             return false;
         };
@@ -117,11 +119,16 @@ impl<'a> StructureCheck<'a> {
             .skip_while(|group| group.digits.len() == 2 && !group.has_fraction && group.unit.is_empty());
         let is_thousands = matches!(groups[..], [first] if first.len() <= 3 && !first.starts_with('0'))
             && last_groups.next().is_some_and(|group| group.digits.len() == 3);
+        if !is_money {
+            // It may also be a rate, a date or a list.
+            return is_thousands || !number.has_fraction;
+        }
         let decimals = usize::from(self.columns.format.decimals);
         let is_decimal = !number.has_fraction
-            && (decimals > 0 || !is_money)
-            && number.digits.len() <= decimals.max(MIN_FRACTION_DIGITS);
-        (is_thousands || is_decimal) && (!is_money || number.is_money())
+            && decimals > 0
+            && number.digits.trim_end_matches('0').len() <= decimals.max(2)
+            && number.digits.len() <= decimals.max(MAX_PADDED_DIGITS);
+        (is_thousands || is_decimal) && number.can_end_amount()
     }
 
     /// Returns whether each requested column after `index` has a plausible value `shift` cells further on.
@@ -179,8 +186,8 @@ impl<'a> StructureCheck<'a> {
         let [left, right] = [index, index + 1].map(|index| record.get_cell(index));
         let noun = if index == self.table.split_indexes().1 { "amount" } else { "value" };
         bail!(
-            "{left},{right} may be one {noun} or two cells; put it in quotes, as \"{left},{right}\" or as \
-             \"{left}\",\"{right}\", or separate the columns with semicolons"
+            "{left},{right} may be one {noun} or two cells; if it is one, write it without the comma; if they are two, \
+             put each in quotes, make the amount the last column, or separate the columns with tabs or semicolons"
         )
     }
 }

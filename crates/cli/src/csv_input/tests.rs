@@ -138,7 +138,7 @@ fn numbers_and_notes_after_the_amount_are_read() {
         "to,gross,amount,invoice\na,\"1,250\",2,1001",
         "to,gross,amount,invoice\na,2.50,2,1001",
         "to,date,amount,invoice\na,2027-03-01,2,1001\nb,01.03.2027,500,1002\nc,INV-12,500,1003",
-        "to,amount,note\na,2,100 chairs\nb,3,12 March",
+        "to,amount,note\na,2,4 chairs\nb,3,1001 seats",
         "to,amount,date\na,2,12.03.2027\nb,3,1/3/2027",
         "to,amount,note,date\na,2,\"first line\nsecond line\",2027-03-01",
         "to,amount,note,date\na,2,\"first line\nsecond line\",01.03.2027",
@@ -188,6 +188,13 @@ fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
         ("to,gross,fee,name,amount,x,y", "a,1,250.00,1,100.00,Bob,50", 2),
         ("to,date,amount,invoice", "a,March 3, 2027,5000", 2),
         ("to,note,amount,invoice", "a,seats 1,2,7000", 2),
+        ("to, date, amount, note", "a, March 3, 2027, 50.00", 2),
+        ("to,date,amount,note", "a,March 3,2027,50.00", 2),
+        ("to,invoices,amount,note", "a,1041,1042,75.00", 2),
+        ("to,rate,amount,note", "a,0,075,900.00", 2),
+        ("to,gross,amount,note", "a,Rp1,250.00,900.00", 2),
+        ("to,amount,note", "a,2,500 pesos", 2),
+        ("to,amount,note", "a,12,5000", 2),
     ];
     for ((header, row, decimals), row_count) in
         cases.iter().flat_map(|case| [1, 5].map(|count| (case, count)))
