@@ -29,15 +29,19 @@ fn restored_network_opens_and_is_restored_again_before_and_after_an_activation()
         assert!(!read_archived_blocks(&shell).is_empty());
         let audit = shell.run("audit --accounts");
         assert_eq!(audit["held"], audit["supply"]);
-        let status = shell.run("status");
+        let read_heights = || {
+            let status = shell.run("status");
+            [0, 1].map(|shard| status["shards"][shard]["height"].as_u64().unwrap())
+        };
         let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
         let location = mojave_archive::ArchiveLocation::Directory(shell.0.join("mojave-network/archive"));
         let archive = mojave_archive::Archive::open(&location, network.clone()).unwrap();
-        wait_until("the archive has the transfer", || {
-            network.shards().all(|shard| {
-                Some(archive.find_last_height(shard).unwrap().0)
-                    >= status["shards"][shard.index()]["height"].as_u64()
-            })
+        // Acknowledgements and load reports follow the transfer, each in a further block.
+        wait_until("the network is idle and archived", || {
+            let heights = read_heights();
+            std::thread::sleep(std::time::Duration::from_secs(5));
+            let mut archived = network.shards().map(|shard| archive.find_last_height(shard).unwrap().0);
+            heights.iter().all(|height| archived.next() == Some(*height)) && read_heights() == heights
         });
         stop_localnet(localnet);
         assert_disks_were_intact(&shell);
