@@ -24,6 +24,8 @@ pub(crate) struct Clock {
     has_warned: bool,
     /// The newest durable time at the start, if the wall clock was far past it and has not been stepped since.
     stop_time_ms: Option<u64>,
+    /// The newest time with which a client has contradicted the wall clock.
+    client_time_ms: u64,
 }
 
 impl Clock {
@@ -37,6 +39,7 @@ impl Clock {
             hold_end: 0,
             has_warned: false,
             stop_time_ms: None,
+            client_time_ms: 0,
         }
     }
 
@@ -67,7 +70,7 @@ impl Clock {
         let step_us = offset_us.saturating_sub(std::mem::replace(&mut self.offset_us, offset_us));
         self.set_jump(self.get_unconfirmed_jump(now).saturating_add_signed(step_us));
         if step_us.unsigned_abs() > self.max_jump {
-            self.stop_time_ms = None;
+            (self.stop_time_ms, self.client_time_ms) = (None, 0);
             self.restart_timeout(now);
             self.warn_once();
         }
@@ -78,10 +81,15 @@ impl Clock {
         self.set_jump(self.get_unconfirmed_jump(now).min(self.compute_lead(time_ms, now)));
     }
 
-    /// Like `observe_time`. A client that agrees with the held timestamps also contradicts the wall clock.
+    /// Like `observe_time`. A client that agrees with the held timestamps also contradicts the wall clock,
+    /// unless it only resends old ids.
     pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
         self.observe_time(time_ms, now);
-        if self.jump > 0 && self.compute_lead(time_ms, now) - self.jump <= self.max_jump {
+        if self.jump > 0
+            && time_ms > self.client_time_ms
+            && self.compute_lead(time_ms, now) - self.jump <= self.max_jump
+        {
+            self.client_time_ms = time_ms;
             self.restart_timeout(now);
             self.warn_once();
         }
@@ -104,8 +112,16 @@ impl Clock {
         self.get_timestamp_ms(now)..self.get_wall_time_ms(now)
     }
 
-    pub fn get_stop_time_ms(&self) -> Option<u64> {
-        self.stop_time_ms
+    /// Takes the time of the state that the validator starts on. After a restore, the log has none.
+    pub fn observe_snapshot(&mut self, time_ms: u64, now: Micros) {
+        if self.stop_time_ms.is_some_and(|stop_time_ms| stop_time_ms < time_ms) {
+            self.observe_start(time_ms, now);
+        }
+    }
+
+    /// Returns the time of a long stop, while the wall clock after it is not confirmed.
+    pub fn find_stop_time_ms(&self, now: Micros) -> Option<u64> {
+        self.stop_time_ms.filter(|_| self.get_unconfirmed_jump(now) > 0)
     }
 
     /// Returns how long the timestamps need to reach `time_ms`, unless the wall clock is stepped or confirmed.

@@ -32,6 +32,6 @@ pub use executor::Executor;
 pub use mojave_state::{CacheConfig, StoreReads, planted_bugs};
 pub use mojave_types::VerifiedItem;
 pub use prefetch::{PrefetchPlan, Prefetched};
-pub use query::MAX_BLOCK_AGE_MS;
+pub use query::HoldTimes;
 pub use restore::{Replay, ReplayError, RestoredShard};
 pub use sealed_lookup::SealedLookup;

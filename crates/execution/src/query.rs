@@ -20,8 +20,16 @@ use crate::routing::check_route;
 /// The most readable heights. It bounds their memory while ledger time stands still.
 const MAX_VERSION_COUNT: usize = 512;
 
-/// A read of holds at an older block must not show one that has ended since.
-pub const MAX_BLOCK_AGE_MS: u64 = 3000;
+/// What a read of holds considers besides the time of its block.
+#[derive(Clone, Copy, Default)]
+pub struct HoldTimes {
+    /// Holds are read as of this time, if ledger time is earlier. Nothing may execute at an earlier time.
+    pub min_time_ms: u64,
+    /// A height is unreadable if it shows a hold that ended in a longer idle period after it.
+    pub max_idle_ms: Option<u64>,
+    /// The current time, if the shard is in such a period.
+    pub idle_time_ms: Option<u64>,
+}
 
 /// What a read needs at one height besides rows.
 pub struct Version {
@@ -37,8 +45,6 @@ pub struct VersionHistory {
     versions: VecDeque<Version>,
     /// The work of the queries since `take_read_row_count`.
     read_row_count: u64,
-    /// Holds are read as of this time, if ledger time is earlier.
-    pub min_hold_time_ms: u64,
 }
 
 fn get_page_size(limit: u16) -> usize {
@@ -100,16 +106,15 @@ impl VersionHistory {
         parameters: &Parameters,
         height: Height,
         query: &Query,
-        now_ms: u64,
+        times: HoldTimes,
     ) -> Option<Answer> {
         let previous_count = state.rows.get_read_count();
-        let mut answer = self.build_answer(state, parameters, height, query, self.min_hold_time_ms);
+        let mut answer = self.build_answer(state, parameters, height, query, times.min_time_ms);
         if matches!(answer, Some(Answer::Buyer(_) | Answer::SeatMap(_) | Answer::Reserves(_)))
-            && self.find_version(state, height)?.header.ledger_time_ms + MAX_BLOCK_AGE_MS < now_ms
+            && let Some(end_ms) = self.find_idle_end_ms(state, height, times)
         {
-            let current =
-                self.build_answer(state, parameters, height, query, now_ms.max(self.min_hold_time_ms));
-            answer = answer.filter(|answer| Some(answer) == current.as_ref());
+            let later = self.build_answer(state, parameters, height, query, end_ms.max(times.min_time_ms));
+            answer = answer.filter(|answer| Some(answer) == later.as_ref());
         }
         self.read_row_count += state.rows.get_read_count().wrapping_sub(previous_count);
         self.read_row_count += answer.as_ref().map_or(1, count_other_rows) as u64;
@@ -119,6 +124,13 @@ impl VersionHistory {
     fn find_version(&self, state: &State, height: Height) -> Option<&Version> {
         let index = height.0.checked_sub(state.journal.undo.get_oldest_height().0)?;
         self.versions.get(usize::try_from(index).ok()?)
+    }
+
+    /// Returns the time that the idle period after `height` has reached, if there is one.
+    fn find_idle_end_ms(&self, state: &State, height: Height, times: HoldTimes) -> Option<u64> {
+        let get_time_ms = |height| Some(self.find_version(state, height)?.header.ledger_time_ms);
+        let min_end_ms = get_time_ms(height)?.saturating_add(times.max_idle_ms?);
+        get_time_ms(height + 1).or(times.idle_time_ms).filter(|end_ms| *end_ms > min_end_ms)
     }
 
     fn build_answer(

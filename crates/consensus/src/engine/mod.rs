@@ -195,6 +195,11 @@ impl Consensus {
         self.clock.set_offset(offset_us, now);
     }
 
+    /// Reports the ledger time of the snapshot that the validator was opened on.
+    pub fn observe_snapshot_time(&mut self, time_ms: u64, now: Micros) {
+        self.clock.observe_snapshot(time_ms, now);
+    }
+
     /// Reports the id time of a request, which may confirm or contradict a jump of the wall clock.
     pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
         self.clock.observe_client_time(time_ms, now);
@@ -215,11 +220,11 @@ impl Consensus {
         self.clock.get_unconfirmed_times(now)
     }
 
-    /// Returns the times in milliseconds that have passed since a long stop, if the wall clock is right. It ends before
+    /// Returns the times in milliseconds that have passed since a long stop, if the unconfirmed wall clock is right. It ends before
     /// the time of any block that is not proposed yet.
     pub fn find_downtime(&self, now: Micros) -> Option<Range<u64>> {
         let margin_ms = self.context.timeouts.get_stall_duration() / 1000;
-        Some(self.clock.get_stop_time_ms()?..self.clock.get_wall_time_ms(now).saturating_sub(margin_ms))
+        Some(self.clock.find_stop_time_ms(now)?..self.clock.get_wall_time_ms(now).saturating_sub(margin_ms))
     }
 
     /// Returns the value of `now` from which the timestamps of own vertices are at least `time_ms`.

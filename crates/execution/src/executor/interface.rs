@@ -15,6 +15,7 @@ use crate::block::ExecutionError;
 use crate::channels::{Channel, ChannelProgress};
 use crate::hops::RecordKeeper;
 use crate::prefetch::{PrefetchPlan, Prefetched};
+use crate::query::HoldTimes;
 use crate::routing;
 use crate::sealed_lookup::SealedLookup;
 
@@ -77,11 +78,10 @@ impl Executor {
         self.block.expiry_ticks.get_next_time_ms()
     }
 
-    /// Reports that the validator was stopped during `times_ms`, if its clock is right. Ledger time waits for a request
-    /// to confirm that. Until one is executed, reads omit the holds that have ended by then.
-    pub fn set_downtime(&mut self, times_ms: Option<Range<u64>>) {
-        let times_ms = times_ms.filter(|times_ms| self.entry_time_ms <= times_ms.start);
-        self.history.min_hold_time_ms = times_ms.map_or(0, |times_ms| times_ms.end);
+    /// Returns whether a hold has ended in `downtime_ms`, the time since a long stop, and no request has executed since.
+    pub fn has_hold_end_in(&self, downtime_ms: &Range<u64>) -> bool {
+        self.entry_time_ms <= downtime_ms.start
+            && self.get_hold_end_ms().is_some_and(|end_ms| end_ms <= downtime_ms.end)
     }
 
     /// Returns how many rows requests and queries have read. It wraps around.
@@ -192,16 +192,16 @@ impl Executor {
     /// executed yet or no longer readable, or if the answer is behind so many deleted rows that a plan of `plan_preload`
     /// must run first.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
-        self.read_current(height, query, 0)
+        self.read_current(height, query, HoldTimes::default())
     }
 
-    /// Like `read`, but it also returns `None` if `height` is old and the answer shows a hold that has ended by `now_ms`.
-    pub fn read_current(&mut self, height: Height, query: &Query, now_ms: u64) -> Option<Answer> {
+    /// Like `read`, with the validator's own knowledge of the time for a read of holds.
+    pub fn read_current(&mut self, height: Height, query: &Query, times: HoldTimes) -> Option<Answer> {
         if self.error.is_some() {
             return None;
         }
         self.state.evict_loaded_rows();
-        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query, now_ms)
+        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query, times)
     }
 
     /// Calls `read`, which may use the methods of this file, without waiting for the disk. Returns `None` if it has

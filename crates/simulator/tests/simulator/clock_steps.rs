@@ -1,13 +1,13 @@
 //! Holds, scan tokens and timers after long stops and after corrections of the clocks.
 
-use mojave_simulator::{Fault, get_account_id, get_key_name};
+use mojave_simulator::{Fault, Scenario, get_account_id, get_key_name};
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    Amount, Answer, EventId, Micros, Operation, Query, RejectCode, ScanPermit, SeatChoice, SeatRange,
-    ShardId, SignedRequest, Status, TicketId, TicketTerms,
+    Amount, Answer, ClientMessage, EventId, Micros, Operation, Query, RejectCode, ScanPermit, SeatChoice,
+    SeatRange, ShardId, SignedRequest, Status, TicketId, TicketTerms,
 };
 
-use crate::support::{SECOND, Script, TestResult};
+use crate::support::{SECOND, Script, TestResult, get_validator_id};
 
 const MINUTE: Micros = 60 * SECOND;
 
@@ -43,7 +43,7 @@ fn read_held_amount(script: &mut Script) -> Result<Amount, String> {
 fn submit_before_confirmation(script: &mut Script, signed: SignedRequest) -> Result<Status, String> {
     script.submit(signed.clone());
     script.run_for(5 * SECOND)?;
-    script.transfer(1, 5, 1)?;
+    script.transfer(2, 1, 1)?;
     Ok(script.wait_for_outcome(signed.request.key)?.status())
 }
 
@@ -143,5 +143,68 @@ fn move_ends_without_one_validator_while_ledger_time_stands_still() -> TestResul
     script.start_move(0, 0, 1);
     script.run_for(MINUTE)?;
     assert_eq!(script.get_count(mojave_simulator::Counter::Moves), 1);
+    Ok(())
+}
+
+#[test]
+fn hold_that_a_read_has_shown_as_ended_blocks_no_old_request() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 5 * MINUTE;
+    hold_funds(&mut script, until)?;
+    let balance = script.read_balance(0)?;
+    let transfer = script.sign_transfer(0, 5, balance);
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    assert_eq!(submit_before_confirmation(&mut script, transfer)?, Status::Settled);
+    Ok(())
+}
+
+#[test]
+fn capture_in_transit_does_not_take_a_hold_that_a_read_has_shown_as_ended() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
+    let hold = script.sign(0, Operation::HoldFunds { to: get_account_id(1), amount: 7, until_ms });
+    script.settle(&hold)?;
+    let operation =
+        Operation::CaptureFunds { payer: get_account_id(0), hold: hold.request.key.id, amount: 7 };
+    let capture = script.sign(1, operation);
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.send_raw(0, get_validator_id(1, 0), &ClientMessage::Submit(capture.clone()));
+    script.run_for(2 * SECOND)?;
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    script.restart(4..8)?;
+    script.run_for(10 * SECOND)?;
+    assert_eq!(submit_before_confirmation(&mut script, capture)?, Status::Rejected(RejectCode::HoldNotFound));
+    Ok(())
+}
+
+#[test]
+fn resends_do_not_postpone_the_acceptance_of_the_wall_clock() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 1000 * MINUTE;
+    let capture = ClientMessage::Submit(hold_funds(&mut script, until)?);
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    for _ in 0..62 {
+        script.send_raw(0, get_validator_id(0, 0), &capture);
+        script.run_for(MINUTE)?;
+    }
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    Ok(())
+}
+
+#[test]
+fn distant_client_reads_an_account_whose_holds_keep_ending() -> TestResult {
+    let mut script = Script::start(Scenario { base_delay: SECOND, ..Scenario::create_quiet(1, 4) })?;
+    script.transfer(0, 5, 1)?;
+    let start = script.get_time();
+    for index in 0..60 {
+        let until_ms = (start + MINUTE + 2 * index * SECOND) / 1000;
+        let hold = script.sign(0, Operation::HoldFunds { to: get_account_id(5), amount: 1, until_ms });
+        script.submit(hold);
+    }
+    script.run_for(MINUTE + 10 * SECOND)?;
+    assert!((40..60).contains(&read_held_amount(&mut script)?));
     Ok(())
 }

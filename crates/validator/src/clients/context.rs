@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use mojave_execution::{Executor, MAX_BLOCK_AGE_MS};
+use mojave_execution::{Executor, HoldTimes};
 use mojave_types::Micros;
 use mojave_volume::VolumeService;
 
@@ -11,6 +11,10 @@ use crate::chain::Chain;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::readiness::Readiness;
+
+/// A shard is idle after this time and this many round trips without a block.
+const MIN_IDLE_DURATION: Micros = 3_000_000;
+const IDLE_ROUND_TRIP_COUNT: u64 = 16;
 
 pub(crate) struct ClientContext<'a> {
     pub executor: &'a mut Executor,
@@ -23,18 +27,27 @@ pub(crate) struct ClientContext<'a> {
     pub can_read_state: bool,
     /// The times in milliseconds that the wall clock has passed, but that ledger time does not follow yet.
     pub unconfirmed_times: Range<u64>,
+    /// See `Validator::find_unconfirmed_hold_time_ms`.
+    pub unconfirmed_hold_time_ms: Option<u64>,
+    /// Within the committee.
+    pub round_trip: Micros,
     pub now: Micros,
 }
 
 impl ClientContext<'_> {
-    /// Returns the time that an own vertex would have now.
-    pub(super) fn get_timestamp_ms(&self) -> u64 {
-        self.unconfirmed_times.start
+    pub(super) fn get_hold_times(&self) -> HoldTimes {
+        let max_idle = MIN_IDLE_DURATION + IDLE_ROUND_TRIP_COUNT * self.round_trip;
+        let is_idle = self.now > self.mempool.get_block_time().saturating_add(max_idle);
+        HoldTimes {
+            min_time_ms: self.unconfirmed_hold_time_ms.unwrap_or(0),
+            max_idle_ms: Some(max_idle / 1000),
+            idle_time_ms: is_idle.then_some(self.unconfirmed_times.start),
+        }
     }
 
     /// Orders a tick if the shard is idle, for an answer that a current ledger time may change.
     pub(super) fn refresh_ledger_time(&mut self) {
-        if self.executor.get_header().ledger_time_ms + MAX_BLOCK_AGE_MS < self.get_timestamp_ms() {
+        if self.get_hold_times().idle_time_ms.is_some() {
             self.mempool.protocol_queue.push_tick();
             self.outbox.schedule_poll(Some(self.now));
         }

@@ -74,7 +74,7 @@ impl ClientService {
         if !request.request.operation.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        if !context.readiness.admits_requests() {
+        if !context.readiness.admits_requests() || context.unconfirmed_hold_time_ms.is_some() {
             return Err(OverloadCause::NotReady.into());
         }
         if !self.watches.has_capacity(client) {

@@ -94,9 +94,11 @@ impl Validator {
         let pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
         let position = pipeline.executor().get_position();
         let sync = SyncService::open(sync_config, store, position, now);
+        let mut consensus = Consensus::open(consensus_config, position, condition, &mut *log, now);
+        consensus.observe_snapshot_time(pipeline.executor().get_header().ledger_time_ms, now);
         let mut validator = Self {
             outbox: Outbox::new(&config),
-            consensus: Consensus::open(consensus_config, position, condition, &mut *log, now),
+            consensus,
             mempool: Mempool::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
@@ -201,7 +203,17 @@ impl Validator {
             }
             PeerMessage::Bundle { bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
-                self.relay.handle_bundle(from, bundle, purpose, &state.executor, outbox, now)
+                if self.find_unconfirmed_hold_time_ms(now).is_some() {
+                    return 0;
+                }
+                self.relay.handle_bundle(
+                    from,
+                    bundle,
+                    purpose,
+                    self.pipeline.executor(),
+                    &mut self.outbox,
+                    now,
+                )
             }
             PeerMessage::Bundle { .. } => 0,
             PeerMessage::ChannelPull(pull) => self.serve_pull(from, pull, StoreReads::default(), now),
@@ -308,10 +320,17 @@ impl Validator {
         !self.sync.is_replacing_store() && !self.pipeline.speculation.is_rolling_back()
     }
 
+    /// Returns the current time if a hold has ended during a long stop, by a wall clock that nobody has confirmed. Reads
+    /// then omit the hold, so no request or receipt may execute at the held time, at which it still exists.
+    fn find_unconfirmed_hold_time_ms(&self, now: Micros) -> Option<u64> {
+        let downtime_ms = self.consensus.find_downtime(now)?;
+        self.pipeline.executor().has_hold_end_in(&downtime_ms).then_some(downtime_ms.end)
+    }
+
     /// Returns the client service, and the other components as far as it may use them.
     fn borrow_clients(&mut self, now: Micros) -> (&mut ClientService, ClientContext<'_>) {
         let can_read_state = self.can_read_state();
-        self.pipeline.state.executor.set_downtime(self.consensus.find_downtime(now));
+        let unconfirmed_hold_time_ms = self.find_unconfirmed_hold_time_ms(now);
         let context = ClientContext {
             executor: &mut self.pipeline.state.executor,
             chain: &self.pipeline.chain,
@@ -321,6 +340,8 @@ impl Validator {
             readiness: self.readiness,
             can_read_state,
             unconfirmed_times: self.consensus.get_unconfirmed_times(now),
+            unconfirmed_hold_time_ms,
+            round_trip: self.consensus.get_round_trip(),
             now,
         };
         (&mut self.clients, context)

@@ -184,3 +184,13 @@ fn archiver_with_a_new_credential_does_not_store_the_fork_of_old_disks() {
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
 }
+
+/// The genesis of the fixture is dated 1970, and the log of a restored validator is empty.
+#[test]
+fn restored_validator_compares_its_clock_with_the_time_of_the_cut() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_stopped();
+    fixture.restore_hosts(1..=4, "");
+    fixture.start_restored_network();
+    assert!(fixture.list_statuses().iter().all(|status| status.unconfirmed_clock_jump_ms == 0));
+}
