@@ -181,7 +181,10 @@ fn damaged_files_stay_until_the_validator_has_recovered() {
     let start_host = || Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
     let mut host = start_host();
     let copy_path = data_directory.join("damaged-1");
-    wait_until("the directory is reset", || copy_path.exists() && data_directory.join("identity").exists());
+    // The copy's directory exists before the old identity has moved into it.
+    wait_until("the directory is reset", || {
+        [&copy_path, &data_directory].iter().all(|path| path.join("identity").exists())
+    });
     send_signal(host.child.id(), Signal::TERM);
     host.wait();
     assert!(copy_path.join("log").exists());
