@@ -3,6 +3,7 @@
 mod archive_errors;
 mod data_directories;
 mod generations;
+mod late_archive;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};

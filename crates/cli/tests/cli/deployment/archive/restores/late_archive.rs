@@ -1,0 +1,64 @@
+//! A network whose archiver has started after the validators deleted their first blocks.
+
+use super::*;
+
+const SNAPSHOT: &str =
+    "archive snapshot --network h1 --archive storage/bucket/ledger --credential archiver.credential.key";
+
+fn create_fixture() -> Fixture {
+    let population = format!("seed = 1\nwallet_count = {WALLET_COUNT}\ninitial_balance = {INITIAL_BALANCE}");
+    let settings = format!(
+        "[parameters]\nsnapshot_interval_ms = 300\n[population]\n{population}\npromoter_accounts = []"
+    );
+    Fixture::create_with_settings(false, &settings)
+}
+
+#[test]
+#[should_panic(expected = "block 1 of shard 0 is missing")]
+fn late_archive_restores_balances_moves_and_sealed_and_late_records_from_a_snapshot_of_the_validators() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture();
+    fixture.restart_hosts(false);
+    let late_request = fixture.sign_transfer(4, 7, 11);
+    let settle_until_sealed = |fixture: &mut Fixture| {
+        let volume_count = fixture.count_local_volumes();
+        wait_until("both shards have sealed twice", || {
+            (0..WALLET_COUNT).for_each(|index| fixture.settle_transfer(index, index + 3));
+            fixture.count_local_volumes() >= volume_count + 16
+        });
+    };
+    settle_until_sealed(&mut fixture);
+    let bucket = fixture.get_wallet(0).bucket().0;
+    let destination =
+        1 - fixture.client.get_control_view().wait().unwrap().ownership.owners[bucket as usize].0;
+    fixture.deployment.run_command(&format!("plan submit {bucket} --to {destination} --network h1"));
+    settle_until_sealed(&mut fixture);
+    assert_eq!(fixture.client.submit(late_request.clone()).wait().unwrap().status(), Status::Settled);
+    fixture.requests.push(late_request);
+    fixture.delete_local_blocks();
+    fixture.restart_archiver("");
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    let archive = fixture.open_archive(fixture.client.network().clone());
+    assert!(archive.read_verified_blocks(ShardId(0), Height(1)).unwrap().is_empty());
+
+    let root = fixture.get_path("");
+    let report = Shell(&root).run(SNAPSHOT);
+    assert_eq!(report["start"]["is_from_validators"], true);
+    fixture.settle_transfer(1, 2);
+    fixture.wait_until_archived();
+    assert_eq!(Shell(&root).run(SNAPSHOT)["start"]["is_from_validators"], false);
+    fixture.deployment.run_command(&format!("plan submit {bucket} --to {} --network h1", 1 - destination));
+    fixture.settle_transfer(0, 5);
+    fixture.stop_archived_network();
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+
+    let options =
+        format!("--snapshot-signer {} --max-discarded-blocks 100", report["signer"].as_str().unwrap());
+    fixture.restore_hosts(1..=4, &options);
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+    fixture.resend_requests();
+    fixture.settle_transfer(3, 0);
+    fixture.assert_each_request_is_paid_once();
+}
