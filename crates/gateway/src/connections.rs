@@ -67,6 +67,10 @@ impl Caller {
         *self.idle_lease.lock().unwrap_or_else(PoisonError::into_inner) = lease;
     }
 
+    pub fn close_connection(&self) {
+        self.close_signal.notify_one();
+    }
+
     pub fn create_buffer_lease(&self) -> Lease {
         self.buffers.create_lease(self.close_signal.clone())
     }

@@ -119,10 +119,6 @@ impl ApiError {
         }
     }
 
-    pub fn has_code(&self, code: Code) -> bool {
-        self.code == ErrorCode::Gateway(code)
-    }
-
     pub fn into_message(self) -> String {
         self.message
     }

@@ -1,6 +1,6 @@
 //! Runs around every call: checks access, receives the body within the limits, and completes the response.
 
-use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -16,6 +16,7 @@ use mojave_types::MAX_SIGNED_REQUEST_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::access::{AccessPolicy, CallerId};
+use crate::call_slots::{CallKind, CallSlot, CallSlots};
 use crate::connections::Caller;
 use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code};
@@ -42,6 +43,13 @@ pub struct Guard {
     access: AccessPolicy,
     status: ServiceStatus,
     admitted_bytes: Arc<Semaphore>,
+    call_slots: Arc<CallSlots>,
+}
+
+/// What a call holds until its response's body ends.
+struct CallPermit {
+    slot: CallSlot,
+    _admitted_bytes: OwnedSemaphorePermit,
 }
 
 async fn receive_body(
@@ -69,8 +77,19 @@ async fn receive_body(
 }
 
 impl Guard {
-    pub fn new(network_id: Digest, access: AccessPolicy, status: ServiceStatus) -> Self {
-        Self { network_id, access, status, admitted_bytes: Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)) }
+    pub fn new(
+        network_id: Digest,
+        access: AccessPolicy,
+        status: ServiceStatus,
+        max_connections: usize,
+    ) -> Self {
+        Self {
+            network_id,
+            access,
+            status,
+            admitted_bytes: Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)),
+            call_slots: CallSlots::new(max_connections),
+        }
     }
 
     /// Returns the hash of the caller's token, if it needs and has one.
@@ -82,13 +101,12 @@ impl Guard {
         if is_dashboard_file(uri.path()) { Ok(None) } else { self.access.check_token(headers) }
     }
 
-    /// The permit covers the work until the response's body ends.
     async fn run_call(
         &self,
         caller: &Caller,
         request: Request,
         next: Next,
-    ) -> Result<(Response, OwnedSemaphorePermit), ApiError> {
+    ) -> Result<(Response, CallPermit), ApiError> {
         let token = match self.check_access(request.uri(), request.headers()) {
             Ok(token) => token,
             Err(error) => {
@@ -99,7 +117,8 @@ impl Guard {
         };
         caller.set_idle(true);
         let (mut head, body) = request.into_parts();
-        head.extensions.insert(CallerId { address: caller.address, token });
+        let caller_id = CallerId { address: caller.address, token };
+        head.extensions.insert(caller_id);
         let is_anonymous = token.is_none() && head.uri.path().starts_with("/v1/");
         self.status.add_count(
             "anonymous_calls",
@@ -125,19 +144,24 @@ impl Guard {
         caller.set_idle(false);
         // A read can wait for minutes, in which its token may be revoked.
         let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
-        let response = next.run(Request::from_parts(head, bytes.into())).await;
+        let mut slot =
+            self.call_slots.acquire_slot(CallKind::classify_call(&head.method, &head.uri), caller_id);
+        let response = tokio::select! {
+            biased;
+            response = next.run(Request::from_parts(head, bytes.into())) => response,
+            () = slot.wait_for_eviction() => {
+                let limit = self.call_slots.capacity;
+                let message = format!("{limit} calls are in progress, the limit, and this one was evicted; resend it");
+                return Err(ApiError::new(Code::Overloaded, message));
+            }
+        };
         read_head.map_or(Ok(None), |(uri, headers)| self.check_access(&uri, &headers))?;
-        Ok((response, permit))
+        Ok((response, CallPermit { slot, _admitted_bytes: permit }))
     }
 }
 
 /// Reads `body` at its own pace, so that a caller that reads slowly holds only buffers, which can be evicted.
-fn forward_lines(
-    mut body: Body,
-    subject: Subject,
-    caller: Arc<Caller>,
-    permit: Option<OwnedSemaphorePermit>,
-) -> Body {
+fn forward_lines(mut body: Body, subject: Subject, caller: Arc<Caller>, mut permit: CallPermit) -> Body {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         let forward = async {
@@ -145,13 +169,18 @@ fn forward_lines(
                 let mut line =
                     frame.data_ref().and_then(|data| subject.add_to_object(data)).unwrap_or_default();
                 line.push(b'\n');
-                drop(sender.send(Ok::<_, Infallible>(caller.lease_response(line.into()))));
+                drop(sender.send(Ok(caller.lease_response(line.into()))));
             }
             caller.set_idle(true);
         };
         tokio::select! {
             () = forward => {}
             () = sender.closed() => {}
+            () = permit.slot.wait_for_eviction() => {
+                // The status is already sent. The error keeps the partial body from ending like a complete one.
+                drop(sender.send(Err(io::Error::other("the call was evicted"))));
+                caller.close_connection();
+            }
         }
         drop(permit);
     });
@@ -182,11 +211,11 @@ pub async fn guard_call(
         head.headers.insert(name, HeaderValue::from_static(value));
     }
     let is_stream = head.headers.get(header::CONTENT_TYPE).is_some_and(|value| value == STREAM_TYPE);
-    let subject = match subject {
-        Some(subject) if is_stream => {
+    let (subject, _permit) = match (subject, permit) {
+        (Some(subject), Some(permit)) if is_stream => {
             return Response::from_parts(head, forward_lines(body, subject, caller, permit));
         }
-        subject => subject,
+        other => other,
     };
     let mut bytes: Bytes = body.collect().await.unwrap_or_default().to_bytes();
     if let Some(object) = subject.and_then(|subject| subject.add_to_object(&bytes)) {

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod call_slots;
 mod connections;
 mod dashboard;
 mod error;

@@ -110,8 +110,12 @@ impl Gateway {
         let services =
             Arc::new(Services::new(clients, monitor, index, max_index_lag, limits.max_connections));
         let monitor_routes = build_monitor_routes(services.clone(), role, authentication.clone());
-        let guard =
-            Guard::new(network.id, AccessPolicy { allowed_hosts, authentication }, services.status.clone());
+        let guard = Guard::new(
+            network.id,
+            AccessPolicy { allowed_hosts, authentication },
+            services.status.clone(),
+            limits.max_connections,
+        );
         let router = build_router(services, monitor_routes, guard);
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {

@@ -1,13 +1,13 @@
 //! Decides when a request is sent to the ledger, so that busy accounts cannot make others wait.
 //!
-//! The request of a light sender is sent at once. The others share a window per route, in turns by the rank of their
+//! The request of a light sender is sent at once while its route has a free slot. The others share a window per route, in turns by the rank of their
 //! sender, then by caller and then by account. The window shrinks while most of its requests are late, so the excess waits
 //! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
 mod connection_shares;
+mod route_slots;
 mod slot_queue;
 mod sold_out;
-mod suspects;
 mod window;
 
 use std::collections::HashMap;
@@ -18,9 +18,10 @@ use mojave_types::{SenderRank, SenderRanks, ShardId, SignedRequest, Status};
 use tokio::sync::oneshot;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
+pub use self::route_slots::RouteSlot;
+use self::route_slots::RouteSlots;
 use self::slot_queue::{MAX_QUEUED_COUNT, SlotQueue};
 use self::sold_out::{PrimaryOrder, SoldOutEvents};
-use self::suspects::Suspects;
 pub use self::window::Completion;
 use self::window::{INITIAL_ORDER_SIZE, INITIAL_SIZE, MIN_SIZE, WindowSize};
 use crate::access::CallerId;
@@ -70,7 +71,7 @@ struct State {
 
 pub struct Admission {
     state: Mutex<State>,
-    pub suspects: Suspects,
+    pub route_slots: RouteSlots,
 }
 
 /// One request's claim. Dropping it ends the claim.
@@ -81,6 +82,8 @@ pub struct Permit {
     order: Option<PrimaryOrder>,
     /// Its part of the connection of its call, unless it is light.
     weight: usize,
+    /// Set if it needs no window. Whoever sends the request holds it until the request leaves the client.
+    pub route_slot: Option<RouteSlot>,
     /// Set if it needs a slot of that window.
     window: Option<WindowId>,
     /// Set while it is queued.
@@ -107,7 +110,7 @@ impl Admission {
             sold_out_events: SoldOutEvents::default(),
             windows: HashMap::new(),
         };
-        Self { state: Mutex::new(state), suspects: Suspects::default() }
+        Self { state: Mutex::new(state), route_slots: RouteSlots::default() }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -140,7 +143,8 @@ impl Admission {
             _ if operation.is_round_trip() => RequestKind::RoundTrip,
             _ => RequestKind::OneWay,
         };
-        let (window, mut limit_factor) = ((!rank.is_light()).then_some((route, kind)), 1);
+        let route_slot = rank.is_light().then(|| self.route_slots.try_acquire_slot(route)).flatten();
+        let (window, mut limit_factor) = (route_slot.is_none().then_some((route, kind)), 1);
         let grant = window.and_then(|id| {
             let window = state.windows.entry(id).or_insert_with(|| Window::new(kind));
             if window.used_count < kind.get_slot_count(&window.size) {
@@ -158,17 +162,13 @@ impl Admission {
             rank,
             order,
             weight,
+            route_slot,
             window,
             grant,
             limit_factor,
             completion,
             effect: None,
         })
-    }
-
-    /// Keeps a request with an invalid signature from raising the rank of the account that it names.
-    pub fn forget_request(&self, caller: CallerId, signed: &SignedRequest) {
-        self.lock_state().ranks.forget_request(caller, caller, signed);
     }
 }
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use mojave_client::Client;
 use mojave_indexer::ShardProgress;
-use mojave_types::{CONTROL_SHARD, Query, ValidatorId};
+use mojave_types::{CONTROL_SHARD, Query, ShardId, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -114,6 +114,15 @@ impl Monitor {
 
     pub fn get_topology(&self) -> Topology {
         self.lock_history().topology.clone()
+    }
+
+    /// Returns once the samples show no quorum of `shard`.
+    pub async fn wait_for_outage(&self, shard: ShardId) {
+        self.first_sample.wait().await;
+        let has_quorum = |timeline: &ShardTimeline| timeline.heights.has_quorum();
+        while self.lock_history().timelines.get(shard.index()).is_none_or(has_quorum) {
+            tokio::time::sleep(SAMPLE_INTERVAL / 4).await;
+        }
     }
 
     /// Returns for each shard whether a quorum answers. It waits for the gateway's first sample.

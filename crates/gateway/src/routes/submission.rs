@@ -1,20 +1,22 @@
 //! The signed requests of one call, from their admission to their results.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::future::{MaybeDone, maybe_done};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{Refusal, SignedRequest, Status, Step};
+use mojave_types::{Network, Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use crate::access::CallerId;
-use crate::admission::{Admission, Completion, Effect, Permit};
+use crate::admission::{Admission, Completion, Effect, Permit, Route, RouteSlot};
 use crate::error::{ApiError, Code};
-use crate::overview::Topology;
+use crate::overview::{Monitor, Topology};
 use crate::services::Services;
 use crate::text::decode_hex;
 
@@ -45,74 +47,103 @@ struct LatencyLimit {
     duration: Duration,
 }
 
-/// A request that was sent. It holds its permit until it ends or is late, whether or not its caller waits that long.
-struct Call {
-    first: Pending<Outcome>,
-    /// `None` once it has ended.
-    last: Option<Pending<Outcome>>,
+/// A request that is in a client. Dropping it cancels the client's call.
+struct SentRequest {
+    first: MaybeDone<Pending<Outcome>>,
+    last: Pending<Outcome>,
     permit: Option<Permit>,
+    /// Set while it has no slot of a window.
+    route_slot: Option<RouteSlot>,
+    route: Route,
     limit: LatencyLimit,
+    monitor: Arc<Monitor>,
 }
 
-/// Returns the result, unless `limit` passes first. Either ends `permit`.
-async fn wait_with_permit(
-    last: &mut Pending<Outcome>,
-    permit: &mut Option<Permit>,
-    limit: LatencyLimit,
-) -> Option<Result<Outcome, ClientError>> {
-    let result = timeout_at(limit.sent_at + limit.duration, last).await.ok();
-    let mut permit = permit.take()?;
-    permit.effect = match &result {
-        Some(Ok(outcome)) if outcome.entry().step != Step::Replay => Some(Effect::Executed(outcome.status())),
-        // Its caller becomes a suspect, whose forgeries go no further.
-        Some(Err(ClientError::Refused(Refusal::BadSignature))) => None,
-        Some(Ok(_) | Err(ClientError::Refused(_) | ClientError::IdConflict(_))) => Some(Effect::Wasted),
-        _ => None,
-    };
-    permit.completion = match result {
-        Some(Ok(_)) if limit.sent_at.elapsed() < limit.duration / 4 => Completion::Fast,
-        Some(Ok(_)) => Completion::Timely,
-        Some(Err(_)) => Completion::Inconclusive,
-        None => Completion::Late,
-    };
-    result
-}
+/// Keeps a request until its permit ends, whether or not its caller waits that long.
+struct Call(Option<SentRequest>);
 
-impl Call {
-    async fn wait_for_last(&mut self) -> Result<Outcome, ClientError> {
-        let last = self.last.as_mut().ok_or(ClientError::Stopped)?;
-        let result = match wait_with_permit(last, &mut self.permit, self.limit).await {
-            Some(result) => result,
-            None => last.await,
+impl SentRequest {
+    /// Returns the result, unless `limit` passes first or the request is saved for a shard without a quorum. Each of
+    /// these ends `permit`.
+    async fn wait_with_permit(&mut self) -> Option<Result<Outcome, ClientError>> {
+        let (limit, (source, destination)) = (self.limit, self.route);
+        let wait_for_outage = async {
+            (&mut self.first).await;
+            self.monitor.wait_for_outage(destination).await;
         };
-        self.last = None;
+        let result = tokio::select! {
+            biased;
+            result = timeout_at(limit.sent_at + limit.duration, &mut self.last) => result.ok(),
+            // The source shard has done its part in time, and its backlog limit bounds such requests.
+            () = wait_for_outage, if source != destination => {
+                self.permit.take()?.completion = Completion::Timely;
+                return None;
+            }
+        };
+        let mut permit = self.permit.take()?;
+        permit.effect = match &result {
+            Some(Ok(outcome)) if outcome.entry().step != Step::Replay => {
+                Some(Effect::Executed(outcome.status()))
+            }
+            Some(Ok(_) | Err(ClientError::Refused(_) | ClientError::IdConflict(_))) => Some(Effect::Wasted),
+            _ => None,
+        };
+        permit.completion = match result {
+            Some(Ok(_)) if limit.sent_at.elapsed() < limit.duration / 4 => Completion::Fast,
+            Some(Ok(_)) => Completion::Timely,
+            Some(Err(_)) => Completion::Inconclusive,
+            None => Completion::Late,
+        };
         result
     }
 
-    async fn finish(mut self, wait_for: WaitFor, deadline: Instant) -> Resolution {
-        let result = match wait_for {
-            WaitFor::Saved | WaitFor::Allocated => timeout_at(deadline, &mut self.first).await,
-            WaitFor::Settled => timeout_at(deadline, self.wait_for_last()).await,
+    /// Returns `None` if the request has outlived its permit and its route has no free slot.
+    async fn wait_for_last(&mut self, admission: &Admission) -> Option<Result<Outcome, ClientError>> {
+        if let Some(result) = self.wait_with_permit().await {
+            return Some(result);
+        }
+        let _slot = self.route_slot.take().or_else(|| admission.route_slots.try_acquire_slot(self.route))?;
+        Some((&mut self.last).await)
+    }
+
+    fn get_first_result(&mut self) -> Option<Result<Outcome, ClientError>> {
+        (&mut self.first).now_or_never()?;
+        Pin::new(&mut self.first).output_mut().cloned()
+    }
+
+    async fn wait_for_resolution(&mut self, batch: &Batch) -> Resolution {
+        let result = match batch.wait_for {
+            WaitFor::Saved | WaitFor::Allocated => {
+                timeout_at(batch.deadline, &mut self.first).await.map(|()| self.get_first_result())
+            }
+            WaitFor::Settled => timeout_at(batch.deadline, self.wait_for_last(&batch.admission)).await,
         };
         let error = match result {
-            Ok(Ok(outcome)) => {
+            Ok(Some(Ok(outcome))) => {
                 let error = match outcome.status() {
                     Status::Rejected(code) => Some(ApiError::from_rejection(code)),
                     _ => None,
                 };
                 return Resolution { outcome: Some(outcome), error };
             }
-            Ok(Err(ClientError::IdConflict(outcome))) => {
+            Ok(Some(Err(ClientError::IdConflict(outcome)))) => {
                 let error = ClientError::IdConflict(outcome.clone()).into();
                 return Resolution { outcome: Some(*outcome), error: Some(error) };
             }
-            Ok(Err(error)) => error.into(),
+            Ok(Some(Err(error))) => error.into(),
+            Ok(None) => ApiError::new(
+                Code::Overloaded,
+                "too many requests wait for these shards; the request may still settle, so resend it",
+            ),
             Err(_) => {
                 ApiError::new(Code::Timeout, "timeout_ms passed; the request may still settle, so resend it")
             }
         };
-        let saved =
-            if wait_for == WaitFor::Settled { self.first.try_take().and_then(Result::ok) } else { None };
+        let saved = if batch.wait_for == WaitFor::Settled {
+            self.get_first_result().and_then(Result::ok)
+        } else {
+            None
+        };
         Resolution { outcome: saved, error: Some(error) }
     }
 }
@@ -120,9 +151,9 @@ impl Call {
 impl Drop for Call {
     /// Otherwise a caller could escape its share by not waiting.
     fn drop(&mut self) {
-        let (mut permit, limit) = (self.permit.take(), self.limit);
-        if let (Some(mut last), Some(_), Ok(runtime)) = (self.last.take(), &permit, Handle::try_current()) {
-            runtime.spawn(async move { wait_with_permit(&mut last, &mut permit, limit).await });
+        let request = self.0.take().filter(|request| request.permit.is_some());
+        if let (Some(mut request), Ok(runtime)) = (request, Handle::try_current()) {
+            runtime.spawn(async move { request.wait_with_permit().await });
         }
     }
 }
@@ -130,7 +161,7 @@ impl Drop for Call {
 /// What the requests of one HTTP call have in common.
 struct Batch {
     admission: Arc<Admission>,
-    caller: CallerId,
+    monitor: Arc<Monitor>,
     light_client: Client,
     busy_client: Client,
     topology: Topology,
@@ -142,6 +173,7 @@ impl Batch {
     async fn resolve_request(
         &self,
         request: SignedRequest,
+        route: Route,
         mut permit: Permit,
     ) -> Result<Resolution, ApiError> {
         if permit.is_queued() {
@@ -151,28 +183,35 @@ impl Batch {
             turn.map_err(|_| ApiError::new(Code::Timeout, message))??;
         }
         let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
-        if self.admission.suspects.contains(&self.caller) {
-            // Other connections get the thread between two signatures.
-            tokio::task::yield_now().await;
-            if !request.verify(client.network()) {
-                self.admission.forget_request(self.caller, &request);
-                return Err(Refusal::BadSignature.into());
-            }
-        }
         let (first, last) = match self.wait_for {
             WaitFor::Allocated => client.submit_with_allocation(request),
             WaitFor::Saved | WaitFor::Settled => client.submit_with_saved(request),
         };
         let duration = self.topology.get_normal_latency_limit() * permit.limit_factor;
         let limit = LatencyLimit { sent_at: Instant::now(), duration };
-        let call = Call { first, last: Some(last), permit: Some(permit), limit };
-        Ok(call.finish(self.wait_for, self.deadline).await)
+        let (first, route_slot, monitor) =
+            (maybe_done(first), permit.route_slot.take(), self.monitor.clone());
+        let mut call = Call(None);
+        let sent = call.0.insert(SentRequest {
+            first,
+            last,
+            permit: Some(permit),
+            route_slot,
+            route,
+            limit,
+            monitor,
+        });
+        Ok(sent.wait_for_resolution(self).await)
     }
 }
 
-fn decode_request(text: &str) -> Result<SignedRequest, ApiError> {
+/// Validators throttle a connection for invalid signatures, and all callers share the connections, so none may pass.
+fn decode_request(text: &str, network: &Network) -> Result<SignedRequest, ApiError> {
     let request: SignedRequest = decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
     request.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
+    if !request.verify(network) {
+        return Err(Refusal::BadSignature.into());
+    }
     Ok(request)
 }
 
@@ -188,7 +227,7 @@ pub fn submit_requests(
     let [light_client, busy_client] = services.select_clients();
     let batch = Arc::new(Batch {
         admission: services.admission.clone(),
-        caller,
+        monitor: services.monitor.clone(),
         light_client,
         busy_client,
         topology,
@@ -209,20 +248,17 @@ pub fn submit_requests(
         (index, text)
     });
     let calls = requests.map(move |(index, text)| {
-        let admitted = decode_request(&text).and_then(|signed| {
+        let admitted = decode_request(&text, batch.light_client.network()).and_then(|signed| {
             let route = batch.topology.find_route(&signed.request);
-            Ok((batch.admission.request_permit(caller, &signed, route, batch_size)?, signed))
+            Ok((batch.admission.request_permit(caller, &signed, route, batch_size)?, route, signed))
         });
         let batch = batch.clone();
         async move {
             let result = match admitted {
-                Ok((permit, request)) => batch.resolve_request(request, permit).await,
+                Ok((permit, route, request)) => batch.resolve_request(request, route, permit).await,
                 Err(error) => Err(error),
             };
             let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
-            if resolution.error.as_ref().is_some_and(|error| error.has_code(Code::BadSignature)) {
-                batch.admission.suspects.insert(caller);
-            }
             (index, resolution)
         }
     });

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use mojave_client::{Client, ClientConfig};
 use mojave_gateway::{Gateway, GatewayConfig};
 use mojave_types::testing::{build_genesis, derive_key};
-use mojave_types::{Network, Operation, Request, RequestId, RequestKey, encode};
+use mojave_types::{AccountId, Network, Operation, Request, RequestId, RequestKey, encode};
 use serde_json::Value;
 
 /// Only a failing test waits this long.
@@ -101,9 +101,12 @@ impl Fixture {
     }
 
     pub fn sign_request(&self) -> String {
-        let key =
-            RequestKey { account: self.network.genesis.registrar, id: RequestId::new(0, rand::random()) };
-        let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+        self.sign_operation(self.network.genesis.registrar, Operation::FreezeAccount)
+    }
+
+    pub fn sign_operation(&self, account: AccountId, operation: Operation) -> String {
+        let key = RequestKey { account, id: RequestId::new(0, rand::random()) };
+        let request = Request { key, expires_at_ms: None, operation };
         const_hex::encode(encode(&request.sign(&self.network, &derive_key("registrar"))))
     }
 }

@@ -40,6 +40,15 @@ fn get_wall_time_ms() -> u64 {
 
 /// Starts a gateway on an index that ends with a block of shard 0 at height 1 and `ledger_time_ms`.
 fn start_gateway(network: Arc<Network>, ledger_time_ms: u64, max_lag_s: u64) -> (Fixture, TempDir) {
+    let config = GatewayConfig { max_index_lag: Duration::from_secs(max_lag_s), ..Default::default() };
+    start_indexed_gateway(network, ledger_time_ms, config)
+}
+
+pub fn start_indexed_gateway(
+    network: Arc<Network>,
+    ledger_time_ms: u64,
+    config: GatewayConfig,
+) -> (Fixture, TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let location = DatabaseLocation::Sqlite(directory.path().join("index.sqlite"));
     let header = BlockHeader { height: Height(1), parent: network.id, ledger_time_ms, ..Default::default() };
@@ -47,8 +56,7 @@ fn start_gateway(network: Arc<Network>, ledger_time_ms: u64, max_lag_s: u64) -> 
     let _indexer = Indexer::start(Arc::new(SingleBlock(header)), writer, Default::default());
     let index = IndexReader::open(location, &network).unwrap();
     wait_until(|| index.get_status().unwrap().shards[0].height == Height(1));
-    let max_index_lag = Duration::from_secs(max_lag_s);
-    let config = GatewayConfig { index: Some(index), max_index_lag, ..Default::default() };
+    let config = GatewayConfig { index: Some(index), ..config };
     (Fixture::connect(network, ClientConfig::default(), config).unwrap(), directory)
 }
 

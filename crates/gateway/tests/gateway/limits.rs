@@ -8,8 +8,8 @@ use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SIGNED_REQUEST_BYTES, Operation, Request, RequestId,
-    RequestKey, encode,
+    AccountId, MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SIGNED_REQUEST_BYTES, Operation, Request,
+    RequestId, RequestKey, encode,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -33,7 +33,7 @@ fn start_gateway(limits: ConnectionLimits) -> Fixture {
     Fixture::try_start(Default::default(), GatewayConfig { limits, ..Default::default() }).unwrap()
 }
 
-fn open_stream(fixture: &Fixture, text: &str) -> TcpStream {
+pub fn open_stream(fixture: &Fixture, text: &str) -> TcpStream {
     let mut stream = fixture.connect_stream();
     stream.write_all(text.as_bytes()).unwrap();
     stream
@@ -50,7 +50,7 @@ fn wait_until_closed(mut stream: &TcpStream) -> String {
 }
 
 /// The validators are silent, so an admitted write ends with `timeout`.
-fn assert_write_is_admitted(fixture: &Fixture) {
+pub fn assert_write_is_admitted(fixture: &Fixture) {
     let response =
         fixture.post_json("/v1/requests", &json!({"request": fixture.sign_request(), "timeout_ms": 1}));
     assert_eq!(response.get_error(), (504, "timeout", false));
@@ -148,24 +148,35 @@ fn flood_of_one_account_does_not_use_up_the_calls_of_others() {
         let text = wait_until_closed(&open_stream(&fixture, "GET /metrics HTTP/1.0\r\n\r\n"));
         text.contains("mojave_gateway_submitted_requests_total 16000")
     });
-    // The account is the first 16 bytes. The validators are silent, so a request that was sent ends with `timeout`.
-    let request = format!("{}{}", "ab".repeat(16), &fixture.sign_request()[32..]);
+    // The validators are silent, so a request that was sent ends with `timeout`.
+    let request = fixture.sign_operation(AccountId([0xab; 16]), Operation::FreezeAccount);
     let response = fixture.post_json("/v1/requests", &json!({"request": request, "timeout_ms": 300}));
     assert_eq!(response.get_error(), (504, "timeout", false));
     assert!(response.body.to_string().contains("may still settle"), "{}", response.body);
 }
 
+/// The account is the first 16 bytes, so the signature is invalid.
+fn forge_request(fixture: &Fixture) -> String {
+    format!("{:032x}{}", rand::random::<u128>(), &fixture.sign_request()[32..])
+}
+
 #[test]
-fn further_invalid_signatures_of_a_caller_do_not_reach_validators() {
+fn invalid_signature_is_refused_without_a_reply_of_a_validator() {
+    let fixture = Fixture::start(ClientConfig::default());
+    let response =
+        fixture.post_json("/v1/requests", &json!({"request": forge_request(&fixture), "timeout_ms": 1}));
+    assert_eq!(response.get_error(), (400, "bad_signature", true));
+}
+
+#[test]
+fn burst_of_invalid_signatures_does_not_reach_validators() {
     let (network, state) = start_committee();
     let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
-    let submit = |request: String| {
-        let response = fixture.post_json("/v1/requests", &json!({"request": request, "timeout_ms": 60_000}));
-        assert_eq!(response.get_error(), (400, "bad_signature", true));
-        state.lock().unwrap().submitted_keys.len()
-    };
-    let forge_request = || format!("{}{}", "ab".repeat(16), &fixture.sign_request()[32..]);
-    assert_eq!([forge_request(), forge_request(), forge_request()].map(submit), [1; 3]);
+    let requests: Vec<_> = (0..200).map(|_| forge_request(&fixture)).collect();
+    let response = fixture.post_json("/v1/batches", &json!({"requests": requests, "timeout_ms": 60_000}));
+    let results = response.body["results"].as_array().unwrap();
+    assert_eq!(results.iter().filter(|result| result["error"]["code"] == "bad_signature").count(), 200);
+    assert_eq!(state.lock().unwrap().submitted_keys.len(), 0);
     fixture.post_json("/v1/requests", &json!({"request": fixture.sign_request(), "timeout_ms": 1}));
-    wait_until(|| state.lock().unwrap().submitted_keys.len() == 2);
+    wait_until(|| state.lock().unwrap().submitted_keys.len() == 1);
 }

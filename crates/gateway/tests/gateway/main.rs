@@ -11,3 +11,4 @@ mod mock_committee;
 mod overview;
 mod sdk_versions;
 mod vectors;
+mod waiting_calls;

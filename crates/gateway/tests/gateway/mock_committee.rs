@@ -5,8 +5,9 @@ use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
-use mojave_types::testing::{build_genesis, derive_validator_key};
+use mojave_types::testing::{build_genesis, certify_header, derive_validator_key};
 use mojave_types::*;
 
 pub struct ShardState {
@@ -15,12 +16,37 @@ pub struct ShardState {
     pub status: ValidatorStatus,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
-    /// Every submission is refused for its signature.
+    /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
+    pub is_saving: bool,
     pub submitted_keys: BTreeSet<RequestKey>,
+    _silent_validator: TcpListener,
 }
 
 impl ShardState {
-    fn build_reply(&mut self, index: ValidatorIndex, message: ClientMessage) -> Option<ServerMessage> {
+    fn certify_saved_entry(&mut self, network: &Network, request: Request) -> ServerMessage {
+        let entry = Entry {
+            key: request.key,
+            digest: request.compute_digest(),
+            account: request.key.account,
+            step: Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation },
+            status: Status::Saved,
+            balance_change: 0,
+            balance: 0,
+            seats: Vec::new(),
+        };
+        let tree = MerkleTree::new(vec![hash_leaf(&encode(&entry))]);
+        self.header.height.0 += 1;
+        let header = BlockHeader { entries_root: tree.root(), ..self.header.clone() };
+        let (certificate, proof) = (certify_header(network, header), tree.build_multi_proof(vec![0]));
+        ServerMessage::Entries { certificate, entries: vec![entry], proof }
+    }
+
+    fn build_reply(
+        &mut self,
+        network: &Network,
+        index: ValidatorIndex,
+        message: ClientMessage,
+    ) -> Option<ServerMessage> {
         let answer_query = |query| match query {
             Query::Control => Answer::Control(self.control.clone().into()),
             Query::Header if self.liar == Some(index) => Answer::Header(Box::default()),
@@ -31,6 +57,9 @@ impl ShardState {
         Some(match message {
             ClientMessage::GetStatus { id } => {
                 ServerMessage::Status { id, status: self.status.clone().into() }
+            }
+            ClientMessage::Submit(signed) if self.is_saving => {
+                self.certify_saved_entry(network, signed.request)
             }
             ClientMessage::Submit(SignedRequest { request: Request { key, .. }, .. }) => {
                 self.submitted_keys.insert(key);
@@ -52,8 +81,17 @@ impl ShardState {
 
 /// The validators stop when the state is dropped. Their last block is from 1970.
 pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
+    start_first_committee(1)
+}
+
+/// Starts only shard 0. The validators of the other shards never answer.
+pub fn start_first_committee(shard_count: u16) -> (Arc<Network>, Arc<Mutex<ShardState>>) {
     let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let mut genesis = build_genesis(1, 4);
+    let mut genesis = build_genesis(shard_count, 4);
+    let silent_validator = TcpListener::bind("127.0.0.1:0").unwrap();
+    for validator in genesis.committees[1..].iter_mut().flat_map(|committee| &mut committee.validators) {
+        validator.address = silent_validator.local_addr().unwrap().to_string();
+    }
     for (validator, listener) in genesis.committees[0].validators.iter_mut().zip(&listeners) {
         validator.address = listener.local_addr().unwrap().to_string();
     }
@@ -67,7 +105,9 @@ pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
         control,
         status,
         liar: None,
+        is_saving: false,
         submitted_keys: BTreeSet::new(),
+        _silent_validator: silent_validator,
     }));
     for (id, listener) in network.validators().zip(listeners) {
         let config = EndpointConfig {
@@ -78,12 +118,14 @@ pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
             limits: Limits { uses_datagrams: false, ..Limits::default() },
         };
         let (mut endpoint, weak_state) = (Endpoint::new(config).unwrap(), Arc::downgrade(&state));
+        let network = network.clone();
         std::thread::spawn(move || {
             while weak_state.strong_count() > 0 {
                 let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
                     if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
-                        let reply = state.lock().unwrap().build_reply(id.index, decode(bytes).unwrap());
+                        let reply =
+                            state.lock().unwrap().build_reply(&network, id.index, decode(bytes).unwrap());
                         replies.extend(reply.map(|reply| (from, reply)));
                     }
                 });

@@ -1,0 +1,121 @@
+//! Calls that wait for a stopped shard or for a new entry, beside calls that need not wait.
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use mojave_client::ClientConfig;
+use mojave_gateway::{ConnectionLimits, GatewayConfig};
+use mojave_types::{AccountId, Operation};
+use serde_json::json;
+
+use crate::fixture::{Fixture, wait_until};
+use crate::index_lag::start_indexed_gateway;
+use crate::limits::{assert_write_is_admitted, open_stream};
+use crate::mock_committee::{start_committee, start_first_committee};
+
+const MAX_CONNECTIONS: usize = 16;
+
+/// Genesis gives bucket B to shard B mod 2.
+fn create_account_id(shard_index: usize) -> AccountId {
+    let mut accounts = std::iter::repeat_with(|| AccountId(rand::random()));
+    accounts.find(|account| account.bucket().index() % 2 == shard_index).unwrap()
+}
+
+/// Shard 1 is stopped. It returns once the gateway has the ownership of buckets.
+fn wait_for_ownership(fixture: &Fixture) {
+    wait_until(|| {
+        fixture.get_path("/ready").status == 200
+            && !fixture.get_path("/v1/overview").body["control"].is_null()
+    });
+}
+
+fn format_streamed_batch(requests: &[String]) -> String {
+    let body = json!({"requests": requests, "timeout_ms": 600_000}).to_string();
+    format!(
+        "POST /v1/batches HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+         accept: application/x-ndjson\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+fn start_small_gateway() -> Fixture {
+    let limits = ConnectionLimits { max_connections: MAX_CONNECTIONS, ..Default::default() };
+    let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
+    Fixture::try_start(client_config, GatewayConfig { limits, ..Default::default() }).unwrap()
+}
+
+#[test]
+fn reads_of_a_stopped_shard_leave_connections_for_other_calls() {
+    let account = create_account_id(0);
+    let call = format!("GET /v1/accounts/{account}?timeout_ms=600000 HTTP/1.1\r\nhost: localhost\r\n\r\n");
+    let fixture = start_small_gateway();
+    let _streams: Vec<_> = (0..8 * MAX_CONNECTIONS).map(|_| open_stream(&fixture, &call)).collect();
+    assert_eq!(fixture.get_path("/health").status, 200);
+    assert_write_is_admitted(&fixture);
+}
+
+#[test]
+fn long_polls_on_all_connections_end_one_as_overloaded() {
+    let (network, _state) = start_committee();
+    let limits = ConnectionLimits { max_connections: MAX_CONNECTIONS, ..Default::default() };
+    let config = GatewayConfig { limits, max_index_lag: Duration::from_secs(600), ..Default::default() };
+    let (fixture, _directory) = start_indexed_gateway(network, 0, config);
+    let call = "GET /v1/changes?wait_ms=30000 HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    let streams: Vec<_> = (0..MAX_CONNECTIONS).map(|_| open_stream(&fixture, call)).collect();
+    streams.iter().for_each(|stream| stream.set_nonblocking(true).unwrap());
+    let mut bytes = [0; 1024];
+    wait_until(|| streams.iter().any(|stream| stream.peek(&mut bytes).is_ok()));
+    let response = String::from_utf8_lossy(&bytes);
+    assert!(response.starts_with("HTTP/1.1 503") && response.contains("overloaded"), "{response}");
+    assert_eq!(fixture.get_path("/health").status, 200);
+}
+
+#[test]
+fn streamed_writes_to_a_stopped_shard_leave_connections_for_other_calls() {
+    let fixture = start_small_gateway();
+    let open_batch = |_| {
+        let request = fixture.sign_operation(create_account_id(0), Operation::FreezeAccount);
+        open_stream(&fixture, &format_streamed_batch(&[request]))
+    };
+    let _streams: Vec<_> = (0..8 * MAX_CONNECTIONS).map(open_batch).collect();
+    assert_eq!(fixture.get_path("/health").status, 200);
+}
+
+#[test]
+fn first_requests_for_a_stopped_shard_leave_client_capacity_for_reads() {
+    let (network, _state) = start_first_committee(2);
+    let client_config = ClientConfig { max_in_flight: 20_000, timeout: 600_000_000, ..Default::default() };
+    let fixture = Fixture::connect(network, client_config, GatewayConfig::default()).unwrap();
+    wait_for_ownership(&fixture);
+    let open_batch = |_| {
+        let sign_request = |_| fixture.sign_operation(create_account_id(1), Operation::FreezeAccount);
+        // The error of the last request shows that the gateway has processed the others.
+        let requests: Vec<_> = (0..999).map(sign_request).chain([String::new()]).collect();
+        let stream = open_stream(&fixture, &format_streamed_batch(&requests));
+        assert!(BufReader::new(&stream).lines().any(|line| line.unwrap().contains("malformed")));
+        stream
+    };
+    let _streams: Vec<TcpStream> = (0..44).map(open_batch).collect();
+    let response = fixture.get_path(&format!("/v1/accounts/{}?timeout_ms=100000", create_account_id(0)));
+    assert_eq!(response.get_error(), (404, "not_found", false));
+}
+
+#[test]
+fn payments_to_a_stopped_shard_are_saved_beyond_the_size_of_the_window() {
+    let (network, state) = start_first_committee(2);
+    state.lock().unwrap().is_saving = true;
+    let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
+    let fixture = Fixture::connect(network, client_config, GatewayConfig::default()).unwrap();
+    wait_for_ownership(&fixture);
+    let (payer, transfer) =
+        (create_account_id(0), Operation::Transfer { to: create_account_id(1), amount: 1 });
+    for batch_index in 0..6 {
+        let requests: Vec<_> = (0..1000).map(|_| fixture.sign_operation(payer, transfer.clone())).collect();
+        let body = json!({"requests": requests, "wait_for": "saved", "timeout_ms": 60_000});
+        let response = fixture.post_json("/v1/batches", &body);
+        let results = response.body["results"].as_array().unwrap();
+        let saved_count = results.iter().filter(|result| result["outcome"]["status"] == "saved").count();
+        assert_eq!(saved_count, 1000, "batch {batch_index} ended with {}", results[999]);
+    }
+}
