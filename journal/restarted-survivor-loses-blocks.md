@@ -17,6 +17,14 @@ soon as it has 2f+1 signatures. Without that step the scenario still failed in 2
 That also applies with a delay of 0. Each validator syncs up to 5 more times per second. A survivor that is killed before it has
 those signatures still lacks that block.
 
+Payouts show no cost beyond the spread of the runs. `mojave transfer --file --batch` paid 250,000 rows to one account on a new
+`mojave localnet --shards 1`. Release builds alternated on an otherwise idle AMD EPYC with 32 vCPUs, no AVX-512 IFMA, 128 GiB and one virtual disk.
+
+| Seconds, median (range) | `b705c03` | `530e19a` |
+|---|---|---|
+| All 4 validators up, 3 runs | 2.3 (2.1 to 3.9) | 2.3 (2.1 to 2.3) |
+| One paused with `SIGSTOP`, 6 runs | 2.6 (2.4 to 3.1) | 3.0 (2.6 to 3.3) |
+
 **Test.** `archive::restarted_survivor_serves_its_newest_blocks_without_a_quorum` and
 `archive::block_is_written_once_it_has_a_certificate_even_before_its_decision` in `mojave-validator`, and
 `archive::a_block_reaches_its_file_without_a_flush` in `mojave-storage`.
