@@ -67,5 +67,4 @@ An archive of format 1 and protocol 2 from the previous release, with 49,000 req
 
 ## Not built
 
-A network whose archive lacks block 1, such as one that was upgraded from 0.1.0 after its first day, cannot be restored. Its first snapshot would have to come from validators' stores and volumes.
 Records are copied into the state although the archive has their volumes, because no block names a volume's root.

@@ -65,7 +65,7 @@ groups:
         expr: mojave_archiver_missing_height > mojave_archiver_snapshot_height
         labels: { severity: critical }
         annotations:
-          summary: The archive lacks a block after its newest snapshot, so a restore would lose every later one.
+          summary: The archive lacks a block after its newest snapshot, so a restore would lose every later one. Copy it back, or run `mojave archive snapshot --from-validators`.
       - alert: MojaveSnapshotOverdue
         expr: mojave_archiver_snapshot_lag_seconds > 2 * 86400
         labels: { severity: warning }

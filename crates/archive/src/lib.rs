@@ -16,6 +16,7 @@ mod snapshots;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod validator_snapshots;
 mod verification;
 mod volumes;
 
@@ -23,4 +24,5 @@ pub use archive::Archive;
 pub use archiver::run_archiver;
 pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};
+pub use validator_snapshots::ValidatorSnapshots;
 pub use verification::{Gap, ShardReport, verify_shard};

@@ -33,5 +33,5 @@ pub use mojave_state::{CacheConfig, StoreReads, planted_bugs};
 pub use mojave_types::VerifiedItem;
 pub use prefetch::{PrefetchPlan, Prefetched};
 pub use query::HoldTimes;
-pub use restore::{Replay, ReplayError, RestoredShard};
+pub use restore::{Replay, ReplayError, RestoredShard, RowMap, StateImport};
 pub use sealed_lookup::SealedLookup;

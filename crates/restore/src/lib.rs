@@ -10,6 +10,7 @@ mod report;
 mod snapshots;
 mod stop_cause;
 mod survivors;
+mod validator_state;
 
 use std::sync::Arc;
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_execution::Replay;
 use mojave_execution::genesis::plan_rows;
+use mojave_execution::{Replay, RowMap, StateImport};
 use mojave_storage::{DataDirectory, initialize, open, write_genesis_store};
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, Watermarks};
-use mojave_types::{CONTROL_SHARD, CertifiedBlock, Network, ValidatorId, ValidatorIndex};
+use mojave_types::{CONTROL_SHARD, Certificate, CertifiedBlock, Network, ValidatorId, ValidatorIndex};
 
 use crate::installation::Workspace;
 
@@ -40,6 +40,42 @@ fn create_disk(network: &Network, workspace: &Workspace) -> Result<DataDirectory
     write_genesis_store(&empty_store, network.id, id.shard, Vec::new())?;
     initialize(&path, &empty_store, network.id, id)?;
     Ok(open(&path, &empty_store, network.id, id, Box::new(|| {}))?)
+}
+
+/// The store of a replay that starts from the validators' snapshots.
+pub struct ImportedRows {
+    disk: DataDirectory,
+    unflushed: RowMap,
+}
+
+impl ImportedRows {
+    pub fn create(network: &Network, workspace: &Workspace) -> Result<Self> {
+        Ok(Self { disk: create_disk(network, workspace)?, unflushed: RowMap::new() })
+    }
+
+    /// It replaces an earlier row of `key`.
+    pub fn insert_row(&mut self, key: Vec<u8>, value: &[u8]) {
+        if self.unflushed.len() == ROWS_PER_PIECE {
+            self.flush_rows();
+        }
+        self.unflushed.insert(key, value.to_vec());
+    }
+
+    fn flush_rows(&mut self) {
+        self.disk
+            .store
+            .ingest(vec![Box::new(Piece(std::mem::take(&mut self.unflushed).into_iter().collect()))]);
+    }
+
+    pub fn start_replay(
+        mut self,
+        import: StateImport,
+        certificates: Vec<Certificate>,
+    ) -> Result<ReplayedStore> {
+        self.flush_rows();
+        let replay = import.start_replay(self.disk.store.clone(), certificates)?;
+        Ok(ReplayedStore { replay, watermarks: Watermarks::default(), disk: self.disk })
+    }
 }
 
 impl ReplayedStore {

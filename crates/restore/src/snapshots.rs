@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
 use mojave_execution::ReplayError;
-use mojave_types::archive::ArchiveError;
+use mojave_types::archive::{ArchiveError, ArchiveReader};
 use mojave_types::{BlockHeader, ClientCredential, Height, Network};
 use serde::Serialize;
 
@@ -17,6 +17,7 @@ use crate::blocks::{read_blocks, replay_blocks};
 use crate::installation::Workspace;
 use crate::replayed_store::ReplayedStore;
 use crate::stop_cause::{REPLAY_DEFECT, has_replay_defect};
+use crate::validator_state::download_state;
 
 /// The archiver stores each shard by itself, so a block may precede its dependencies in the archive by up to this time.
 const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,6 +30,8 @@ pub struct ReplayStart {
     pub snapshot_time_ms: Option<u64>,
     /// Why newer snapshots of the same signer were unusable.
     pub snapshot_errors: Vec<String>,
+    /// Whether it has started from the validators' snapshots instead.
+    pub is_from_validators: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -98,7 +101,8 @@ fn replay_archived_blocks(
             if height <= *expected_height {
                 ensure!(
                     !read_blocks(archive, shard, height)?.is_empty(),
-                    "block {height} of shard {shard} is missing or damaged in the archive, so a restore would end before it"
+                    "block {height} of shard {shard} is missing or damaged in the archive, so a restore would end \
+                     before it; copy it back, or pass --from-validators"
                 );
                 blocked.get_or_insert((shard, height));
             }
@@ -120,19 +124,46 @@ fn replay_archived_blocks(
     }
 }
 
-/// Replays the archive from the last snapshot of `credential`, in `directory`, and stores a new one. No validator takes part.
+/// Returns whether a shard's archive starts after block 1.
+fn lacks_first_block(archive: &Archive, network: &Network) -> Result<bool> {
+    for shard in network.shards() {
+        if archive.find_next_segment(shard, Height(0))?.is_some_and(|height| height > Height(1)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Replays the archive from the last snapshot of `credential`, in `directory`, and stores a new one. It starts from the
+/// validators' state if `is_from_validators`, or if the archive has neither such a snapshot nor the first blocks.
 pub fn store_snapshot(
     network: &Arc<Network>,
     location: &ArchiveLocation,
     credential: &ClientCredential,
     directory: &Path,
+    is_from_validators: bool,
     show_progress: ProgressSink<'_>,
 ) -> Result<SnapshotReport> {
     let archive = Archive::open(location, network.clone())?.with_retries();
     let signer = credential.secret_key.public_key();
     archive.probe_snapshot_writing(credential)?;
     let workspace = Workspace::create(directory)?;
-    let (mut replayed, start) = start_replay(&archive, network, &workspace, Some(signer), None)?;
+    let resumed =
+        (!is_from_validators).then(|| start_replay(&archive, network, &workspace, Some(signer), None));
+    let (mut replayed, start) = match resumed.transpose()? {
+        Some((replayed, start))
+            if start.snapshot_time_ms.is_some() || !lacks_first_block(&archive, network)? =>
+        {
+            (replayed, start)
+        }
+        resumed => {
+            // This closes its store, whose directory the download uses.
+            let start = resumed.map(|(_, start)| start).unwrap_or_default();
+            let replayed = download_state(&archive, network, (credential, &workspace), show_progress)
+                .context("cannot take the state from the validators, which must replace the blocks that the archive lacks")?;
+            (replayed, ReplayStart { is_from_validators: true, ..start })
+        }
+    };
     replay_archived_blocks(&archive, network, &mut replayed, show_progress)?;
     let replay = replayed.finish()?;
     let headers: Vec<_> = network.shards().map(|shard| replay.get_header(shard).clone()).collect();

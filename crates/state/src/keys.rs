@@ -60,6 +60,16 @@ pub fn decode_row<T: BorshDeserialize>(value: &[u8]) -> T {
     mojave_types::decode(value).expect("a state row has the encoding of its table")
 }
 
+/// What a row of a bucket has to do with sealing.
+pub enum BucketRowKind {
+    /// Nothing, unless it is a record that will be sealed.
+    Plain,
+    LateRecord,
+    LateCount,
+    LateSizes,
+    SealedRange,
+}
+
 /// A key with its encoded value.
 pub type EncodedRow = (RowKey, Box<[u8]>);
 
@@ -307,6 +317,27 @@ impl RowKey {
     pub fn parse_request_key(&self) -> RequestKey {
         let fields = self.get_fields();
         RequestKey { id: RequestId(read_array(fields, 0)), account: AccountId(read_array(fields, 16)) }
+    }
+
+    /// Returns the event of a result of [`Self::for_cancelled_event`], and `None` for any other key.
+    pub fn parse_cancelled_event(&self) -> Option<EventId> {
+        let fields = self.get_fields();
+        ((self.get_partition(), self.get_table()) == (Partition::SHARD, CANCELLED_EVENT_TABLE)).then(|| {
+            EventId {
+                issuer: AccountId(read_array(fields, 0)),
+                number: u32::from_be_bytes(read_array(fields, 16)),
+            }
+        })
+    }
+
+    pub fn classify_bucket_row(&self) -> BucketRowKind {
+        match self.get_table() {
+            LATE_RECORD_TABLE => BucketRowKind::LateRecord,
+            LATE_COUNT_TABLE => BucketRowKind::LateCount,
+            SEALED_RANGE_TABLE => BucketRowKind::SealedRange,
+            _ if *self == Self::for_late_sizes(self.get_partition()) => BucketRowKind::LateSizes,
+            _ => BucketRowKind::Plain,
+        }
     }
 
     pub fn parse_ticket_id(&self) -> TicketId {

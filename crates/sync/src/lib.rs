@@ -5,6 +5,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod archiver_reads;
 mod catalog;
 mod checkpoint;
 mod chunk;
@@ -30,6 +31,7 @@ mod state_sync;
 mod store;
 mod writes;
 
+pub use chunk::RowCursor;
 pub use config::{Config, Tuning};
 pub use download::DiskBudget;
 pub use flusher::FlushRequest;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use mojave_types::archive::SnapshotChunk;
 use mojave_types::{Certificate, Height, Micros, MoveTask, ValidatorId};
 
 use crate::catalog::Catalog;
@@ -191,6 +192,26 @@ impl SyncService {
             }
         }
         self.outbox.schedule_poll(now);
+    }
+
+    /// Returns them in ascending order.
+    pub fn list_snapshot_heights(&self) -> Vec<Height> {
+        self.catalog.snapshots.keys().copied().collect()
+    }
+
+    /// Returns a job for [`crate::JobQueue::Bulk`] that reads a chunk of the snapshot at `height`, and keeps that snapshot for
+    /// further ones. It returns no other before [`Self::finish_archiver_read`].
+    pub fn start_archiver_read(
+        &mut self,
+        height: Height,
+        start_key: Vec<u8>,
+        now: Micros,
+    ) -> Option<impl FnOnce() -> Option<SnapshotChunk> + Send + use<>> {
+        self.server.archiver_reads.start_read(&self.catalog, (height, start_key), now)
+    }
+
+    pub fn finish_archiver_read(&mut self) {
+        self.server.archiver_reads.is_reading = false;
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {

@@ -8,7 +8,7 @@ use mojave_crypto::Digest;
 use crate::volume::{ProvenPages, VolumeKey};
 use crate::{AuthenticatedClient, Height, ShardId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ArchiveRequest {
     GetBacklog,
     /// Asks for the pages of a few index nodes of a volume, from the one that covers `key`.
@@ -23,6 +23,24 @@ pub enum ArchiveRequest {
     /// The answer to [`ArchiveReply::AwaitsStartRecord`]: the archive records the start of the generation with this id. It
     /// gets no reply, and counts only on a connection with an archiver's credential.
     ConfirmStart(Digest),
+    /// It counts only on a connection with an archiver's credential.
+    Snapshot(SnapshotRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotRequest {
+    /// Without a snapshot from `min_height` on, the validator also orders a block, so that an idle shard takes one.
+    ListHeights { min_height: Height },
+    /// It gets no reply while the validator reads another chunk, or if it lacks the snapshot.
+    GetChunk { height: Height, start_key: Vec<u8> },
+}
+
+/// Consecutive rows of a validator's snapshot, as state sync encodes them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotChunk {
+    pub bytes: Vec<u8>,
+    /// The start of the next chunk, if there is one.
+    pub end_key: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,6 +74,13 @@ pub enum ArchiveReply {
     Volumes(Vec<Digest>),
     /// It precedes the backlog of a restored validator that waits for the start record of the generation with this id.
     AwaitsStartRecord(Digest),
+    /// In ascending order.
+    SnapshotHeights(Vec<Height>),
+    SnapshotChunk {
+        height: Height,
+        start_key: Vec<u8>,
+        chunk: SnapshotChunk,
+    },
 }
 
 /// What one validator does not know to be in the archive.

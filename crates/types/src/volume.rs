@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, MerklePath, MerkleTree, hash_leaf};
 
 use crate::storage::Partition;
-use crate::{BucketId, Height, RequestKey, ShardId};
+use crate::{AccountId, BucketId, Height, RequestId, RequestKey, ShardId};
 
 /// It is above the size of every page.
 pub const MAX_PAGE_BYTES: usize = 4096;
@@ -32,6 +32,14 @@ impl VolumeKey {
         key.0[..2].copy_from_slice(&bucket.0.to_be_bytes());
         key.0[2..].copy_from_slice(fields);
         key
+    }
+
+    /// The inverse of [`Self::new`].
+    pub fn split_fields(self) -> (BucketId, RequestKey) {
+        let [high, low, ..] = self.0;
+        let read_field = |offset: usize| std::array::from_fn(|index| self.0[offset + index]);
+        let key = RequestKey { id: RequestId(read_field(2)), account: AccountId(read_field(18)) };
+        (BucketId(u16::from_be_bytes([high, low])), key)
     }
 }
 

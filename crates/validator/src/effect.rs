@@ -2,6 +2,7 @@
 
 use mojave_consensus::Batch;
 use mojave_execution::Prefetched;
+use mojave_types::archive::ArchiveReply;
 use mojave_types::storage::Job;
 use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
 
@@ -72,6 +73,10 @@ pub(crate) enum JobResult {
     ReadBack(crate::confirmations::ReadBack),
     DiskReads(Vec<FinishedRead>),
     LoadedBatch(Option<Batch>),
+    SnapshotChunk {
+        client: ClientId,
+        reply: Option<Box<ArchiveReply>>,
+    },
     ArchiveQuery {
         client: ClientId,
         reply: Option<Box<ServerMessage>>,

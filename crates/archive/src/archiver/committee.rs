@@ -77,8 +77,17 @@ impl Committee {
         timeout: Duration,
         extract: impl Fn(ValidatorId, ServerMessage) -> Option<T>,
     ) -> Result<Option<T>> {
-        let (deadline, mut reply) = (Instant::now() + timeout, None);
-        while reply.is_none()
+        Ok(self.receive_replies(timeout, extract)?.into_iter().next())
+    }
+
+    /// Like [`Self::receive_reply`], but also returns those that have arrived together with the first.
+    pub fn receive_replies<T>(
+        &mut self,
+        timeout: Duration,
+        extract: impl Fn(ValidatorId, ServerMessage) -> Option<T>,
+    ) -> Result<Vec<T>> {
+        let (deadline, mut replies) = (Instant::now() + timeout, Vec::new());
+        while replies.is_empty()
             && let Some(timeout) = deadline.checked_duration_since(Instant::now())
         {
             self.endpoint.flush();
@@ -96,12 +105,12 @@ impl Committee {
                     {
                         self.starting_members.insert(from);
                     }
-                    Ok(message) if reply.is_none() => reply = extract(from, message),
-                    _ => {}
+                    Ok(message) => replies.extend(extract(from, message)),
+                    Err(_) => {}
                 }
             })?;
         }
-        Ok(reply)
+        Ok(replies)
     }
 
     pub fn send_to_all(&mut self, request: ArchiveRequest) {
@@ -199,7 +208,7 @@ impl Committee {
     }
 
     /// Returns the verified pages of at least one index node, from the one that covers `key`.
-    fn fetch_nodes(&mut self, root: Digest, key: VolumeKey) -> Result<Vec<ProvenPages>> {
+    pub fn fetch_nodes(&mut self, root: Digest, key: VolumeKey) -> Result<Vec<ProvenPages>> {
         let frame = encode(&ClientMessage::Archive(ArchiveRequest::GetPages { root, key }));
         let mut sources: Vec<_> = self.page_times.keys().copied().collect();
         sources.sort_by_key(|source| self.page_times[source]);

@@ -24,8 +24,9 @@ enum Command {
     Verify(VerifyArguments),
     /// Replay the archive, and store the state of all shards in it, so that `mojave restore` need not start at block 1
     ///
-    /// It continues from the last snapshot of the same credential, which must be from `credential issue --archiver`. It contacts
-    /// no validator, and needs space for the state in the network directory.
+    /// It continues from the last snapshot of the same credential, which must be from `credential issue --archiver`. It needs
+    /// space for the state in the network directory. If the archive has neither such a snapshot nor the first blocks, it takes the
+    /// state from the validators.
     Snapshot(SnapshotArguments),
 }
 
@@ -34,6 +35,9 @@ struct SnapshotArguments {
     /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in the network directory]
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
+    /// Take the state from the validators, so that a restore needs no block that the archive has lost
+    #[arg(long)]
+    from_validators: bool,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -71,13 +75,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-fn take_snapshot(SnapshotArguments { archive, network: options }: SnapshotArguments) -> Result<()> {
+fn take_snapshot(
+    SnapshotArguments { archive, from_validators, network: options }: SnapshotArguments,
+) -> Result<()> {
     let (network, directory) = (options.load_network()?, options.get_directory());
     let credential = (options.credential.load_credential(&network, directory)?)
         .context("pass --credential with a file from `mojave credential issue --archiver`")?;
     let location = choose_location(archive, directory)?;
     let report = run_replay(|show_progress| {
-        store_snapshot(&network, &location, &credential, directory, show_progress)
+        store_snapshot(&network, &location, &credential, directory, from_validators, show_progress)
     })?;
     let mut lines = describe_start(&report.start);
     lines.push(format!(

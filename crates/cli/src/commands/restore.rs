@@ -45,9 +45,10 @@ fn format_time(time_ms: u64) -> String {
 }
 
 pub fn describe_start(start: &ReplayStart) -> Vec<String> {
-    let origin = start
-        .snapshot_time_ms
-        .map_or("genesis".to_owned(), |time_ms| format!("the snapshot of {}", format_time(time_ms)));
+    let origin = start.snapshot_time_ms.map_or(
+        if start.is_from_validators { "the validators' state" } else { "genesis" }.to_owned(),
+        |time_ms| format!("the snapshot of {}", format_time(time_ms)),
+    );
     start.snapshot_errors.iter().cloned().chain([format!("Replayed from {origin}")]).collect()
 }
 

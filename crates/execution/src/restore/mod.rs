@@ -4,6 +4,7 @@
 //! every bucket, and the receipts in transit. Channels, moves and seals start empty in the new generation.
 
 mod dependencies;
+mod import;
 mod ledger;
 mod progress;
 mod rows;
@@ -20,6 +21,7 @@ use mojave_types::{
     EventId, Height, MoveId, Network, Receipt, Restore, ShardEvent, ShardId, SystemConfig,
 };
 
+pub use self::import::{RowMap, StateImport};
 use self::ledger::ReplayedLedger;
 pub use self::rows::RestoredShard;
 pub(crate) use self::rows::{RestoreRow, get_receipt_key};

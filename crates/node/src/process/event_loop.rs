@@ -149,7 +149,7 @@ impl EventLoop {
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
         let mut arrival_time = None;
         let mut malformed_clients = Vec::<ClientId>::new();
-        let mut announcements = Vec::new();
+        let (mut announcements, mut snapshot_requests) = (Vec::new(), Vec::new());
         let (mut backlog_clients, mut confirming_clients) = (Vec::new(), Vec::new());
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
@@ -162,6 +162,9 @@ impl EventLoop {
                 Event::Frame { from: Peer::Client(client), bytes } => match decode(bytes) {
                     Ok(ClientMessage::Archive(ArchiveRequest::Announce(announcement))) => {
                         announcements.push((client, announcement))
+                    }
+                    Ok(ClientMessage::Archive(ArchiveRequest::Snapshot(request))) => {
+                        snapshot_requests.push((client, request))
                     }
                     Ok(ClientMessage::Archive(ArchiveRequest::ConfirmStart(generation_id))) => {
                         confirming_clients
@@ -187,6 +190,11 @@ impl EventLoop {
         for (_, announcement) in announcements.into_iter().filter(|(client, _)| endpoint.is_archiver(*client))
         {
             protocol.get_validator().handle_announcement(announcement);
+        }
+        for (client, request) in
+            snapshot_requests.into_iter().filter(|(client, _)| endpoint.is_archiver(*client))
+        {
+            protocol.get_validator().handle_snapshot_request(client, request, clock.now());
         }
         if confirming_clients.into_iter().any(|client| endpoint.is_archiver(client)) {
             start_gate.open();

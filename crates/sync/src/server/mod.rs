@@ -18,6 +18,7 @@ use self::leases::Leases;
 use self::relay::Relay;
 use self::scanner::Scanner;
 use self::uploader::{ChunkOrigin, ChunkRequest, Uploader};
+use crate::archiver_reads::ArchiverReads;
 use crate::catalog::Catalog;
 use crate::checkpoint::ServedRows;
 use crate::chunk::Selection;
@@ -32,6 +33,7 @@ pub struct Server {
     config: Arc<Config>,
     exports: Exports,
     leases: Leases,
+    pub archiver_reads: ArchiverReads,
     scanner: Scanner,
     relay: Relay,
     uploader: Uploader,
@@ -43,6 +45,7 @@ impl Server {
         Self {
             exports: Exports::default(),
             leases: Leases::new(config.tuning.lease_timeout),
+            archiver_reads: ArchiverReads::default(),
             scanner: Scanner::default(),
             relay: Relay::default(),
             uploader: Uploader::new(config.tuning.clone()),
@@ -73,7 +76,11 @@ impl Server {
     /// Deletes the snapshots and releases the log that neither the catalog, an export nor a lease needs.
     pub fn release_unused(&mut self, catalog: &mut Catalog, now: Micros, outbox: &mut Outbox) {
         catalog.release_snapshots(
-            self.exports.list_heights().chain(self.leases.list_heights(catalog)).collect(),
+            self.exports
+                .list_heights()
+                .chain(self.leases.list_heights(catalog))
+                .chain(self.archiver_reads.list_leased_heights(now))
+                .collect(),
         );
         self.exports.remove_ended(catalog);
         let is_served = |id| self.exports.get_destination(id).is_some() || catalog.copies.contains_key(&id);

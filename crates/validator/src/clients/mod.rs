@@ -156,8 +156,10 @@ impl ClientService {
             ClientMessage::Archive(ArchiveRequest::GetPages { root, key }) => {
                 read_pages(client, root, key, context)
             }
-            // The shell passes those of archivers to `Validator::handle_announcement`.
-            ClientMessage::Archive(ArchiveRequest::Announce(_) | ArchiveRequest::ConfirmStart(_)) => {}
+            // The shell handles these, since only it knows whether the client is an archiver.
+            ClientMessage::Archive(
+                ArchiveRequest::Announce(_) | ArchiveRequest::ConfirmStart(_) | ArchiveRequest::Snapshot(_),
+            ) => {}
             ClientMessage::Archive(ArchiveRequest::GetVolumes) => {
                 self.queries.push(client, ClientQuery::Volumes, now);
             }

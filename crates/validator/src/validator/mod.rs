@@ -3,6 +3,7 @@
 mod commits;
 mod disk;
 mod reads;
+mod snapshot_requests;
 mod turn;
 
 use std::sync::Arc;
@@ -308,6 +309,7 @@ impl Validator {
                     self.clients.send_reply(client, *reply, &mut self.outbox, now);
                 }
             }
+            JobResult::SnapshotChunk { client, reply } => self.send_snapshot_chunk(client, reply),
             JobResult::Sync(completion) => {
                 self.sync.handle_completion(completion, now);
                 self.process_sync_outputs(now);

@@ -14,7 +14,6 @@ fn create_fixture() -> Fixture {
 }
 
 #[test]
-#[should_panic(expected = "block 1 of shard 0 is missing")]
 fn late_archive_restores_balances_moves_and_sealed_and_late_records_from_a_snapshot_of_the_validators() {
     let _lock = lock_machine();
     let mut fixture = create_fixture();
@@ -61,4 +60,56 @@ fn late_archive_restores_balances_moves_and_sealed_and_late_records_from_a_snaps
     fixture.resend_requests();
     fixture.settle_transfer(3, 0);
     fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+fn snapshot_of_the_validators_waits_for_a_cut_without_receipts_in_transit() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture();
+    fixture.restart_hosts(true);
+    fixture.restart_archiver("");
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    let mut process = None;
+    fixture.run_under_load(|fixture| {
+        let script = format!(r#"exec "$0" {SNAPSHOT} --from-validators --json >snapshot.json"#);
+        let started = process.insert(fixture.start_script("snapshot", &script));
+        wait_until("the command has rejected a cut or has ended", || {
+            fs::read_to_string(&started.log_path).unwrap().contains("are in transit")
+                || started.child.try_wait().unwrap().is_some()
+        });
+    });
+    fixture.resend_requests();
+    let mut process = process.unwrap();
+    assert!(process.child.wait().unwrap().success(), "{}", fs::read_to_string(&process.log_path).unwrap());
+    let report: serde_json::Value =
+        serde_json::from_slice(&fs::read(fixture.get_path("snapshot.json")).unwrap()).unwrap();
+    fixture.stop_archived_network();
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+
+    let options =
+        format!("--snapshot-signer {} --max-discarded-blocks 100", report["signer"].as_str().unwrap());
+    assert!(fixture.restore_hosts(1..=4, &options)["start"]["snapshot_time_ms"].is_u64());
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+    fixture.resend_requests();
+    fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+fn only_an_archiver_gets_the_snapshots_of_validators() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture();
+    fixture.restart_hosts(false);
+    fixture.deployment.run_command("credential issue client --network h1");
+    let find_height = |name: &str| {
+        let credential =
+            mojave_client::load_credential(fixture.get_path(&format!("{name}.credential.key"))).unwrap();
+        let network = fixture.client.network().clone();
+        mojave_archive::ValidatorSnapshots::connect(network, ShardId(0), credential)
+            .unwrap()
+            .find_height(Height(1))
+    };
+    wait_until("the idle shard has taken a snapshot", || find_height("archiver").unwrap().is_some());
+    assert!(find_height("client").is_err());
 }

@@ -1,0 +1,181 @@
+//! Starts a replay from the validators' snapshots, for an archive that lacks the blocks before them.
+
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use mojave_archive::{Archive, ValidatorSnapshots};
+use mojave_execution::{RowMap, StateImport};
+use mojave_sync::RowCursor;
+use mojave_types::archive::SnapshotChunk;
+use mojave_types::storage::Partition;
+use mojave_types::volume::VolumeKey;
+use mojave_types::{Certificate, ClientCredential, Height, Network, ShardId};
+
+use crate::ProgressSink;
+use crate::blocks::read_blocks;
+use crate::installation::Workspace;
+use crate::replayed_store::{ImportedRows, ReplayedStore};
+
+/// The operator has this long, and some snapshot intervals, to pause the clients.
+const QUIESCENCE_TIMEOUT: Duration = Duration::from_secs(600);
+const TIMEOUT_INTERVAL_COUNT: u32 = 8;
+const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+fn visit_rows(chunk: &SnapshotChunk, mut visit: impl FnMut(&[u8], &[u8])) {
+    let mut cursor = RowCursor::new(std::slice::from_ref(&chunk.bytes), &[]);
+    while let Some((key, value)) = cursor.get_row() {
+        visit(key, value);
+        cursor.advance();
+    }
+}
+
+/// Passes the chunks from `start_key` on to `consume`.
+fn read_chunks(
+    source: &mut ValidatorSnapshots,
+    height: Height,
+    start_key: Vec<u8>,
+    mut consume: impl FnMut(SnapshotChunk) -> Result<()>,
+) -> Result<()> {
+    let mut next_key = Some(start_key);
+    while let Some(start_key) = next_key {
+        let chunk = source.read_chunk(height, &start_key)?;
+        next_key = chunk.end_key.clone();
+        consume(chunk)?;
+    }
+    Ok(())
+}
+
+/// Waits for quiescent snapshots from `min_heights` on.
+fn choose_snapshots(
+    network: &Arc<Network>,
+    sources: &mut [ValidatorSnapshots],
+    mut min_heights: Vec<Height>,
+    show_progress: ProgressSink<'_>,
+) -> Result<StateImport> {
+    let interval = Duration::from_millis(network.genesis.parameters.snapshot_interval_ms);
+    let (started_at, timeout) = (Instant::now(), QUIESCENCE_TIMEOUT + TIMEOUT_INTERVAL_COUNT * interval);
+    let mut state = "waiting for a snapshot of each shard".to_owned();
+    while started_at.elapsed() < timeout {
+        show_progress(&state)?;
+        let heights =
+            sources.iter_mut().zip(&min_heights).map(|(source, height)| source.find_height(*height));
+        let heights: Option<Vec<_>> = heights.collect::<Result<Vec<_>>>()?.into_iter().collect();
+        let Some(heights) = heights else {
+            std::thread::sleep(POLL_INTERVAL);
+            continue;
+        };
+        let mut shard_rows = vec![RowMap::new(); sources.len()];
+        for ((source, height), rows) in sources.iter_mut().zip(&heights).zip(&mut shard_rows) {
+            read_chunks(source, *height, Partition::SHARD.prefix().to_vec(), |chunk| {
+                visit_rows(&chunk, |key, value| _ = rows.insert(key.to_vec(), value.to_vec()));
+                Ok(())
+            })?;
+        }
+        match StateImport::new(network.clone(), &shard_rows) {
+            Ok(import) => return Ok(import),
+            Err(error) => {
+                state = format!("{error}; pause the clients and the planner until the download starts");
+                tracing::warn!("{state}");
+            }
+        }
+        min_heights = heights.into_iter().map(|height| height + 1).collect();
+    }
+    bail!("the validators had no usable snapshots within {} s: {state}", timeout.as_secs())
+}
+
+/// Downloads all shards at once, since validators keep a snapshot only while it is read.
+fn import_snapshots(
+    sources: &mut [ValidatorSnapshots],
+    import: &mut StateImport,
+    rows: &mut ImportedRows,
+    show_progress: ProgressSink<'_>,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        let (sender, chunks) = sync_channel(0);
+        for (shard, source) in (0..).map(ShardId).zip(sources) {
+            let (sender, height) = (sender.clone(), import.get_header(shard).height);
+            scope.spawn(move || {
+                read_chunks(source, height, Vec::new(), |chunk| Ok(sender.send(Ok((shard, chunk)))?))
+                    .or_else(|error| sender.send(Err(error)))
+            });
+        }
+        drop(sender);
+        for result in chunks {
+            let (shard, chunk) = result?;
+            show_progress(&format!("downloading the state of shard {shard}"))?;
+            visit_rows(&chunk, |key, value| {
+                import.convert_row(shard, key, value).into_iter().for_each(|key| rows.insert_row(key, value));
+            });
+        }
+        Ok(())
+    })
+}
+
+fn import_volumes(
+    sources: &mut [ValidatorSnapshots],
+    import: &StateImport,
+    rows: &mut ImportedRows,
+    show_progress: ProgressSink<'_>,
+) -> Result<()> {
+    for (shard, root) in import.list_volumes() {
+        let mut next_key = VolumeKey::MIN;
+        while next_key != VolumeKey::MAX {
+            show_progress(&format!("downloading volume {root}"))?;
+            for node in sources[shard.index()].read_nodes(root, next_key)? {
+                for page in node.iter_from(next_key) {
+                    for (key, value) in page.iter_rows() {
+                        let key = import.convert_sealed_key((shard, root), key);
+                        key.into_iter().for_each(|key| rows.insert_row(key, value));
+                    }
+                    next_key = page.end;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn wait_for_certificate(
+    archive: &Archive,
+    (shard, height): (ShardId, Height),
+    show_progress: ProgressSink<'_>,
+) -> Result<Certificate> {
+    let started_at = Instant::now();
+    loop {
+        if let Some(block) = read_blocks(archive, shard, height)?.into_iter().next() {
+            return Ok(block.certificate);
+        }
+        ensure!(
+            started_at.elapsed() < ARCHIVER_TIMEOUT,
+            "the archiver has not stored block {height} of shard {shard}"
+        );
+        show_progress(&format!("waiting until block {height} of shard {shard} is archived"))?;
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns a replay at a cut after every block that the archive has now, and so after all its gaps.
+pub fn download_state(
+    archive: &Archive,
+    network: &Arc<Network>,
+    (credential, workspace): (&ClientCredential, &Workspace),
+    show_progress: ProgressSink<'_>,
+) -> Result<ReplayedStore> {
+    let connect = |shard| ValidatorSnapshots::connect(network.clone(), shard, credential.clone());
+    let mut sources: Vec<_> = network.shards().map(connect).collect::<Result<_>>()?;
+    let min_heights =
+        network.shards().map(|shard| Ok(archive.find_last_height(shard)? + 1)).collect::<Result<_>>()?;
+    let mut import = choose_snapshots(network, &mut sources, min_heights, show_progress)?;
+    tracing::info!("the download has started, so clients may continue");
+    let mut rows = ImportedRows::create(network, workspace)?;
+    import_snapshots(&mut sources, &mut import, &mut rows, show_progress)?;
+    import_volumes(&mut sources, &import, &mut rows, show_progress)?;
+    import.take_late_records().into_iter().for_each(|(key, value)| rows.insert_row(key, &value));
+    let find_certificate =
+        |shard| wait_for_certificate(archive, (shard, import.get_header(shard).height), show_progress);
+    let certificates = network.shards().map(find_certificate).collect::<Result<_>>()?;
+    rows.start_replay(import, certificates)
+}
