@@ -14,7 +14,6 @@ use crate::archiver::committee::Committee;
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(20);
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct ValidatorSnapshots {
     committee: Committee,
@@ -93,10 +92,15 @@ impl ValidatorSnapshots {
     }
 
     /// Returns the rows from `start_key` on of the snapshot at `height`. Each call keeps that snapshot for some minutes.
-    pub fn read_chunk(&mut self, height: Height, start_key: &[u8]) -> Result<SnapshotChunk> {
+    pub fn read_chunk(
+        &mut self,
+        height: Height,
+        start_key: &[u8],
+        timeout: Duration,
+    ) -> Result<SnapshotChunk> {
         let (weak_quorum, expected) = (self.weak_quorum, (height, start_key));
         self.collect_replies(
-            (SnapshotRequest::GetChunk { height, start_key: start_key.to_vec() }, CHUNK_TIMEOUT),
+            (SnapshotRequest::GetChunk { height, start_key: start_key.to_vec() }, timeout),
             |reply| {
                 let ArchiveReply::SnapshotChunk { height, start_key, chunk } = reply else { return None };
                 ((height, &start_key[..]) == expected).then_some(chunk)

@@ -22,6 +22,9 @@ use crate::replayed_store::{ImportedRows, ReplayedStore};
 const QUIESCENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMEOUT_INTERVAL_COUNT: u32 = 8;
 const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(60);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
+/// Validators keep a snapshot only from its first read on, so that read may come too late.
+const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 fn visit_rows(chunk: &SnapshotChunk, mut visit: impl FnMut(&[u8], &[u8])) {
@@ -41,7 +44,7 @@ fn read_chunks(
 ) -> Result<()> {
     let mut next_key = Some(start_key);
     while let Some(start_key) = next_key {
-        let chunk = source.read_chunk(height, &start_key)?;
+        let chunk = source.read_chunk(height, &start_key, CHUNK_TIMEOUT)?;
         next_key = chunk.end_key.clone();
         consume(chunk)?;
     }
@@ -67,6 +70,13 @@ fn choose_snapshots(
             std::thread::sleep(POLL_INTERVAL);
             continue;
         };
+        let lease_snapshot = |(source, height): (&mut ValidatorSnapshots, &Height)| {
+            source.read_chunk(*height, &Partition::SHARD.end(), FIRST_CHUNK_TIMEOUT).map(drop)
+        };
+        if let Err(error) = sources.iter_mut().zip(&heights).try_for_each(lease_snapshot) {
+            state = format!("{error:#}");
+            continue;
+        }
         let mut shard_rows = vec![RowMap::new(); sources.len()];
         for ((source, height), rows) in sources.iter_mut().zip(&heights).zip(&mut shard_rows) {
             read_chunks(source, *height, Partition::SHARD.prefix().to_vec(), |chunk| {
