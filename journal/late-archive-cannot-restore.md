@@ -8,5 +8,7 @@
 - **Cost:** With several shards, clients must pause once, for up to two snapshot intervals. Each member sends the whole state.
 - **Rejected:** Rolling staggered snapshots forward to a common cut would need no pause. But a receipt that its sender has already dropped would have to be rebuilt from its entry,
   which lacks the slot of a payout.
+- **Defects of the first version:** The command had no log, so it never said that clients may continue, and its request to pause them appeared only in the throttled
+  progress line. It also waited 120 s for a snapshot that validators had dropped before its first read. It now chooses a newer one after 5 s.
 - **Test:** `late_archive_restores_balances_moves_and_sealed_and_late_records_from_a_snapshot_of_the_validators`,
   `snapshot_of_the_validators_waits_for_a_cut_without_receipts_in_transit`

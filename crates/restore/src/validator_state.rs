@@ -70,11 +70,14 @@ fn choose_snapshots(
             std::thread::sleep(POLL_INTERVAL);
             continue;
         };
+        // No attempt repeats a height, since a faulty member may list one that only one correct member keeps.
+        min_heights = heights.iter().map(|height| *height + 1).collect();
         let lease_snapshot = |(source, height): (&mut ValidatorSnapshots, &Height)| {
             source.read_chunk(*height, &Partition::SHARD.end(), FIRST_CHUNK_TIMEOUT).map(drop)
         };
         if let Err(error) = sources.iter_mut().zip(&heights).try_for_each(lease_snapshot) {
             state = format!("{error:#}");
+            tracing::warn!("waiting for newer snapshots: {state}");
             continue;
         }
         let mut shard_rows = vec![RowMap::new(); sources.len()];
@@ -91,7 +94,6 @@ fn choose_snapshots(
                 tracing::warn!("{state}");
             }
         }
-        min_heights = heights.into_iter().map(|height| height + 1).collect();
     }
     bail!("the validators had no usable snapshots within {} s: {state}", timeout.as_secs())
 }

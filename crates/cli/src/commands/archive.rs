@@ -82,6 +82,8 @@ fn take_snapshot(
     let credential = (options.credential.load_credential(&network, directory)?)
         .context("pass --credential with a file from `mojave credential issue --archiver`")?;
     let location = choose_location(archive, directory)?;
+    // The log tells the operator when to pause the clients, and when they may continue.
+    crate::logging::configure_logging().with_ansi(false).init();
     let report = run_replay(|show_progress| {
         store_snapshot(&network, &location, &credential, directory, from_validators, show_progress)
     })?;

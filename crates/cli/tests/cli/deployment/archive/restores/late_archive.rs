@@ -81,7 +81,9 @@ fn snapshot_of_the_validators_waits_for_a_cut_without_receipts_in_transit() {
     });
     fixture.resend_requests();
     let mut process = process.unwrap();
-    assert!(process.child.wait().unwrap().success(), "{}", fs::read_to_string(&process.log_path).unwrap());
+    let exit_status = process.child.wait().unwrap();
+    let log = fs::read_to_string(&process.log_path).unwrap();
+    assert!(exit_status.success() && log.contains("clients may continue"), "{exit_status}: {log}");
     let report: serde_json::Value =
         serde_json::from_slice(&fs::read(fixture.get_path("snapshot.json")).unwrap()).unwrap();
     fixture.stop_archived_network();
