@@ -17,6 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
+use mojave_execution::Replay;
 use mojave_node::deployment::HostDirectory;
 use mojave_types::{Genesis, Network, Restore};
 
@@ -81,6 +82,14 @@ fn find_unused_generation(archive: &Archive, lost: &Network) -> Result<usize> {
     Ok(generation)
 }
 
+/// Returns `lost` without its last restores, as far as the archive has no block of them. Their cuts may hide blocks that were
+/// archived later.
+fn find_archived_network(archive: &Archive, lost: &Network, replay: &Replay) -> Result<Arc<Network>> {
+    let generations = lost.shards().map(|shard| replay.get_header(shard).epoch.get_generation());
+    let generation = generations.fold(archive.read_restores()?.len(), usize::max);
+    replace_restores(lost, lost.genesis.restores.iter().take(generation).cloned().collect())
+}
+
 /// Replays the archive up to its last consistent cut, and installs that state unless it discards too many blocks.
 pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -> Result<Report> {
     let RestoreOptions { directory, archive: location, snapshot_signer, max_discarded_block_count } = options;
@@ -117,7 +126,9 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     );
     let network = extend_restores(restore)?;
 
-    let mut report = report::build_report(directory, &archive, &network, (replay, start), &survivors)?;
+    let archived = find_archived_network(&archive, &lost, replay)?;
+    let archive = (&Archive::open(location, archived.clone())?.with_retries(), archived.get_generation());
+    let mut report = report::build_report(directory, archive, &network, (replay, start), &survivors)?;
     if report.discarded_block_count <= *max_discarded_block_count {
         survivors::require_stopped_network(&network)?;
         show_progress("writing the data directories")?;

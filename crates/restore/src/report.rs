@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::blocks::read_blocks;
 use crate::snapshots::ReplayStart;
-use crate::stop_cause::has_replay_defect;
+use crate::stop_cause::{can_continue_replay, has_replay_defect};
 use crate::survivors::Survivors;
 
 #[derive(Debug, Serialize)]
@@ -48,6 +48,8 @@ pub struct Report {
     pub shards: Vec<ShardReport>,
     /// Whether the replay has stopped although no lost block explains that.
     pub has_replay_defect: bool,
+    /// An earlier restore in genesis, without an archived block, whose cut is shorter than the archive allows.
+    pub limiting_restore: Option<usize>,
     /// The receipts whose debit is recovered and whose credit follows in the first new blocks.
     pub receipt_count: usize,
     /// One line of JSON for each of them, if there is one.
@@ -131,10 +133,10 @@ impl RequestList {
     }
 }
 
-/// `network` has the new restore, and `archive` does not.
+/// `network` has the new restore, and `archive` only those up to `archived_generation`.
 pub fn build_report(
     directory: &HostDirectory,
-    archive: &Archive,
+    (archive, archived_generation): (&Archive, usize),
     network: &Network,
     (replay, start): (&Replay, ReplayStart),
     survivors: &Survivors,
@@ -155,7 +157,7 @@ pub fn build_report(
             height: kept.height,
             ledger_time_ms: kept.ledger_time_ms,
             archived_height,
-            known_height: survivors.find_last_height(kept).max(archived_height),
+            known_height: survivors.find_last_height(kept, archived_generation).max(archived_height),
             unreadable_height: list.add_requests(archive, kept, archived_height)?,
             may_have_later_blocks: intact_validators.len() < required_intact_count,
             intact_validators,
@@ -166,6 +168,7 @@ pub fn build_report(
     Ok(Report {
         is_restored: false,
         has_replay_defect: has_replay_defect(archive, network, replay)?,
+        limiting_restore: can_continue_replay(archive, network, replay)?.then_some(archived_generation + 1),
         start,
         generation,
         generation_id: network.compute_generation_id().to_string(),

@@ -26,17 +26,26 @@ fn is_stop_unexplained(next_entries: &[Option<Vec<Entry>>], receipts: &[&Receipt
         || next_entries.iter().flatten().flatten().any(|entry| contradicts_receipts(entry, receipts))
 }
 
+/// Returns whether `archive` has a further block that `replay` can apply.
+pub fn can_continue_replay(archive: &Archive, network: &Network, replay: &Replay) -> Result<bool> {
+    for shard in network.shards() {
+        let blocks = read_blocks(archive, shard, replay.get_header(shard).height + 1)?;
+        if blocks.first().is_some_and(|block| replay.can_apply(block)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Returns whether `replay`, which can apply no further block, is known to have stopped without a lost one.
 pub fn has_replay_defect(archive: &Archive, network: &Network, replay: &Replay) -> Result<bool> {
     let mut next_entries = Vec::new();
     for shard in network.shards() {
         let block = read_blocks(archive, shard, replay.get_header(shard).height + 1)?.into_iter().next();
-        if block.as_ref().is_some_and(|block| replay.can_apply(block)) {
-            return Ok(false);
-        }
         next_entries.push(block.map(|block| block.entries));
     }
-    Ok(is_stop_unexplained(&next_entries, &replay.list_receipts_in_transit()))
+    Ok(is_stop_unexplained(&next_entries, &replay.list_receipts_in_transit())
+        && !can_continue_replay(archive, network, replay)?)
 }
 
 #[cfg(test)]

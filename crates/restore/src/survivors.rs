@@ -58,7 +58,8 @@ enum Evidence {
     Blocks,
     /// Its state and its log.
     State {
-        /// False if it has replaced a lost disk, and so may lack a block that it has signed.
+        /// False if it may lack a block that it has signed: it has replaced a lost disk, or its last proposal follows undecided
+        /// payload, whose block it signs tentatively.
         is_complete: bool,
         /// Those of the commits after its last snapshot.
         commit_times_ms: Vec<u64>,
@@ -124,7 +125,7 @@ impl Survivor {
         let commits = std::iter::from_fn(|| consensus.next_commit(&mut disk.log));
         let commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
         let height = executor.get_height() + commit_times_ms.len() as u64;
-        let is_complete = !consensus.has_lost_log();
+        let is_complete = !consensus.has_lost_log() && consensus.get_status().has_replayed;
         Ok(Some(Self { id, generation, height, evidence: Evidence::State { is_complete, commit_times_ms } }))
     }
 
@@ -199,8 +200,9 @@ impl Survivors {
         self.survivors.iter().filter(is_intact).map(|survivor| survivor.id).collect()
     }
 
-    /// Returns the last height of the shard of `kept` that a data directory has decided, or that of `kept`.
-    pub fn find_last_height(&self, kept: &BlockHeader) -> Height {
+    /// Returns the last height of the shard of `kept` that a data directory from `min_generation` on has decided, or that
+    /// of `kept`.
+    pub fn find_last_height(&self, kept: &BlockHeader, min_generation: usize) -> Height {
         let find_height = |survivor: &Survivor| {
             let Evidence::State { commit_times_ms, .. } = &survivor.evidence else { return survivor.height };
             let later_count =
@@ -209,7 +211,8 @@ impl Survivors {
         };
         let survivors = self.survivors.iter();
         let survivors = survivors.filter(|survivor| {
-            (survivor.id.shard, survivor.generation) == (kept.shard, self.lost_generation)
+            survivor.id.shard == kept.shard
+                && (min_generation..=self.lost_generation).contains(&survivor.generation)
         });
         survivors.map(find_height).fold(kept.height, Height::max)
     }

@@ -65,7 +65,7 @@ pub fn run_replay<T>(replay: impl FnOnce(ProgressSink<'_>) -> Result<T>) -> Resu
 
 fn describe_shard(
     report: &ShardReport,
-    &Report { required_intact_count, has_replay_defect, .. }: &Report,
+    &Report { required_intact_count, has_replay_defect, limiting_restore, .. }: &Report,
 ) -> Vec<String> {
     let ShardReport {
         shard, height, ledger_time_ms, archived_height, known_height, unreadable_height, ..
@@ -75,6 +75,9 @@ fn describe_shard(
     if archived_height > height {
         let cause = match unreadable_height.filter(|unreadable| *unreadable == height + 1) {
             Some(unreadable) => format!("block {unreadable} is missing or damaged in the archive"),
+            None if let Some(number) = limiting_restore => format!(
+                "restore {number} in genesis.json ends before them; to keep them, undo it on all hosts, and restore again"
+            ),
             None if has_replay_defect => format!("block {} is archived, but {REPLAY_DEFECT}", height + 1),
             None => format!("block {} depends on a block that another shard has lost", height + 1),
         };

@@ -108,3 +108,40 @@ fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
         text.split("Shard ").skip(1).map(|part| part.contains("cannot rule out")).collect();
     assert_eq!(warnings, [false, true], "{text}");
 }
+
+#[test]
+fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.archiver = None;
+    // The archive lacks these blocks, so each restore changes nothing.
+    (0..3).for_each(|_| fixture.settle_transfer(0, 1));
+    wait_until("all validators have decided those blocks", || {
+        let statuses = fixture.list_statuses();
+        statuses[..4].iter().all(|status| status.certified_height > status.archived_height + 1)
+    });
+    // Most kills under load find a validator between a proposal and the decision of its payload.
+    let has_excluded_directory = (0..30).any(|_| {
+        fixture.run_under_load(|fixture| {
+            (0..5).for_each(|_| _ = fixture.client.submit(fixture.sign_transfer(0, 1, 1)).wait().unwrap());
+            fixture.kill_hosts();
+        });
+        fixture.hosts = Vec::new();
+        let has_excluded_directory = (1..=4).any(|host| {
+            let line = format!("{RESTORE} h{host} --json");
+            let arguments: Vec<_> = line.split(' ').collect();
+            let output = create_command(&fixture.get_path(""), &arguments).output().unwrap();
+            let report: serde_json::Value = serde_json::from_slice(&output.stdout)
+                .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+            assert_eq!(report["is_restored"], false);
+            (0..2).any(|shard| report["shards"][shard]["intact_validators"] == serde_json::json!([]))
+        });
+        if !has_excluded_directory {
+            fixture.restart_hosts(true);
+        }
+        has_excluded_directory
+    });
+    assert!(has_excluded_directory, "all directories count as intact after each kill");
+}

@@ -194,3 +194,29 @@ fn restored_validator_compares_its_clock_with_the_time_of_the_cut() {
     fixture.start_restored_network();
     assert!(fixture.list_statuses().iter().all(|status| status.unconfirmed_clock_jump_ms == 0));
 }
+
+#[test]
+fn restore_without_a_block_does_not_hide_the_blocks_after_its_cut() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_stopped();
+    fixture.run_script("cp h1/genesis.json original.json && cp -a storage short");
+    fixture.start_restored_network();
+    fixture.settle_transfer(0, 2);
+    fixture.stop_archived_network();
+    fixture.run_script("mv storage complete && mv short storage");
+    fixture.delete_data(1, "");
+    fixture.restore_hosts(1..=1, "");
+    fixture.run_script("rm -r storage && mv complete storage");
+
+    let (restore, expected) = (format!("{RESTORE} h1"), "restore 1 in genesis.json ends before them");
+    fixture.deployment.assert_command_fails(&restore, expected);
+    let network = mojave_node::load_network(fixture.get_path("h1/genesis.json")).unwrap();
+    fixture.open_archive(network).record_start().unwrap();
+    fixture.deployment.assert_command_fails(&restore, expected);
+
+    fixture.run_script("cp original.json h1/genesis.json && rm -rf h1/genesis-stores");
+    fixture.delete_data(1, "");
+    assert_eq!(fixture.restore_hosts(1..=4, "")["generation"], 2);
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+}
