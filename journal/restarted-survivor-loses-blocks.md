@@ -25,6 +25,20 @@ Payouts show no cost beyond the spread of the runs. `mojave transfer --file --ba
 | All 4 validators up, 3 runs | 2.3 (2.1 to 3.9) | 2.3 (2.1 to 2.3) |
 | One paused with `SIGSTOP`, 6 runs | 2.6 (2.4 to 3.1) | 3.0 (2.6 to 3.3) |
 
+`mojave bench workloads/on-sale.toml` ran twice per commit, alternating, on the same kind of machine, where it saturates the CPUs. Every check
+passed, and no request was unresolved. The commits differ by other fixes too, so the share of this one was not isolated.
+
+| Each run | `b705c03` | `83eb332` |
+|---|---|---|
+| Worst-window p99, s | 4.3 and 1.7 | 4.6 and 5.2 |
+| Overall p99, s | 2.9 and 1.3 | 3.6 and 3.8 |
+| Validator CPU time per request, µs | 410 and 411 | 406 and 409 |
+| Disk writes per request, kB | 6.3 and 6.3 | 7.1 and 7.0 |
+| Peak size on disk, GB | 45 and 45 | 52 and 55 |
+
+In the first run of `b705c03` the vCPUs waited 170 s for the host, against about 3 s in the others. Both runs of `83eb332` had a p99 above 4 s in the
+windows from 130, 140 and 170 s, the worst with CPU and I/O pressure.
+
 **Test.** `archive::restarted_survivor_serves_its_newest_blocks_without_a_quorum` and
 `archive::block_is_written_once_it_has_a_certificate_even_before_its_decision` in `mojave-validator`, and
 `archive::a_block_reaches_its_file_without_a_flush` in `mojave-storage`.
