@@ -130,6 +130,8 @@ pub struct ProtocolConfig {
     pub omits_implied_digests: bool,
     /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
+    /// Whether load reports are dropped while the channel to the control shard is half full.
+    pub bounds_load_reports: bool,
     /// Whether a volume with records of a bucket that has left outlasts a jump of this shard's ledger time.
     pub keeps_volumes_of_moved_buckets: bool,
     /// Whether a payout whose money returns frees its slot. Otherwise the slot stays paid.
@@ -179,6 +181,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
     frees_returned_payouts: false,
     charges_payout_pages: false,
@@ -217,6 +220,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
     frees_returned_payouts: false,
     charges_payout_pages: false,
@@ -249,6 +253,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
     min_forecast_base_cost: 0,
     has_shard_timer: true,
+    bounds_load_reports: true,
     keeps_volumes_of_moved_buckets: true,
     frees_returned_payouts: true,
     charges_payout_pages: true,

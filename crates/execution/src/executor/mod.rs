@@ -327,6 +327,9 @@ impl Executor {
             (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
         if let Some(report) =
             self.load.take_report(&mut self.state.buckets, parameters, self.protocol, ledger_time_ms)
+            && !(self.protocol.bounds_load_reports
+                && self.channels[CONTROL_SHARD].get_backlog_bytes()
+                    > parameters.max_channel_backlog_bytes / 2)
         {
             self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
         }

@@ -150,6 +150,24 @@ fn purchases_are_returned_while_the_shard_of_the_fee_account_is_down() {
 }
 
 #[test]
+fn load_reports_do_not_fill_the_channel_to_a_stopped_control_shard() {
+    for (protocol_version, is_saved) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+        let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
+        let mut test =
+            TestNetwork::from_genesis(Genesis { parameters, protocol_version, ..build_test_genesis(2, 24) });
+        let [to, sender] = test.get_wallets();
+        for _ in 0..100 {
+            let signed = test.sign(sender, Operation::Transfer { to: sender, amount: 1 });
+            test.submit(&signed).unwrap();
+            test.now_ms += 1000;
+        }
+        let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
+        assert_eq!(test.submit(&signed).is_ok(), is_saved, "protocol {protocol_version}");
+        test.verify_history();
+    }
+}
+
+#[test]
 fn load_is_reported_once_and_an_idle_shard_sends_nothing() {
     let mut test = TestNetwork::new(2);
     send_transfers(&mut test, 10);
