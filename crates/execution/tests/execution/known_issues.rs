@@ -1,0 +1,88 @@
+//! The open bugs of README.md, Known issues. Each test is expected to fail with the message of its bug.
+
+use mojave_state::keys::get_backlog_partition;
+use mojave_types::*;
+
+use crate::harness::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Returns three shards, of which shard 1 has jumped two days ahead.
+fn create_network_after_jump() -> TestNetwork {
+    let mut test = TestNetwork::new(3);
+    test.now_ms += 2 * DAY_MS;
+    test.commit(1, vec![Item::Tick]);
+    test.now_ms -= 2 * DAY_MS;
+    test
+}
+
+#[test]
+#[should_panic(expected = "the credited payment has no outcome")]
+fn payment_to_a_shard_that_is_two_days_ahead_has_an_outcome() {
+    let mut test = create_network_after_jump();
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.submit(&signed).unwrap();
+    test.drain();
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 7);
+    let records = [(0, sender), (1, to)]
+        .map(|(shard, account)| test.get_executor(shard).get_record(signed.request.key, account));
+    let has_outcome = records.iter().flatten().flatten().any(|record| record.status == Status::Settled);
+    assert!(has_outcome, "the credited payment has no outcome: {records:?}");
+}
+
+#[test]
+#[should_panic(expected = "no id is usable: [Err(OutcomeUnknown), Err(IdInFuture), Err(IdInFuture)]")]
+fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
+    let mut test = create_network_after_jump();
+    let [to, sender] = test.get_wallets();
+    test.move_bucket(sender.bucket(), 2);
+    let results = [0, DAY_MS + 60_000, 2 * DAY_MS].map(|lead_ms| {
+        test.now_ms += lead_ms;
+        let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+        test.now_ms -= lead_ms;
+        test.submit(&signed).map(|entry| entry.status)
+    });
+    assert!(results.iter().any(Result::is_ok), "no id is usable: {results:?}");
+}
+
+#[test]
+#[should_panic(expected = "200 of 200 payments are parked")]
+fn payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit() {
+    let mut test = TestNetwork::with_parameters(
+        3,
+        Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() },
+    );
+    let [sender, to] = test.get_wallets();
+    test.start_move(to.bucket(), 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2) && test.attest(2));
+    test.now_ms += 1000;
+    for _ in 0..200 {
+        test.drain_shards(&[0, 2]);
+        let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
+        _ = test.submit(&signed);
+    }
+    test.drain_shards(&[0, 2]);
+    let parked_count = test.get_executor(2).get_header().totals.parked.money;
+    assert!((1..100).contains(&parked_count), "{parked_count} of 200 payments are parked");
+}
+
+#[test]
+#[should_panic(expected = "the backlog keeps 100 expired records")]
+fn backlog_of_a_stalled_move_drops_expired_records() {
+    let mut test = TestNetwork::new(3);
+    let [_, sender] = test.get_wallets();
+    let id = test.start_move(sender.bucket(), 2);
+    assert!(test.relay(0, 1) && test.attest(1));
+    for _ in 0..100 {
+        let signed = test.sign(sender, Operation::Transfer { to: sender, amount: 1 });
+        test.submit(&signed).unwrap();
+    }
+    for _ in 0..4 {
+        test.now_ms += DAY_MS;
+        test.commit(1, vec![Item::Tick]);
+    }
+    // One row is that of the account.
+    let record_count = test.shards[1].primary.read_partitions(&[get_backlog_partition(id)]).0.len() - 1;
+    assert!(record_count == 0, "the backlog keeps {record_count} expired records");
+}
