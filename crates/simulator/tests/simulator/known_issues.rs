@@ -7,8 +7,8 @@ use crate::support::{MILLISECOND, SECOND, Script, get_validator_id, share};
 
 /// Returns by how many blocks validator 3 lags at `duration` after its `downtime`. What it sends takes 4 s.
 fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
-    let mut script =
-        Script::start(Scenario { base_delay: MILLISECOND, ..Scenario::create_quiet(1, 4) }).unwrap();
+    let mut script = Script::start(Scenario { base_delay: MILLISECOND, ..Scenario::create_quiet(1, 4) })
+        .expect("the simulation runs");
     let (observed, delayed) = share(Vec::new());
     script.set_filter(move |from, to, message| {
         observed.borrow_mut().extend((from.index.0 == 3).then(|| (from, to, message.clone())));
@@ -18,18 +18,18 @@ fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
         for index in 0..duration / (10 * MILLISECOND) {
             let request = ClientMessage::Submit(script.sign_transfer(0, 5, 0));
             script.send_raw(0, get_validator_id(0, (index % 3) as u8), &request);
-            script.run_for(10 * MILLISECOND).unwrap();
+            script.run_for(10 * MILLISECOND).expect("the simulation runs");
             for (from, to, message) in delayed.take() {
                 script.inject_peer_message(from, to, &message, 4 * SECOND);
             }
         }
     };
     run_load(&mut script, SECOND);
-    script.inject_fault(Fault::SetStopped(3, downtime > 0)).unwrap();
+    script.inject_fault(Fault::SetStopped(3, downtime > 0)).expect("the simulation runs");
     run_load(&mut script, downtime);
-    script.inject_fault(Fault::SetStopped(3, false)).unwrap();
+    script.inject_fault(Fault::SetStopped(3, false)).expect("the simulation runs");
     run_load(&mut script, duration);
-    script.get_height(ShardId(0)).0 - script.get_status(3).unwrap().certified_height.0
+    script.get_height(ShardId(0)).0 - script.get_status(3).expect("the simulation runs").certified_height.0
 }
 
 #[test]
