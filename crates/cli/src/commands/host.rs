@@ -14,7 +14,7 @@ use mojave_node::{
 use mojave_types::{Network, ValidatorId};
 
 use super::validator::{Settings, exit_if_halted, parse_behavior};
-use crate::standard_output::print_result;
+use crate::standard_output::print_progress;
 
 /// Run all validators of this host, each as a process, and restart those that exit.
 #[derive(clap::Args)]
@@ -91,9 +91,9 @@ fn initialize_validators(
         let genesis_store = directory.get_genesis_store(id.shard);
         repair_genesis_store(network, id.shard, &genesis_store)?;
         initialize_missing_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
+        print_progress(format!("initialized validator {id}"));
     }
-    marker.remove()?;
-    validators.iter().try_for_each(|id| print_result(format!("initialized validator {id}")))
+    Ok(marker.remove()?)
 }
 
 fn build_command(
