@@ -93,7 +93,7 @@ fn initialize_validators(
         initialize_missing_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
         print_progress(format!("initialized validator {id}"));
     }
-    Ok(marker.remove()?)
+    marker.remove()
 }
 
 fn build_command(
