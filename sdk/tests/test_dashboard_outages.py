@@ -1,5 +1,6 @@
 """The dashboard in headless Chromium, while processes of a real network stop and recover."""
 
+import json
 import os
 import signal
 import time
@@ -14,6 +15,11 @@ import mojave_ledger as mojave
 
 def fetch_shards(localnet: Localnet) -> list[dict]:
     return httpx.get(f"{localnet.url}/v1/overview", timeout=TEST_TIMEOUT_S).json()["shards"]
+
+
+def count_ready_validators(localnet: Localnet) -> int:
+    output = localnet.run_command("status", "--json", check=False).stdout
+    return json.loads(output)["shards"][0]["ready_count"] if output else 0
 
 
 def send_transfers(localnet: Localnet, count: int) -> None:
@@ -66,11 +72,14 @@ def test_recovered_validators_are_healthy_and_their_replay_is_no_load(page: Page
             for process_id in old_processes:
                 os.kill(process_id, signal.SIGKILL)
             wait_until(lambda: len({*localnet.find_processes("\0validator\0")} - {*old_processes}) == 4)
+            # A transfer that is sent during the recovery may be resent, and each resend is a further new entry.
+            wait_until(lambda: count_ready_validators(localnet) == 4)
             send_transfers(localnet, 1)
             wait_until(lambda: fetch_shards(localnet)[0]["block_age_ms"] > 3000)
             expect(page.locator("#connection")).to_have_text("● Live")
             [shard] = httpx.get(f"{gateway.url}/v1/overview").json()["shards"]
-            assert max(shard["rate_history"]) <= 2
+            # The transfer has 2 entries, and each validator may order a resend. The replayed log has 10,000.
+            assert max(shard["rate_history"]) <= 2 + 4
 
 
 def test_stopped_liar_is_shown_as_stopped(localnet: Localnet, page: Page) -> None:

@@ -14,7 +14,7 @@ use mojave_node::{
 use mojave_types::{Network, ValidatorId};
 
 use super::validator::{Settings, exit_if_halted, parse_behavior};
-use crate::standard_output::print_progress;
+use crate::standard_output::print_result;
 
 /// Run all validators of this host, each as a process, and restart those that exit.
 #[derive(clap::Args)]
@@ -87,13 +87,16 @@ fn initialize_validators(
         );
     }
     marker.create("`mojave host --initialize` has not finished")?;
+    // An unwritable output fails the command, but does not interrupt the initialization.
+    let mut output_result = Ok(());
     for id in validators {
         let genesis_store = directory.get_genesis_store(id.shard);
         repair_genesis_store(network, id.shard, &genesis_store)?;
         initialize_missing_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
-        print_progress(format!("initialized validator {id}"));
+        output_result = output_result.and(print_result(format!("initialized validator {id}")));
     }
-    marker.remove()
+    marker.remove()?;
+    output_result
 }
 
 fn build_command(
