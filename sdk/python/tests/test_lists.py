@@ -8,6 +8,7 @@ from mock_gateway import build_subject
 from vectors import EVENT, NETWORK
 
 import mojave_ledger as mojave
+from mojave_ledger import _items
 
 
 def answer_page(target: str) -> tuple[int, Any]:
@@ -50,3 +51,31 @@ def test_blocking_iteration_resumes_after_an_error(ledger: mojave.Ledger) -> Non
     with pytest.raises(mojave.LedgerError, match="unauthorized"):
         next(seats)
     assert list(seats) == [3]
+
+
+def test_shared_blocking_iterator_continues_after_another_caller_drains_a_page(
+    gateway: Any, ledger: mojave.Ledger, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gateway.script = [answer_page, answer_page]
+    seats, other_results = ledger.list_unsold_seats(EVENT), []
+
+    def run_and_drain_page(coroutine: Any) -> Any:
+        """Does what another thread can do before the caller wakes."""
+        monkeypatch.undo()
+        result = _items.run_coroutine(coroutine)
+        other_results.extend([next(seats), next(seats)])
+        return result
+
+    monkeypatch.setattr(_items, "run_coroutine", run_and_drain_page)
+    assert (list(seats), other_results) == ([3], [1, 2])
+
+
+def test_shared_asynchronous_iterator_ends_only_after_the_last_item(gateway: Any) -> None:
+    gateway.script = [answer_page, answer_page]
+
+    async def read_items() -> None:
+        async with await mojave.AsyncLedger.connect(gateway.url, NETWORK) as ledger:
+            seats = ledger.list_unsold_seats(EVENT)
+            assert await asyncio.gather(*(anext(seats, None) for _ in range(4))) == [1, 2, 3, None]
+
+    asyncio.run(read_items())

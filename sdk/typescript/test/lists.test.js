@@ -23,3 +23,13 @@ test("iteration resumes after an error", async (context) => {
   await readSeats();
   assert.deepEqual(seats, [1, 2, 3]);
 });
+
+test("a shared iterator ends only after the last item", async (context) => {
+  const { ledger } = await startGateway(context, [answerPage, answerPage]);
+  const iterator = ledger.listUnsoldSeats(event);
+  const results = await Promise.all(Array.from({ length: 4 }, () => iterator.next()));
+  assert.deepEqual(
+    results.map((result) => result.value),
+    [1, 2, 3, undefined],
+  );
+});

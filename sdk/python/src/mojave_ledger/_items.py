@@ -1,6 +1,7 @@
 """Iterators over a paged list. They are not generators, because a generator reports its end after an error."""
 
 import asyncio
+import contextlib
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import TypeVar
@@ -25,11 +26,12 @@ class Items(AsyncIterator[T]):
         self._has_next_page = self._cursor is not None
         return page
 
-    async def _fill_buffer(self) -> None:
-        """`_items` is empty afterwards only at the end of the list."""
+    async def _fill_buffer(self) -> bool:
+        """Returns False at the end of the list. Other threads can drain `_items` at any time."""
         async with self._lock:
             while self._has_next_page and not self._items:
                 self._items.extend(await self._read_next_page())
+            return self._has_next_page or bool(self._items)
 
     async def read_page(self) -> list[T] | None:
         """Returns the next page, or None after the last one. Use either this or iteration."""
@@ -37,10 +39,9 @@ class Items(AsyncIterator[T]):
             return await self._read_next_page() if self._has_next_page else None
 
     async def __anext__(self) -> T:
-        if not self._items:
-            await self._fill_buffer()
-        if not self._items:
-            raise StopAsyncIteration
+        while not self._items:
+            if not await self._fill_buffer():
+                raise StopAsyncIteration
         return self._items.popleft()
 
 
@@ -49,9 +50,9 @@ class BlockingItems(Iterator[T]):
         self._source = items
 
     def __next__(self) -> T:
-        # The page stays in the source's buffer, so an interrupt of the wait cannot lose it.
-        if not self._source._items:
-            run_coroutine(self._source._fill_buffer())
-        if not self._source._items:
-            raise StopIteration
-        return self._source._items.popleft()
+        while True:
+            with contextlib.suppress(IndexError):
+                return self._source._items.popleft()
+            # The page stays in the source's buffer, so an interrupt of the wait cannot lose it.
+            if not run_coroutine(self._source._fill_buffer()):
+                raise StopIteration
