@@ -53,9 +53,9 @@ fn find_stalled_value(
         let Some(start_time_ms) = window.find_start_time_ms() else { break unmatched };
         let recent_count = unmatched
             .partition_point(|item| item.started_at_ms >= start_time_ms.saturating_add(WINDOW_MARGIN_MS));
-        let prefix_length = find_matching_prefix(&unmatched, remainder);
+        let prefix_length = find_matching_prefix(&unmatched[..recent_count], remainder);
         let is_last_read = !window.has_earlier_blocks() || window.flows.count_requests() > MAX_REQUEST_COUNT;
-        if is_last_read || prefix_length.is_some_and(|length| length <= recent_count) {
+        if is_last_read || prefix_length.is_some() {
             unmatched.truncate(prefix_length.unwrap_or(recent_count));
             break unmatched;
         }
@@ -82,17 +82,21 @@ pub fn itemize_in_flight<S: AuditSource>(
     window.read_earlier_blocks(FIRST_BLOCK_COUNT)?;
     let expected = report.parked.wrapping_add(report.in_flight);
     let (mut values, mut remainder) = (Vec::new(), expected);
-    let (mut progressed_at, mut end_read_at) = (Instant::now(), Instant::now());
+    let mut progressed_at = Instant::now();
+    // Whether a channel had a backlog at the timeout. What was acknowledged by then is in the blocks of the next read.
+    let mut has_backlog = None;
     while remainder != Value::default() {
-        // `end` comes from the previous read, so the timeout counts only up to the start of that one.
-        let has_timed_out = end_read_at.saturating_duration_since(progressed_at) > S::ARRIVAL_TIMEOUT;
-        end_read_at = Instant::now();
+        // `end` comes from the previous read, so only a timeout before that one counts.
+        let has_timed_out = has_backlog.is_some();
+        if !has_timed_out && progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT {
+            has_backlog = Some(source.has_channel_backlog());
+        }
         let end = window.list_last_heights();
         window.read_later_blocks()?;
         values = window.flows.list_arrivals(cut, &end);
         let next_remainder = values.iter().map(|(_, value)| *value).fold(expected, Value::wrapping_sub);
         if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
-            progressed_at = Instant::now();
+            (progressed_at, has_backlog) = (Instant::now(), None);
         } else if has_timed_out {
             values.extend(find_stalled_value(&mut window, (cut, &end), remainder)?);
             break;
@@ -104,7 +108,7 @@ pub fn itemize_in_flight<S: AuditSource>(
     // No block is left to show value that a channel has held since before the window.
     let earlier = subtract_value(expected, report.sum_requests())
         .filter(|earlier| *earlier != Value::default() && window.find_start_time_ms().is_some())
-        .filter(|earlier| subtract_value(report.supply, *earlier).is_some() && source.has_channel_backlog());
+        .filter(|earlier| subtract_value(report.supply, *earlier).is_some() && has_backlog == Some(true));
     report.sent_before_window = earlier.unwrap_or_default();
     report.verified_block_count = window.block_count;
     report.mismatched_blocks = window.mismatched_blocks;

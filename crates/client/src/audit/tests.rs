@@ -199,8 +199,44 @@ fn transfer_that_arrived_in_a_deleted_block_is_not_in_flight_whatever_the_clocks
         ledger.first_heights[1] = 2;
         assert_balanced(&ledger.audit_last_blocks(), &[]);
         ledger.push_transfer(0, 2);
-        assert_balanced(&ledger.audit_last_blocks(), &[(2, make_value(100, 0))]);
+        ledger.has_channel_backlog = true;
+        let report = ledger.audit_last_blocks();
+        let is_listed = destination_time_ms < HOUR_MS - 60_000;
+        assert_balanced(&report, &[(2, make_value(100, 0))][..usize::from(is_listed)]);
+        assert_eq!(report.sent_before_window.money, if is_listed { 0 } else { 100 });
     }
+}
+
+#[test]
+fn settled_transfer_is_not_listed_for_a_stalled_one_of_the_same_amount() {
+    let mut ledger = ScriptedLedger::new();
+    ledger.push_transfer(0, 1);
+    ledger.push_transfer(0, 2);
+    ledger.push_last_hop(2, 2, ReceiptBody::Credit { amount: 100 });
+    ledger.push_empty_blocks(2, 1);
+    ledger.first_heights = [2, 1, 2];
+    assert!(!ledger.audit_last_blocks().is_balanced(), "no channel holds the value");
+    ledger.has_channel_backlog = true;
+    let report = ledger.audit_last_blocks();
+    assert_balanced(&report, &[]);
+    assert_eq!(report.sent_before_window, make_value(100, 0));
+}
+
+#[test]
+fn value_that_is_stalled_behind_a_million_requests_balances() {
+    let mut ledger = ScriptedLedger::new();
+    ledger.has_channel_backlog = true;
+    ledger.push_transfer(0, 1);
+    ledger.push_request(0, 2, Operation::FreezeAccount, Value::default());
+    let entry = ledger.chains[0][2].entries[0].clone();
+    for block_number in 1..=64 {
+        let numbers = (0..16_000).map(|index| block_number * 16_000 + index);
+        let entries = numbers.map(|number| Entry { key: make_key(number), ..entry.clone() });
+        ledger.push_block(0, entries.collect(), |_| {});
+    }
+    let report = ledger.audit_last_blocks();
+    assert_balanced(&report, &[]);
+    assert_eq!(report.sent_before_window, make_value(100, 0));
 }
 
 #[test]
