@@ -61,6 +61,8 @@ pub enum BucketFact {
     Signers(Vec<Signer>),
     /// The request of the receipt at this position was rejected as `route_congested`.
     Congestion,
+    /// The final receipt of the request that is replayed at this position, and its bucket.
+    LastHop(Position, BucketId),
     Entry(Entry, Neighbors),
     /// It follows all entries of its block.
     Read(Query, Answer),
@@ -90,7 +92,7 @@ impl SortWriter<'_, BucketFact> {
         let rank = match fact {
             BucketFact::RecordUse(_) => 0,
             BucketFact::Signers(_) => 1,
-            BucketFact::Congestion => 2,
+            BucketFact::Congestion | BucketFact::LastHop(..) => 2,
             BucketFact::Entry(..) => 3,
             BucketFact::Read(..) => 4,
         };

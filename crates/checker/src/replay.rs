@@ -26,6 +26,7 @@ struct Replay<'a, 'w> {
     /// What the join by request key found about the next entry.
     signers: Option<Vec<Signer>>,
     is_congested: bool,
+    last_hop: Option<(Position, BucketId)>,
     /// The switches that the replay has not reached.
     switches: &'a [Switch],
     /// The bounds of the ledger time that previous owners reached. A cut lies between two blocks, and the handoff
@@ -60,6 +61,7 @@ pub fn replay_partition(
             records: Records::default(),
             signers: None,
             is_congested: false,
+            last_hop: None,
             switches: context.ownership.get_switches(id),
             carried_time_ms: (0, 0),
             hop_ends,
@@ -77,9 +79,10 @@ impl Replay<'_, '_> {
                 BucketFact::RecordUse(key) => self.records.track_key(key),
                 BucketFact::Signers(signers) => self.signers = Some(signers),
                 BucketFact::Congestion => self.is_congested = true,
+                BucketFact::LastHop(position, bucket) => self.last_hop = Some((position, bucket)),
                 BucketFact::Entry(entry, neighbors) => {
                     self.check_entry(position, &entry, &neighbors);
-                    (self.signers, self.is_congested) = (None, false);
+                    (self.signers, self.is_congested, self.last_hop) = (None, false, None);
                 }
                 BucketFact::Read(query, answer) => self.check_read(position.block, &query, &answer),
             }
@@ -268,7 +271,25 @@ impl Replay<'_, '_> {
         })
     }
 
-    fn check_replay(&self, position: Position, entry: &Entry) {
+    /// Returns whether the last hop of `entry`, at `position` in `bucket`, may have sent its outcome to the sender.
+    fn may_return_outcome(&self, entry: &Entry, position: Position, bucket: BucketId) -> bool {
+        let Context { network, logs, system, ownership, .. } = self.context;
+        let header = logs.get_header(position.block);
+        let switches = ownership.get_switches(bucket).iter().filter(|switch| switch.epoch <= header.epoch);
+        let cut_times_ms = switches.filter_map(|switch| Some(logs.get_header(switch.cut?).ledger_time_ms));
+        let time_ms = cut_times_ms.fold(header.ledger_time_ms, u64::max);
+        system.get_protocol(header.epoch).returns_pruned_outcomes
+            && entry.key.id.timestamp_ms()
+                < time_ms.saturating_sub(network.genesis.parameters.record_retention_ms)
+    }
+
+    fn check_replay(&mut self, position: Position, entry: &Entry) {
+        if let Some((hop_position, bucket)) = self.last_hop
+            && entry.account == entry.key.account
+            && self.may_return_outcome(entry, hop_position, bucket)
+        {
+            self.records.complete_record(self.context.logs.get_header(hop_position.block).height, entry);
+        }
         let candidates = self.records.list_candidates(entry.key, self.get_watermarks(position.block));
         let is_valid = (entry.balance_change, entry.balance) == (0, 0)
             && candidates.iter().flatten().flatten().any(|record| {

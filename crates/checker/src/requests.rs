@@ -38,6 +38,9 @@ impl<'a> RequestJoin<'a> {
         }
         let is_congested =
             self.entries.iter().any(|entry| entry.status == Status::Rejected(RejectCode::RouteCongested));
+        let last_hop = (self.entries.iter())
+            .find(|entry| matches!(entry.step, StepKind::Receipt) && entry.status.is_final())
+            .map(|entry| BucketFact::LastHop(entry.position, entry.bucket));
         let (mut execution, mut final_status) = (None, None);
         for index in 0..self.entries.len() {
             let entry @ EntryFact { position, status, bucket, .. } = self.entries[index];
@@ -59,7 +62,10 @@ impl<'a> RequestJoin<'a> {
                 StepKind::Receipt if is_congested => {
                     bucket_facts.push_at(bucket, position, &BucketFact::Congestion)
                 }
-                StepKind::Receipt | StepKind::Replay => {}
+                StepKind::Replay => {
+                    last_hop.iter().for_each(|fact| bucket_facts.push_at(bucket, position, fact))
+                }
+                StepKind::Receipt => {}
             }
             if status.is_final()
                 && let Some(other) = final_status.replace(status).filter(|other| *other != status)

@@ -43,6 +43,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::SupportedVersions(_)
         | ChannelMessage::EventCancelled(_)
+        | ChannelMessage::Outcome { .. }
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

@@ -273,6 +273,11 @@ impl RowKey {
         Self::for_queue(PARKED_RECEIPT_TABLE, id.0, index)
     }
 
+    /// It shares its indexes with the parked receipts.
+    pub fn for_parked_outcome(id: MoveId, index: u64) -> Self {
+        Self::for_parked_receipt(id, index).get_successor()
+    }
+
     fn for_queue(table: u8, queue: u32, index: u64) -> Self {
         Self::for_table(Partition::SHARD, table).append(&queue.to_be_bytes()).append(&index.to_be_bytes())
     }

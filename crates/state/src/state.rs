@@ -164,9 +164,12 @@ impl State {
 
     /// Deletes and returns a row of a queue, which must exist.
     pub fn take_unversioned_row(&mut self, key: RowKey) -> Vec<u8> {
-        let value = self.rows.get_uncached(key).expect("a queue has a row per index");
-        self.write_unversioned_row(key, None);
-        value
+        self.take_optional_row(key).expect("a queue has a row per index")
+    }
+
+    /// Deletes and returns an unversioned row, if it exists.
+    pub fn take_optional_row(&mut self, key: RowKey) -> Option<Vec<u8>> {
+        self.rows.get_uncached(key).inspect(|_| self.write_unversioned_row(key, None))
     }
 
     pub fn confirm_flush(&mut self, height: Height) {

@@ -130,6 +130,8 @@ pub struct ProtocolConfig {
     pub omits_implied_digests: bool,
     /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
+    /// Whether a last hop whose id is pruned on the counterparty's bucket sends its outcome to the sender's record.
+    pub returns_pruned_outcomes: bool,
     /// Whether load reports are dropped while the channel to the control shard is half full.
     pub bounds_load_reports: bool,
     /// Whether a volume with records of a bucket that has left outlasts a jump of this shard's ledger time.
@@ -181,6 +183,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    returns_pruned_outcomes: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
     frees_returned_payouts: false,
@@ -220,6 +223,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    returns_pruned_outcomes: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
     frees_returned_payouts: false,
@@ -253,6 +257,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
     min_forecast_base_cost: 0,
     has_shard_timer: true,
+    returns_pruned_outcomes: true,
     bounds_load_reports: true,
     keeps_volumes_of_moved_buckets: true,
     frees_returned_payouts: true,

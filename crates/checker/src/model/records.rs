@@ -113,6 +113,17 @@ impl Records {
         }
     }
 
+    /// Gives a saved record the outcome in `replay`, which the counterparty has returned from its block at `height`.
+    pub fn complete_record(&mut self, height: Height, replay: &Entry) {
+        if let Some(Some(record)) = self.records.get_mut(&replay.key)
+            && record.digest == replay.digest
+            && !record.status.is_final()
+            && replay.status.is_final()
+        {
+            **record = build_record(height, replay);
+        }
+    }
+
     /// Returns every result that a look-up of `key` may have, given the bounds of the watermark.
     pub fn list_candidates(
         &self,

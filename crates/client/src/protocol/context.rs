@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mojave_types::{
-    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, SenderRanks, ShardId,
-    ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
+    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, RequestId, SenderRanks,
+    ShardId, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -296,6 +296,12 @@ impl Context {
             }
             None => self.choose_writer(failed.shard, tried),
         }
+    }
+
+    /// Returns whether `id` is within the retention period by the local clock.
+    pub fn is_id_current(&self, id: RequestId) -> bool {
+        id.timestamp_ms().saturating_add(self.network.genesis.parameters.record_retention_ms)
+            > self.now / 1000
     }
 
     pub fn observe_header(&mut self, header: &BlockHeader) {

@@ -196,9 +196,7 @@ impl ClientCore {
 
     /// Reads the ledger time of `shard`, which has refused `id` as too old, unless it is that old by the local clock too.
     fn check_ledger_time(&mut self, shard: ShardId, id: RequestId) {
-        let retention_ms = self.context.network.genesis.parameters.record_retention_ms;
-        let is_current = id.timestamp_ms().saturating_add(retention_ms) > self.context.now / 1000;
-        if is_current && self.ledger_time_read.is_none() {
+        if self.context.is_id_current(id) && self.ledger_time_read.is_none() {
             self.ledger_time_read = self.read_shard(shard, Query::Header, self.context.now).ok();
         }
     }

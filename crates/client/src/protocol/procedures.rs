@@ -1,7 +1,8 @@
 //! Calls that consist of consecutive reads: status look-ups, proofs by key and plans.
 
 use mojave_types::{
-    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, RequestKey, SignedPlan, ValidatorSet,
+    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, Refusal, RequestKey, SignedPlan,
+    ValidatorSet,
 };
 
 use super::context::Context;
@@ -69,8 +70,15 @@ impl Procedure {
         result: Result<ReadResult, ClientError>,
         context: &mut Context,
     ) -> Continuation {
-        let ReadResult { shard, answer, .. } = match (result, &self) {
+        let ReadResult { shard, answer, .. } = match (result, &mut *self) {
             (Ok(read), _) => read,
+            // The counterparty's ledger time is ahead, so its shard returns the outcome to the sender's record.
+            (Err(ClientError::Refused(Refusal::OutcomeUnknown)), Self::LookUp { key, sender_record })
+                if sender_record.is_some() && context.is_id_current(key.id) =>
+            {
+                *sender_record = None;
+                return read_record(*key, key.account, POLL_INTERVAL);
+            }
             (Err(error), Self::LookUp { .. }) => {
                 return finish(ClientEvent::LookedUp { call, result: Err(error) });
             }

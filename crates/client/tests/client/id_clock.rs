@@ -1,7 +1,7 @@
 //! The times of new request ids while a shard's ledger time is ahead of the wall clock.
 
-use mojave_client::ClientError;
-use mojave_types::Refusal;
+use mojave_client::{ClientError, ClientEvent};
+use mojave_types::{Refusal, ShardId, Status};
 
 use crate::world::{Behavior, World, build_account};
 
@@ -41,6 +41,28 @@ fn refusal_of_a_current_id_as_too_old_makes_the_client_read_the_ledger_time() {
     assert!(matches!(world.wait_for_outcome(call), Err(ClientError::Refused(Refusal::OutcomeUnknown))));
     assert_eq!(world.core.create_request_id(world.now).timestamp_ms(), ledger_time_ms);
     assert_eq!(world.events.len(), 1);
+}
+
+#[test]
+fn submission_and_look_up_await_the_senders_record_if_the_recipient_has_pruned_a_current_id() {
+    let mut world = World::new();
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+    let key = request.request.key;
+    world.ledger_times_ms[1] = world.now / 1000 + LEAD_MS;
+    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+    world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
+    let submission = world.core.submit(request, world.now).unwrap();
+    world.run_for(1_000_000);
+    let look_up = world.core.look_up(key, world.now).unwrap();
+    let proof = world.core.prove(key, world.now).unwrap();
+    world.run_for(5_000_000);
+    let record = world.ledgers[0].records.get_mut(&(key, key.account)).unwrap();
+    (record.status, record.next_hop) = (Status::Settled, None);
+    for call in [submission, proof] {
+        assert_eq!(world.wait_for_outcome(call).map(|outcome| outcome.status()), Ok(Status::Settled));
+    }
+    let ClientEvent::LookedUp { result, .. } = world.wait(look_up) else { panic!("expected LookedUp") };
+    assert_eq!(result.unwrap().unwrap().record.status, Status::Settled);
 }
 
 #[test]

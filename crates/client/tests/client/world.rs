@@ -310,6 +310,12 @@ impl World {
                 ..Default::default()
             })),
             Query::Ownership => Answer::Ownership(self.ownership.clone()),
+            Query::Record { key, .. }
+                if key.id.timestamp_ms() + self.network.genesis.parameters.record_retention_ms
+                    < self.ledger_times_ms[shard.index()] =>
+            {
+                Answer::Refused(Refusal::OutcomeUnknown)
+            }
             Query::Record { key, account } => {
                 Answer::Record(self.ledgers[shard.index()].records.get(&(*key, *account)).cloned())
             }

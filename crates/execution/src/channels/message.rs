@@ -6,7 +6,7 @@ use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
     AccountId, BucketId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt,
-    ReceiptBody, RequestKey, SystemConfig, ValidatorSet, decode, encode_into,
+    ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, decode, encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -98,6 +98,11 @@ pub enum Message {
     /// From the destination to the control shard, beside `Ready`.
     Staged {
         id: MoveId,
+    },
+    /// To the owner of the sender's bucket: the final record that the counterparty's bucket could not keep.
+    Outcome {
+        key: RequestKey,
+        record: Record,
     },
 }
 

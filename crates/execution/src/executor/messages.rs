@@ -102,6 +102,7 @@ impl Executor {
                     Receipt { key, digest: request.compute_digest(), account, body, payout_slot: None };
                 self.create_hop_executor().accept_receipt(receipt, Some(&request));
             }
+            Message::Outcome { key, record } => self.create_hop_executor().route_outcome(key, record),
             Message::Epoch { .. } | Message::ConfiguredEpoch { .. } if epoch <= self.block.header.epoch => {}
             Message::Epoch { moves } => self.start_epoch(epoch, moves, None)?,
             Message::ConfiguredEpoch { moves, config } => self.start_epoch(epoch, moves, Some(config))?,

@@ -24,7 +24,9 @@ use crate::channels::{Channels, Message};
 use crate::expiry_ticks::ExpiryTicks;
 use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
-use crate::moves::{MigrationDestination, MigrationSource, create_residues, route_sealed_range};
+use crate::moves::{
+    MigrationDestination, MigrationSource, ParkedMessage, create_residues, route_sealed_range,
+};
 use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
@@ -304,17 +306,22 @@ impl Executor {
         let mut remaining_count = MAX_PARKED_RECEIPTS_PER_COMMIT;
         for id in self.destination.list_ids() {
             while remaining_count > 0
-                && let Some(receipt) = self.destination.take_parked_receipt(&mut self.state, id)
+                && let Some(message) = self.destination.take_parked_message(&mut self.state, id)
             {
                 remaining_count -= 1;
                 let last_index = self.block.entries.len().checked_sub(1);
                 if self.protocol.separates_parked_receipts
+                    && let ParkedMessage::Receipt(receipt) = &message
                     && last_index.is_some_and(|index| self.block.entries.get(index).key == receipt.key)
                 {
                     self.finish_block();
                 }
                 self.finish_full_block();
-                self.create_hop_executor().accept_parked_receipt(receipt);
+                let mut hops = self.create_hop_executor();
+                match message {
+                    ParkedMessage::Receipt(receipt) => hops.accept_parked_receipt(receipt),
+                    ParkedMessage::Outcome(key, record) => hops.route_outcome(key, record),
+                }
             }
             let timer_ms = self.get_timer_ms();
             self.destination.advance_move(&mut self.state, &mut self.channels, self.protocol, timer_ms, id);

@@ -9,7 +9,7 @@ use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffect
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
     AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, Operation, RECEIPT_COST, REQUEST_COST,
-    Receipt, ReceiptBody, Refusal, Request, RequestKey, SeatRange, SignedRequest, Status, Step,
+    Receipt, ReceiptBody, Record, Refusal, Request, RequestKey, SeatRange, SignedRequest, Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
@@ -18,7 +18,7 @@ pub use self::records::{RecordKeeper, RecordRole};
 use crate::cancellations::{CancellationQueue, store_cancellation};
 use crate::channels::Message;
 use crate::load::LoadMeter;
-use crate::moves::MigrationDestination;
+use crate::moves::{MigrationDestination, ParkedMessage};
 use crate::routing::{check_backlog, check_route};
 
 /// Everything that a hop may touch.
@@ -153,7 +153,7 @@ impl HopExecutor<'_> {
             BucketStatus::Active => self.apply_receipt(bucket, receipt, request),
             BucketStatus::AwaitingHandoff(id) => {
                 totals.parked = totals.parked.wrapping_add(receipt.body.get_value());
-                self.destination.park_receipt(state, id, &receipt);
+                self.destination.park_message(state, id, &ParkedMessage::Receipt(receipt));
             }
             BucketStatus::Absent => {
                 totals.sent = totals.sent.wrapping_add(receipt.body.get_value());
@@ -176,7 +176,8 @@ impl HopExecutor<'_> {
         let ReceiptEffects { status, balance_change, seats, receipts } =
             mojave_ledger::apply_receipt(&mut self.ledger, &self.environment, &receipt, slot);
         self.add_cost(bucket, RECEIPT_COST * (1 + receipts.len() as u32));
-        self.records.record_hop(self.ledger.state, bucket, (&receipt, request), status, &seats);
+        let pruned_record =
+            self.records.record_hop(self.ledger.state, bucket, (&receipt, request), status, &seats);
         // Only the counterparty can be unknown, because accounts are never deleted. Its hop then returns the value.
         let balance = slot.map_or(0, |slot| self.change_balance(slot, balance_change));
         let Receipt { key, digest, account, body, payout_slot } = receipt;
@@ -188,6 +189,30 @@ impl HopExecutor<'_> {
                 Receipt { key, digest, account, body, payout_slot: payout_slot.clone() },
                 None,
             );
+        }
+        if let Some(record) = pruned_record.filter(|_| self.environment.protocol.returns_pruned_outcomes) {
+            self.route_outcome(key, record);
+        }
+    }
+
+    /// Stores, parks or sends the final `record` of `key`, depending on where the sender's bucket is.
+    #[cold]
+    pub fn route_outcome(&mut self, key: RequestKey, record: Record) {
+        let ShardLedger { state, block, channels, ownership } = &mut self.ledger;
+        let bucket = key.account.bucket();
+        match state.buckets.get_status(bucket) {
+            BucketStatus::Active => {
+                if self.records.replace_sender_record(state, bucket, key, &record) {
+                    // The entry notifies the watches on the sender.
+                    block.entries.push(&build_replay_entry(key, key.account, record));
+                }
+            }
+            BucketStatus::AwaitingHandoff(id) => {
+                self.destination.park_message(state, id, &ParkedMessage::Outcome(key, record));
+            }
+            BucketStatus::Absent => {
+                channels.send_message(state, ownership.get_owner(bucket), Message::Outcome { key, record });
+            }
         }
     }
 

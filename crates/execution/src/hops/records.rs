@@ -152,7 +152,8 @@ impl RecordKeeper {
         insert_record(state, bucket, key, &record, request);
     }
 
-    /// Records that `receipt` was applied in `bucket`, with `status` and `seats` as the result.
+    /// Records that `receipt` was applied in `bucket`, with `status` and `seats` as the result. Returns the final record
+    /// if `bucket` is the counterparty's and has pruned the id.
     #[inline]
     pub fn record_hop(
         &mut self,
@@ -161,61 +162,42 @@ impl RecordKeeper {
         (receipt, request): (&Receipt, Option<&Request>),
         status: Status,
         seats: &[u32],
-    ) {
-        match RecordRole::for_receipt(&receipt.body) {
-            Some(RecordRole::Counterparty) => self.record_counterparty_hop(
-                state,
-                bucket,
-                (receipt, request),
-                Outcome { status, seats: seats.to_vec() },
-            ),
-            Some(RecordRole::Sender) => {
-                self.record_sender_hop(state, bucket, receipt, Outcome { status, seats: seats.to_vec() });
-            }
-            None => {}
-        }
-    }
-
-    /// Records a hop on the counterparty of a one-way operation.
-    #[inline]
-    fn record_counterparty_hop(
-        &mut self,
-        state: &mut State,
-        bucket: BucketId,
-        (receipt, request): (&Receipt, Option<&Request>),
-        outcome: Outcome,
-    ) {
+    ) -> Option<Record> {
+        let (role, seats) = (RecordRole::for_receipt(&receipt.body)?, seats.to_vec());
         if let Some(request_outcome) = &mut self.request_outcome {
-            *request_outcome = outcome;
-        } else if !self.is_pruned(state, bucket, receipt.key) {
-            let Outcome { status, seats } = outcome;
-            let height = state.journal.get_open_height();
-            let next_hop = (!status.is_final()).then_some(receipt.key.account);
-            let record = Record { digest: receipt.digest, status, height, next_hop, seats };
-            insert_record(state, bucket, receipt.key, &record, request);
+            *request_outcome = Outcome { status, seats };
+            return None;
         }
+        let Receipt { key, digest, .. } = *receipt;
+        let next_hop = (!status.is_final()).then_some(key.account);
+        let record = Record { digest, status, height: state.journal.get_open_height(), next_hop, seats };
+        match role {
+            RecordRole::Counterparty if self.is_pruned(state, bucket, key) => {
+                return status.is_final().then_some(record);
+            }
+            RecordRole::Counterparty => insert_record(state, bucket, key, &record, request),
+            RecordRole::Sender => _ = self.replace_sender_record(state, bucket, key, &record),
+        }
+        None
     }
 
-    /// Records the last hop of a request on its sender.
-    fn record_sender_hop(
-        &mut self,
+    /// Makes the final `record` that of `key` in `bucket`, its sender's. Returns false if `bucket` no longer has one.
+    pub fn replace_sender_record(
+        &self,
         state: &mut State,
         bucket: BucketId,
-        receipt: &Receipt,
-        outcome: Outcome,
-    ) {
-        if self.request_outcome.is_some() {
-            self.request_outcome = Some(outcome);
-        } else if !self.is_pruned(state, bucket, receipt.key) {
-            let Receipt { key, digest, .. } = *receipt;
-            let Outcome { status, seats } = outcome;
-            let height = state.journal.get_open_height();
-            let record = Record { digest, status, height, next_hop: None, seats };
-            if let Some(frozen) = FrozenRecord::find(state, bucket, key) {
-                frozen.write(state, &record);
-            } else if let Some(old_record) = state.records.get(&state.buckets, bucket, key) {
-                state.records.replace(&state.buckets, &mut state.journal, bucket, key, &old_record, &record);
-            }
+        key: RequestKey,
+        record: &Record,
+    ) -> bool {
+        if self.is_pruned(state, bucket, key) {
+            return false;
         }
+        if let Some(frozen) = FrozenRecord::find(state, bucket, key) {
+            frozen.write(state, record);
+            return true;
+        }
+        let Some(old_record) = state.records.get(&state.buckets, bucket, key) else { return false };
+        state.records.replace(&state.buckets, &mut state.journal, bucket, key, &old_record, record);
+        true
     }
 }

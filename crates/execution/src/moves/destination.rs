@@ -8,11 +8,17 @@ use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, ProtocolConfig,
-    Receipt, ShardEvent, ValidatorIndex, ValidatorSet, encode,
+    Receipt, Record, RequestKey, ShardEvent, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::{Channels, Message};
+
+/// What waits for the handoff of its bucket.
+pub enum ParkedMessage {
+    Receipt(Receipt),
+    Outcome(RequestKey, Record),
+}
 
 /// Its times are those of the `ShardTimer`.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,7 +42,7 @@ struct IncomingMove {
     exporters: ValidatorSet,
     phase: Phase,
     attesters: ValidatorSet,
-    /// The parked receipts have the indexes `applied_count..parked_count`.
+    /// The parked messages have the indexes `applied_count..parked_count`.
     parked_count: u64,
     applied_count: u64,
 }
@@ -225,21 +231,34 @@ impl MigrationDestination {
         block.events.push(ShardEvent::BucketActivated { id, bucket, size_bytes });
     }
 
-    /// Keeps `receipt` until the handoff of move `id`.
-    pub fn park_receipt(&mut self, state: &mut State, id: MoveId, receipt: &Receipt) {
+    /// Keeps `message` until the handoff of move `id`.
+    pub fn park_message(&mut self, state: &mut State, id: MoveId, message: &ParkedMessage) {
         let incoming = self.moves.get_mut(&id).expect("a switched move is never aborted");
-        let key = RowKey::for_parked_receipt(id, incoming.parked_count);
+        let index = incoming.parked_count;
         incoming.parked_count += 1;
-        state.write_unversioned_row(key, Some(encode(receipt)));
+        let (key, value) = match message {
+            ParkedMessage::Receipt(receipt) => (RowKey::for_parked_receipt(id, index), encode(receipt)),
+            ParkedMessage::Outcome(key, record) => {
+                (RowKey::for_parked_outcome(id, index), encode(&(key, record)))
+            }
+        };
+        state.write_unversioned_row(key, Some(value));
     }
 
-    /// Returns the next receipt that waited for the handoff of move `id`, once that is executed.
-    pub fn take_parked_receipt(&mut self, state: &mut State, id: MoveId) -> Option<Receipt> {
+    /// Returns the next message that waited for the handoff of move `id`, once that is executed.
+    pub fn take_parked_message(&mut self, state: &mut State, id: MoveId) -> Option<ParkedMessage> {
         let incoming = self.moves.get_mut(&id)?;
         (incoming.is_activated() && incoming.applied_count < incoming.parked_count).then(|| {
-            let row = state.take_unversioned_row(RowKey::for_parked_receipt(id, incoming.applied_count));
+            let index = incoming.applied_count;
             incoming.applied_count += 1;
-            decode_row(&row)
+            match state.take_optional_row(RowKey::for_parked_receipt(id, index)) {
+                Some(row) => ParkedMessage::Receipt(decode_row(&row)),
+                None => {
+                    let (key, record) =
+                        decode_row(&state.take_unversioned_row(RowKey::for_parked_outcome(id, index)));
+                    ParkedMessage::Outcome(key, record)
+                }
+            }
         })
     }
 

@@ -4,6 +4,6 @@ mod destination;
 mod residues;
 mod source;
 
-pub use self::destination::MigrationDestination;
+pub use self::destination::{MigrationDestination, ParkedMessage};
 pub use self::residues::{IdAges, create_residues, estimate_copied_bytes, get_step_ms, route_sealed_range};
 pub use self::source::MigrationSource;

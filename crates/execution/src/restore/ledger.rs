@@ -18,7 +18,7 @@ use super::list_buckets;
 use crate::block_builder::BlockBuilder;
 use crate::channels::{Channel, Channels, Message};
 use crate::expiry_ticks::ExpiryTicks;
-use crate::hops::{RecordRole, ShardLedger};
+use crate::hops::{RecordKeeper, RecordRole, ShardLedger};
 
 /// The ledger time, shard, height and index of an entry. It orders the receipts of one channel as that does.
 type EntryPosition = (u64, ShardId, Height, usize);
@@ -116,7 +116,7 @@ impl ReplayedLedger {
             let receipts = effects.map_err(|reason| format!("entry {index} {reason}: {entry:?}"))?;
             let next_hop =
                 receipts.first().filter(|_| !entry.status.is_final()).map(|receipt| receipt.account);
-            self.write_record(height, &block.entries[..=index], next_hop);
+            self.write_record(environment, height, &block.entries[..=index], next_hop);
             for receipt in receipts {
                 let position = (ledger_time_ms, shard, height, index);
                 self.receipts.entry(entry.key).or_default().push((position, receipt));
@@ -208,7 +208,13 @@ impl ReplayedLedger {
     }
 
     /// Writes the record that the last of `entries` leaves. Each replaces the previous one whole, so none is read.
-    fn write_record(&mut self, height: Height, entries: &[Entry], next_hop: Option<AccountId>) {
+    fn write_record(
+        &mut self,
+        environment: &Environment<'_>,
+        height: Height,
+        entries: &[Entry],
+        next_hop: Option<AccountId>,
+    ) {
         let [.., entry] = entries else { return };
         let account = match &entry.step {
             Step::Request { .. } => entry.account,
@@ -221,6 +227,8 @@ impl ReplayedLedger {
                 match RecordRole::for_receipt(body) {
                     None => return,
                     Some(_) if is_immediate => entry.key.account,
+                    // `Message::Outcome` is in no block, so the replay delivers it at once.
+                    Some(_) if self.is_outcome_returned(environment, entry) => entry.key.account,
                     Some(_) => entry.account,
                 }
             }
@@ -234,6 +242,13 @@ impl ReplayedLedger {
         };
         let key = RowKey::for_record(Partition::for_genesis(account.bucket()), entry.key);
         self.state.journal.write_log.append_value(&key, &RecordValue(&record));
+    }
+
+    fn is_outcome_returned(&self, environment: &Environment<'_>, entry: &Entry) -> bool {
+        let records = RecordKeeper::new(&environment.genesis.parameters, environment.ledger_time_ms);
+        environment.protocol.returns_pruned_outcomes
+            && entry.status.is_final()
+            && records.is_pruned(&self.state, entry.account.bucket(), entry.key)
     }
 
     pub fn finish_block(&mut self) {

@@ -17,21 +17,6 @@ fn create_network_after_jump() -> TestNetwork {
 }
 
 #[test]
-#[should_panic(expected = "the credited payment has no outcome")]
-fn payment_to_a_shard_that_is_two_days_ahead_has_an_outcome() {
-    let mut test = create_network_after_jump();
-    let [sender, to] = test.get_wallets();
-    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
-    test.submit(&signed).unwrap();
-    test.drain();
-    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 7);
-    let records = [(0, sender), (1, to)]
-        .map(|(shard, account)| test.get_executor(shard).get_record(signed.request.key, account));
-    let has_outcome = records.iter().flatten().flatten().any(|record| record.status == Status::Settled);
-    assert!(has_outcome, "the credited payment has no outcome: {records:?}");
-}
-
-#[test]
 #[should_panic(expected = "no id is usable: [Err(OutcomeUnknown), Err(IdInFuture), Err(IdInFuture)]")]
 fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
     let mut test = create_network_after_jump();

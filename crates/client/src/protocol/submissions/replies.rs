@@ -36,6 +36,12 @@ impl Submission {
         };
         context.counters.refusals += 1;
         if self.is_refusal_confirmed(role, from, refusal, context) {
+            if role == Role::Recipient && context.is_id_current(self.key.id) {
+                // The recipient's ledger time is ahead, so its shard returns the outcome to the sender's record.
+                self.stop_recipient_leg();
+                self.resume_watching(context);
+                return Ok(());
+            }
             return Err(ClientError::Refused(refusal));
         }
         if role == Role::Sender {
@@ -190,9 +196,13 @@ impl Submission {
         }
         if self.has_recipient && account == self.legs[Role::Recipient as usize].account {
             // The recipient returned the value, so the sender's account has the last hop.
-            self.has_recipient = false;
-            self.legs[Role::Recipient as usize].stop();
+            self.stop_recipient_leg();
         }
         is_first
+    }
+
+    fn stop_recipient_leg(&mut self) {
+        self.has_recipient = false;
+        self.legs[Role::Recipient as usize].stop();
     }
 }

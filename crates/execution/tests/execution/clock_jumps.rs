@@ -1,0 +1,132 @@
+//! Requests between shards whose ledger times differ by more than the retention period.
+
+use mojave_types::RejectCode::*;
+use mojave_types::Status::{Rejected, Saved, Settled};
+use mojave_types::*;
+
+use crate::harness::*;
+use crate::seals::{DAY_MS, SealingNetwork};
+
+/// Makes the ledger time of `shard` jump two days ahead.
+fn advance_shard(test: &mut TestNetwork, shard: u16) {
+    test.now_ms += 2 * DAY_MS;
+    test.commit(shard, vec![Item::Tick]);
+    test.now_ms -= 2 * DAY_MS;
+}
+
+/// Returns three shards, of which shard 1 has jumped two days ahead.
+fn create_network_after_jump() -> TestNetwork {
+    let mut test = TestNetwork::new(3);
+    advance_shard(&mut test, 1);
+    test
+}
+
+/// Checks that a look-up and a resend of `signed` give the outcome of its one final entry.
+fn assert_outcome(test: &mut TestNetwork, signed: &SignedRequest, expected: Status) {
+    let key = signed.request.key;
+    let entry = test.get_final_entry(key);
+    let record = test.get_record(key, key.account).unwrap();
+    assert_eq!((entry.status, record.status, record.next_hop), (expected, expected, None), "{signed:?}");
+    let replay = test.submit(signed).unwrap();
+    assert_eq!((replay.step, replay.status, replay.seats), (Step::Replay, expected, entry.seats));
+}
+
+#[test]
+fn payment_to_a_shard_that_is_two_days_ahead_has_an_outcome() {
+    let mut test = create_network_after_jump();
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.submit(&signed).unwrap();
+    assert!(test.relay(0, 1) && test.relay(1, 0));
+    let entries: Vec<_> = test.shards[0].blocks.last().unwrap().entries.iter().collect();
+    assert!(
+        matches!(entries[..], [Entry { step: Step::Replay, status: Settled, account, .. }] if account == sender)
+    );
+    assert_outcome(&mut test, &signed, Settled);
+    test.drain();
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 7);
+    test.verify_history();
+}
+
+#[test]
+fn every_operation_on_a_shard_that_is_ahead_has_an_outcome() {
+    let mut test = TestNetwork::new(3);
+    let ([sender, to], event) = (test.get_wallets(), test.get_genesis_event());
+    let ticket = test.buy_ticket(sender, 0);
+    advance_shard(&mut test, 1);
+    let permit = ScanPermit { holder: to, ticket, scanner: sender, expires_at_ms: test.now_ms + 3 * DAY_MS };
+    let token = Box::new(permit.sign(&test.network, &test.get_genesis_key(to)));
+    let cases = [
+        (Operation::Transfer { to: get_unknown_account(1), amount: 1 }, Rejected(UnknownRecipient)),
+        (Operation::TransferTicket { ticket, to }, Settled),
+        (Operation::ScanTicket { token: token.clone(), gate: 1 }, Settled),
+        (Operation::ScanTicket { token, gate: 2 }, Rejected(TicketRedeemed)),
+        (build_purchase(event.issuer, event, &[1], 5000), Settled),
+    ];
+    for (operation, expected) in cases {
+        let signed = test.sign(sender, operation);
+        test.settle(&signed);
+        assert_outcome(&mut test, &signed, expected);
+    }
+    test.verify_history();
+}
+
+#[test]
+fn returned_outcome_is_forwarded_and_parked_while_its_sender_moves() {
+    let mut test = create_network_after_jump();
+    let [_, to, sender] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.submit(&signed).unwrap();
+    assert!(test.relay(2, 1));
+    let parked = test.sign(sender, Operation::Transfer { to, amount: 8 });
+    test.submit(&parked).unwrap();
+    let bundle = test.build_missing_bundle(2, 1).unwrap();
+    test.start_move(sender.bucket(), 0);
+    assert!(test.relay(0, 2) && test.attest(2) && test.relay(2, 0) && test.attest(0) && test.relay(0, 1));
+    test.commit(1, vec![bundle]);
+    assert!(test.relay(1, 0));
+    assert_eq!(
+        test.get_executor(0).check_route(sender.bucket()),
+        Err(Refusal::Migrating { retry_after_ms: 50 })
+    );
+    test.restart_secondary(0);
+    test.drain();
+    assert_outcome(&mut test, &signed, Settled);
+    assert_outcome(&mut test, &parked, Settled);
+    test.verify_history();
+}
+
+#[test]
+fn returned_outcome_replaces_a_sealed_record() {
+    let mut network = SealingNetwork::with_parameters(Parameters::default());
+    let test = &mut network.test;
+    advance_shard(test, 1);
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.submit(&signed).unwrap();
+    while network.test.get_executor(0).get_record(signed.request.key, sender).is_ok() {
+        network.test.now_ms += network.test.network.genesis.parameters.snapshot_interval_ms;
+        network.test.commit(0, vec![Item::Tick]);
+        if network.has_pending_seal(0) {
+            network.finish_seal(0);
+        }
+    }
+    assert_eq!(network.test.submit(&signed), Err(Refusal::RecordUnavailable));
+    network.test.drain();
+    assert_outcome(&mut network.test, &signed, Settled);
+    network.test.verify_history();
+}
+
+#[test]
+fn restore_keeps_an_outcome_that_was_on_its_way_to_the_sender() {
+    let mut test = create_network_after_jump();
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.submit(&signed).unwrap();
+    assert!(test.relay(0, 1));
+    assert_eq!(test.get_record(signed.request.key, sender).unwrap().status, Saved);
+    let replay = test.replay_blocks(&[usize::MAX; 3], |count| count - 1);
+    test.restore_from(&replay);
+    (0..3).for_each(|shard| _ = test.commit(shard, vec![Item::Tick]));
+    assert_outcome(&mut test, &signed, Settled);
+}
