@@ -96,11 +96,11 @@ def check_purchases(history: History) -> None:
 
 
 def check_payout_slots(history: History) -> None:
-    """Under any request ids, no request debits the sender for an index of a batch whose money has not returned."""
+    """Under any request ids, an index of a batch is debited once. From protocol 4 on, a return frees it."""
     executed = history.find_executed_submissions()
     paid_slots: dict[RequestKey, tuple[str, str, int]] = {}
     for entry in history.feed:
-        if entry.kind == "return":
+        if entry.kind == "return" and history.frees_returned_payouts():
             paid_slots.pop(get_key(entry), None)
         elif entry.kind == "payout" and entry.status != "rejected" and (submission := executed.get(get_key(entry))):
             if not isinstance(payout := submission.body.operation, mojave.Payout):

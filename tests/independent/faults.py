@@ -101,7 +101,7 @@ class FaultInjector:
         self._cluster.kill_processes(names)
         self._cluster.require_command("protocol", "activate", "4", "--timeout", str(HANG_TIMEOUT_S))
         self._wait_for_progress()
-        self._recorder.enable_payouts()
+        self._recorder.enable_payouts(protocol_version=4)
         self._cluster.start_processes(names)
         self._require_in_quorum(names)
 

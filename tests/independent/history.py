@@ -86,6 +86,8 @@ class History:
     reads: list[Read] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
     payout_rows: list[PayoutRow] = field(default_factory=list)
+    # The protocol that was active before the first payout was sent.
+    payout_protocol_version: int = 0
     feed: list[mojave.Entry] = field(default_factory=list)
     accounts: dict[str, mojave.Account] = field(default_factory=dict)
     tickets: dict[str, list[mojave.Ticket]] = field(default_factory=dict)
@@ -105,6 +107,14 @@ class History:
             if entry.kind not in ("royalty", "fee"):
                 hops.setdefault(get_key(entry), []).append(entry)
         return hops
+
+    def frees_returned_payouts(self) -> bool:
+        return self.payout_protocol_version >= 4
+
+    def list_returned_payouts(self) -> list[mojave.Entry]:
+        """Returns the request's entry of each payout whose money has returned."""
+        returned_keys = {get_key(entry) for entry in self.feed if entry.kind == "return"}
+        return [entry for entry in self.feed if entry.kind == "payout" and get_key(entry) in returned_keys]
 
     def find_payout_file_keys(self) -> set[RequestKey]:
         """Returns the requests that `mojave transfer --file` signed, which have no submission."""

@@ -144,7 +144,8 @@ class Recorder:
             self._send_queue.extend(unresolved)
         time.sleep(BURST_INTERVAL_S)
 
-    def enable_payouts(self) -> None:
+    def enable_payouts(self, protocol_version: int) -> None:
+        self.history.payout_protocol_version = protocol_version
         self._workload.is_payout_enabled = True
 
     def _pay_file(self) -> None:

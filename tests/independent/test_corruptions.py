@@ -78,6 +78,12 @@ def pay_a_slot_twice(history: History) -> None:
     history.feed[index] = replace(entry, status="saved", rejection=None)
 
 
+def pay_a_returned_slot_under_protocol_3(history: History) -> None:
+    history.payout_protocol_version = 3
+    executed = history.find_executed_submissions()
+    history.feed.append(next(entry for entry in history.list_returned_payouts() if get_key(entry) in executed))
+
+
 def is_already_paid(history: History, entry: mojave.Entry) -> bool:
     return entry.rejection == "already_paid" and entry.sender != history.fee_account
 
@@ -134,6 +140,7 @@ def read_a_future_balance(history: History) -> None:
         (give_a_ticket_two_holders, checks.check_conservation),
         (keep_the_payment_of_a_rejected_order, checks.check_purchases),
         (pay_a_slot_twice, checks.check_payout_slots),
+        (pay_a_returned_slot_under_protocol_3, checks.check_payout_slots),
         (pay_a_slot_twice, checks.check_execution),
         (pay_a_row_twice, checks.check_payout_files),
         (skip_a_row, checks.check_payout_files),

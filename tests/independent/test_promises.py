@@ -44,10 +44,11 @@ def test_history_has_the_hard_cases(history: History) -> None:
     counts.update(request=len(history.submissions), answer=len(history.answers), entry=len(history.feed))
     counts.update(read=len(history.reads), lookup=len(history.lookups))
     counts.update(payout_row=len(history.payout_rows), segment=sum("/segments/" in n for n in history.object_hashes))
+    counts.update(returned_payout=len(history.list_returned_payouts()))
     print(dict(counts))
     expected = {"move", "read", "lookup", "delivery", "return", "ticket", "royalty", "fee", "redeem_ticket"}
     expected |= {"id_conflict", "timeout", "outcome_unknown", "seat_unavailable", "ticket_not_held"}
-    expected |= {"payout", "already_paid", "batch_changed", "payout_row", "segment"}
+    expected |= {"payout", "returned_payout", "already_paid", "batch_changed", "payout_row", "segment"}
     assert expected - set(+counts) == set()
 
 
