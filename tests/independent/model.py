@@ -124,6 +124,7 @@ class Model:
         # A royalty or a fee may precede its sale in the feed, so these are matched at the end.
         self._unmatched_shares: Counter[tuple[RequestKey, str, str, int]] = Counter()
         self._payout_batches: defaultdict[tuple[str, str], PayoutBatch] = defaultdict(PayoutBatch)
+        self._frees_returned_payouts = history.frees_returned_payouts()
         payout_file_keys = history.find_payout_file_keys()
         for entry in history.feed:
             if get_key(entry) in payout_file_keys:
@@ -258,9 +259,9 @@ class Model:
     def _free_slot(self, sender: str, slot: mojave.PayoutSlot) -> None:
         batch = self._payout_batches[sender, slot.batch]
         batch.paid_indexes.remove(slot.index)
-        batch.checksum = (batch.checksum - slot.payment_hash) % 2**64
-        if not batch.paid_indexes:
-            del self._payout_batches[sender, slot.batch]
+        batch.checksum = (batch.checksum - slot.payment_hash + 1) % 2**64
+        if batch.manifest_hash != slot.manifest_hash:
+            batch.manifest_hash = 0
 
     def _get_running_event(self, event: mojave.EventId) -> EventState:
         reject_if(event not in self.events, "unknown_event")
@@ -315,7 +316,7 @@ class Model:
             return replace(receipt, kind=kind, account=sender, rejection=str(error))
         self._update_account(receipt.account, receipt.amount, stored=receipt.tickets)
         if receipt.rejection:
-            if isinstance(operation, mojave.Payout):
+            if isinstance(operation, mojave.Payout) and self._frees_returned_payouts:
                 self._free_slot(sender, operation.slot)
             raise RejectionError(receipt.rejection)
         return None

@@ -20,6 +20,11 @@ pub(crate) fn is_page_stored(state: &mut impl LedgerState, payer: AccountId, slo
     state.load_payout_page(payer, slot.batch, slot.index / PAYOUTS_PER_PAGE) != Default::default()
 }
 
+/// Such a batch keeps its row, so it counts as one page against the payer's limit.
+fn has_only_returns(batch: &PayoutBatch) -> bool {
+    batch.paid_count == 0 && batch.page_count > 0
+}
+
 /// Marks `slot` as paid. `funds_check` is the last of its checks, and an error changes nothing.
 #[cold]
 pub(crate) fn claim_slot(
@@ -29,29 +34,20 @@ pub(crate) fn claim_slot(
     funds_check: Result<(), RejectCode>,
 ) -> Result<(), RejectCode> {
     require(slot.index < MAX_PAYOUT_COUNT, RejectCode::InvalidArgument)?;
-    let batch = state.load_payout_batch(payer, slot.batch);
-    // An index means another payment in another manifest, so only a sender who knows every payment may replace it.
-    require(
-        batch.manifest_hash == slot.manifest_hash || batch.checksum == slot.base_checksum,
-        RejectCode::BatchChanged,
-    )?;
+    let mut batch = state.load_payout_batch(payer, slot.batch);
+    require(batch.accepts_manifest(slot), RejectCode::BatchChanged)?;
     let page_index = slot.index / PAYOUTS_PER_PAGE;
     let mut page = state.load_payout_page(payer, slot.batch, page_index);
     require(!page.is_paid(slot.index), RejectCode::AlreadyPaid)?;
     funds_check?;
-    if page == Default::default() {
+    if page == Default::default() && !has_only_returns(&batch) {
         let stored_page_count = state.load_payout_page_count(payer);
         require(stored_page_count < MAX_PAYOUT_PAGES_PER_PAYER, RejectCode::QuotaExceeded)?;
         state.write_payout_page_count(payer, stored_page_count + 1);
     }
     page.mark_paid(slot.index);
     state.write_payout_page(payer, slot.batch, page_index, &page);
-    let batch = PayoutBatch {
-        manifest_hash: slot.manifest_hash,
-        checksum: batch.checksum.wrapping_add(slot.payment_hash),
-        paid_count: batch.paid_count + 1,
-        page_count: batch.page_count.max(page_index + 1),
-    };
+    batch.add_payment(slot);
     state.write_payout_batch(payer, slot.batch, &batch);
     Ok(())
 }
@@ -63,14 +59,11 @@ pub(crate) fn free_slot(state: &mut impl LedgerState, payer: AccountId, slot: &P
     let mut page = state.load_payout_page(payer, slot.batch, page_index);
     page.mark_unpaid(slot.index);
     state.write_payout_page(payer, slot.batch, page_index, &page);
-    if page == Default::default() {
+    let mut batch = state.load_payout_batch(payer, slot.batch);
+    batch.remove_payment(slot);
+    state.write_payout_batch(payer, slot.batch, &batch);
+    if page == Default::default() && !has_only_returns(&batch) {
         let stored_page_count = state.load_payout_page_count(payer);
         state.write_payout_page_count(payer, stored_page_count - 1);
     }
-    let mut batch = state.load_payout_batch(payer, slot.batch);
-    batch.checksum = batch.checksum.wrapping_sub(slot.payment_hash);
-    batch.paid_count -= 1;
-    // Only pages count against the payer's limit, so a batch without one keeps no row.
-    let batch = if batch.paid_count == 0 { PayoutBatch::default() } else { batch };
-    state.write_payout_batch(payer, slot.batch, &batch);
 }

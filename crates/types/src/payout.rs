@@ -35,12 +35,38 @@ pub struct PayoutSlot {
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct PayoutBatch {
-    /// The manifest of the last payment.
+    /// The manifest of the last payment, or 0 if a payment of another manifest has returned since.
     pub manifest_hash: u64,
+    /// The sum of the hashes of the payments that have not returned, plus the number of returns.
     pub checksum: u64,
     pub paid_count: u32,
     /// The pages from this index on have no paid index.
     pub page_count: u32,
+}
+
+impl PayoutBatch {
+    /// An index means another payment in another manifest, so only a sender who knows every payment may replace it.
+    pub fn accepts_manifest(&self, slot: &PayoutSlot) -> bool {
+        self.manifest_hash == slot.manifest_hash || self.checksum == slot.base_checksum
+    }
+
+    pub fn add_payment(&mut self, slot: &PayoutSlot) {
+        self.manifest_hash = slot.manifest_hash;
+        self.checksum = self.checksum.wrapping_add(slot.payment_hash);
+        self.paid_count += 1;
+        self.page_count = self.page_count.max(slot.index / PAYOUTS_PER_PAGE + 1);
+    }
+
+    /// Applies the return of the payment with `slot`.
+    pub fn remove_payment(&mut self, slot: &PayoutSlot) {
+        // The checksum counts returns. Otherwise an earlier value could recur with other paid indexes.
+        self.checksum = self.checksum.wrapping_sub(slot.payment_hash).wrapping_add(1);
+        self.paid_count -= 1;
+        // The checksum ignores order, so another manifest may have a payment that is still paid at the freed index.
+        if self.manifest_hash != slot.manifest_hash {
+            self.manifest_hash = 0;
+        }
+    }
 }
 
 /// One bit per index, set if it is paid.

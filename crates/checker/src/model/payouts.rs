@@ -22,6 +22,8 @@ pub struct Payouts {
     batches: BTreeMap<(AccountId, PayoutBatchId), BatchState>,
     /// Per payer, the pages that have a paid index.
     pages: BTreeMap<AccountId, BTreeSet<(PayoutBatchId, u32)>>,
+    /// Per payer, the batches whose payments have all returned. Each counts as a page.
+    emptied_batches: BTreeMap<AccountId, BTreeSet<PayoutBatchId>>,
     /// The slot that each payout frees if its money returns.
     pub returnable_slots: BTreeMap<RequestKey, PayoutSlot>,
 }
@@ -40,8 +42,11 @@ impl Payouts {
     pub fn insert_slot(&mut self, payer: AccountId, slot: &PayoutSlot) -> Result<(), RejectCode> {
         let (pages, page) =
             (self.pages.entry(payer).or_default(), (slot.batch, slot.index / PAYOUTS_PER_PAGE));
+        let emptied_batches = self.emptied_batches.entry(payer).or_default();
         require(
-            pages.contains(&page) || pages.len() < MAX_PAYOUT_PAGES_PER_PAYER as usize,
+            emptied_batches.remove(&slot.batch)
+                || pages.contains(&page)
+                || pages.len() + emptied_batches.len() < MAX_PAYOUT_PAGES_PER_PAYER as usize,
             RejectCode::QuotaExceeded,
         )?;
         pages.insert(page);
@@ -64,14 +69,17 @@ impl Payouts {
         let Some(slot) = self.returnable_slots.remove(&key) else { return };
         let batch = self.batches.entry((key.account, slot.batch)).or_default();
         batch.paid_indexes.remove(&slot.index);
-        batch.checksum = batch.checksum.wrapping_sub(slot.payment_hash);
+        batch.checksum = batch.checksum.wrapping_sub(slot.payment_hash).wrapping_add(1);
+        if batch.manifest_hash != slot.manifest_hash {
+            batch.manifest_hash = 0;
+        }
         let page_index = slot.index / PAYOUTS_PER_PAGE;
         let first_index = page_index * PAYOUTS_PER_PAGE;
         if batch.paid_indexes.range(first_index..first_index + PAYOUTS_PER_PAGE).next().is_none() {
             self.pages.entry(key.account).or_default().remove(&(slot.batch, page_index));
         }
         if batch.paid_indexes.is_empty() {
-            *batch = BatchState::default();
+            self.emptied_batches.entry(key.account).or_default().insert(slot.batch);
         }
     }
 

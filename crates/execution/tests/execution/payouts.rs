@@ -121,18 +121,45 @@ fn returned_payout_frees_its_slot_from_protocol_4_on() {
             let build_payout =
                 |to, index| Operation::Payout { to, amount: 30, slot: PayoutSlot { index, ..SLOT } };
             assert_eq!(test.run(payer, build_payout(unknown_account, 0)), Rejected(UnknownRecipient));
-            assert_eq!(read_batch(&mut test, payer, 0) == Default::default(), is_freed);
+            assert_eq!(read_batch(&mut test, payer, 0).0.paid_count == 0, is_freed);
             assert_eq!(test.run(payer, build_payout(to, 1)), Settled);
             assert_eq!(test.run(payer, build_payout(unknown_account, 600)), Rejected(UnknownRecipient));
             for index in [0, 600] {
                 let expected = if is_freed { Settled } else { Rejected(AlreadyPaid) };
                 assert_eq!(test.run(payer, build_payout(to, index)), expected);
             }
-            let expected = PayoutBatch { manifest_hash: 7, checksum: 300, paid_count: 3, page_count: 2 };
+            let checksum = if is_freed { 302 } else { 300 };
+            let expected = PayoutBatch { manifest_hash: 7, checksum, paid_count: 3, page_count: 2 };
             assert_eq!(read_batch(&mut test, payer, 0).0, expected);
             test.verify_history();
         }
     }
+}
+
+#[test]
+fn return_rejects_the_payments_that_an_earlier_state_of_the_batch_allowed() {
+    let mut test = TestNetwork::new(2);
+    let [payer, to] = test.get_wallets();
+    let build_payout = |to, index, manifest_hash, base_checksum| Operation::Payout {
+        to,
+        amount: 1,
+        slot: PayoutSlot { index, manifest_hash, base_checksum, ..SLOT },
+    };
+    let unknown_account = get_unknown_account(1);
+    assert_eq!(test.run(payer, build_payout(unknown_account, 0, 7, 0)), Rejected(UnknownRecipient));
+    assert_eq!(test.run(payer, build_payout(to, 1, 8, 0)), Rejected(BatchChanged));
+    assert_eq!(test.run(payer, build_payout(to, 1, 8, 1)), Settled);
+    assert_eq!(test.run(payer, build_payout(to, 2, 7, 100)), Rejected(BatchChanged));
+
+    // Manifest 9 replaces manifest 8 while a payment of that is in transit.
+    let signed = test.sign(payer, build_payout(unknown_account, 0, 8, 1));
+    assert_eq!(test.submit(&signed).unwrap().status, Status::Saved);
+    let signed = test.sign(payer, build_payout(payer, 2, 9, 201));
+    assert_eq!(test.submit(&signed).unwrap().status, Status::Saved);
+    test.drain();
+    assert_eq!(test.run(payer, build_payout(to, 0, 9, 201)), Rejected(BatchChanged));
+    assert_eq!(test.run(payer, build_payout(to, 0, 9, 202)), Settled);
+    test.verify_history();
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What the ledger remembers of a named batch.
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use borsh::BorshSerialize;
 use mojave_client::Client;
@@ -9,7 +11,11 @@ use mojave_types::{
 };
 use unicode_normalization::UnicodeNormalization;
 
-use super::manifest::{Manifest, compute_checksum};
+use super::manifest::{Manifest, compute_checksum, list_saved_hashes};
+use super::payout_file::Payment;
+
+/// A batch with this many returns matches no file. Other payments match a checksum with a probability of this over 2^64.
+const MAX_RETURN_COUNT: u64 = 1 << 24;
 
 /// Names that differ only in surrounding whitespace or in their Unicode normalization form are one batch.
 pub fn derive_batch_id(name: &str) -> PayoutBatchId {
@@ -65,12 +71,25 @@ impl LedgerBatch {
         self.pages.get((index / PAYOUTS_PER_PAGE) as usize).is_some_and(|page| page.is_paid(index))
     }
 
-    /// Returns whether `manifest` has the payments of the batch at its paid indexes.
+    /// Returns whether the batch has made exactly `payments`, in any order.
+    pub fn matches_payments(&self, payments: impl Iterator<Item = Payment>) -> bool {
+        self.totals.checksum.wrapping_sub(compute_checksum(payments)) < MAX_RETURN_COUNT
+    }
+
+    /// Returns whether `manifest` has the payments of the batch at its paid indexes, in any order.
     pub fn matches_manifest(&self, Manifest { payments, hash }: &Manifest) -> bool {
         *hash == self.totals.manifest_hash
             || self.list_paid_indexes().all(|index| (index as usize) < payments.len())
-                && compute_checksum(self.list_paid_indexes().map(|index| payments[index as usize]))
-                    == self.totals.checksum
+                && self.matches_payments(self.list_paid_indexes().map(|index| payments[index as usize]))
+    }
+
+    /// Loads the manifest of the last payment. If a return has cleared its hash, it loads each one in `directory`.
+    pub fn load_manifests(&self, directory: &Path) -> impl Iterator<Item = Manifest> {
+        let hashes = match self.totals {
+            PayoutBatch { manifest_hash: 0, paid_count: 1.., .. } => list_saved_hashes(directory),
+            PayoutBatch { manifest_hash, .. } => vec![manifest_hash],
+        };
+        hashes.into_iter().filter_map(|hash| Manifest::load(directory, hash))
     }
 
     pub fn list_paid_indexes(&self) -> impl Iterator<Item = u32> {

@@ -33,6 +33,17 @@ fn get_manifest_path(directory: &Path, hash: u64) -> PathBuf {
     directory.join(format!("{hash:016x}.manifest"))
 }
 
+/// Returns the hashes of the manifests in `directory`, in ascending order.
+pub fn list_saved_hashes(directory: &Path) -> Vec<u64> {
+    let parse_hash = |entry: std::fs::DirEntry| {
+        u64::from_str_radix(entry.file_name().to_str()?.strip_suffix(".manifest")?, 16).ok()
+    };
+    let mut hashes: Vec<_> =
+        std::fs::read_dir(directory).into_iter().flatten().flatten().filter_map(parse_hash).collect();
+    hashes.sort_unstable();
+    hashes
+}
+
 impl Manifest {
     pub fn new(payments: Vec<Payment>) -> Self {
         Self { hash: truncate_digest(hash_value("mojave/payout-manifest:", &payments)), payments }

@@ -65,7 +65,7 @@ impl NamedBatch<'_> {
                 self.name,
                 directory.display()
             );
-        } else if plan.batch.totals.paid_count == 0 {
+        } else if plan.batch.totals.page_count == 0 {
             ensure!(
                 !self.must_exist,
                 "there is no batch to amend: account {payer} has paid nothing as {:?}. Nothing was paid. Check the \

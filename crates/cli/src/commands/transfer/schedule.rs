@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 
 use super::ledger_batch::LedgerBatch;
-use super::manifest::{Manifest, compute_checksum};
+use super::manifest::Manifest;
 use super::old_journal::OldPayments;
 use super::payout_file::{Payment, PayoutRow};
 
@@ -93,13 +93,12 @@ impl Schedule {
         let mut indexes: Vec<u32> = (0..rows.len() as u32).collect();
         let is_matching =
             |manifest: &Manifest| batch.matches_manifest(manifest) && unresolved.matches_manifest(manifest);
-        let load_manifest =
-            |batch: &LedgerBatch| Manifest::load(directory, batch.totals.manifest_hash).filter(is_matching);
+        let load_manifest = |batch: &LedgerBatch| batch.load_manifests(directory).find(is_matching);
         let manifest = if is_matching(&manifest) {
             manifest
         } else if totals.paid_count as usize == rows.len()
             && unresolved.totals.paid_count == 0
-            && compute_checksum(manifest.payments.iter().copied()) == totals.checksum
+            && batch.matches_payments(manifest.payments.iter().copied())
         {
             return Ok(Self { manifest, indexes, actions: vec![RowAction::Skip; rows.len()] });
         } else if let Some(previous) = load_manifest(batch).or_else(|| load_manifest(unresolved)) {
@@ -108,10 +107,9 @@ impl Schedule {
         } else {
             bail!(
                 "the batch has made {} payments, which this file lacks, changes or has in other rows; nothing was \
-                 paid. Use the file of its last run with any new rows at the end, or copy {:016x}.manifest from the \
-                 machine of that run to {}. Pass a new name if every row is a new payment",
+                 paid. Use the file of an earlier run with any new rows at the end, or copy all files of {} from the \
+                 machines of those runs. Pass a new name if every row is a new payment",
                 totals.paid_count,
-                totals.manifest_hash,
                 directory.display()
             );
         };

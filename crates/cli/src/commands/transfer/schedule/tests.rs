@@ -1,6 +1,6 @@
 //! Runs of one batch from edited files and several machines, against a model of the ledger.
 
-use mojave_types::{AccountId, PAYOUTS_PER_PAGE};
+use mojave_types::{AccountId, PAYOUTS_PER_PAGE, PayoutBatchId, PayoutSlot};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -22,26 +22,34 @@ fn build_rows(amounts: &[u64]) -> Vec<PayoutRow> {
         .collect()
 }
 
-/// Applies the rules of `Payout` that concern its slot, and returns whether it pays.
+/// Applies the rules of `Payout` that concern its slot, and returns the slot if it pays.
 fn execute_payout(
     batch: &mut LedgerBatch,
     schedule: &Schedule,
     base_checksum: u64,
     row_index: usize,
-) -> bool {
-    let (index, manifest) = (schedule.indexes[row_index], &schedule.manifest);
-    let is_current = batch.totals.manifest_hash == manifest.hash || batch.totals.checksum == base_checksum;
-    if !is_current || batch.is_paid(index) {
-        return false;
+) -> Option<PayoutSlot> {
+    let (index, Manifest { payments, hash }) = (schedule.indexes[row_index], &schedule.manifest);
+    let payment_hash = hash_payment(payments[index as usize]);
+    let slot = PayoutSlot {
+        batch: PayoutBatchId::default(),
+        index,
+        manifest_hash: *hash,
+        base_checksum,
+        payment_hash,
+    };
+    if !batch.totals.accepts_manifest(&slot) || batch.is_paid(index) {
+        return None;
     }
-    let page_index = (index / PAYOUTS_PER_PAGE) as usize;
-    batch.pages.resize(batch.pages.len().max(page_index + 1), Default::default());
-    batch.pages[page_index].mark_paid(index);
-    batch.totals.manifest_hash = manifest.hash;
-    batch.totals.checksum =
-        batch.totals.checksum.wrapping_add(hash_payment(manifest.payments[index as usize]));
-    batch.totals.paid_count += 1;
-    true
+    batch.totals.add_payment(&slot);
+    batch.pages.resize(batch.totals.page_count as usize, Default::default());
+    batch.pages[(index / PAYOUTS_PER_PAGE) as usize].mark_paid(index);
+    Some(slot)
+}
+
+fn return_payout(batch: &mut LedgerBatch, slot: &PayoutSlot) {
+    batch.pages[(slot.index / PAYOUTS_PER_PAGE) as usize].mark_unpaid(slot.index);
+    batch.totals.remove_payment(slot);
 }
 
 /// Returns a batch that has paid `paid_rows` of `amounts`, and the directory with its manifest.
@@ -50,7 +58,7 @@ fn build_batch(amounts: &[u64], paid_rows: &[usize]) -> (LedgerBatch, tempfile::
     let schedule =
         Schedule::new(&build_rows(amounts), &batch, &LedgerBatch::default(), directory.path()).unwrap();
     schedule.manifest.save(directory.path()).unwrap();
-    assert!(paid_rows.iter().all(|row_index| execute_payout(&mut batch, &schedule, 0, *row_index)));
+    assert!(paid_rows.iter().all(|row_index| execute_payout(&mut batch, &schedule, 0, *row_index).is_some()));
     (batch, directory)
 }
 
@@ -150,7 +158,7 @@ fn interleaved_runs_from_edited_files_never_pay_a_row_twice_or_skip_an_unpaid_on
                 let (schedule, base_checksum, amounts) = &runs[rng.random_range(0..runs.len())];
                 let row_index = rng.random_range(0..amounts.len());
                 if schedule.actions[row_index] == Pay
-                    && execute_payout(&mut batch, schedule, *base_checksum, row_index)
+                    && execute_payout(&mut batch, schedule, *base_checksum, row_index).is_some()
                 {
                     paid.push(amounts[row_index]);
                     paid.sort();
@@ -164,4 +172,130 @@ fn interleaved_runs_from_edited_files_never_pay_a_row_twice_or_skip_an_unpaid_on
         }
     }
     assert!(payment_count > 300, "only {payment_count} payments were made");
+}
+
+/// A batch, with every run that has started on it. A request of any of them may still be in flight.
+#[derive(Default)]
+struct BatchModel {
+    batch: LedgerBatch,
+    /// Each has its base checksum, and the amounts of its file.
+    runs: Vec<(Schedule, u64, Vec<u64>)>,
+    /// The amount of each payment that has not returned, and its slot unless protocol 3 has executed it.
+    payments: Vec<(u64, Option<PayoutSlot>)>,
+}
+
+impl BatchModel {
+    fn list_paid_amounts(&self) -> Vec<u64> {
+        let mut amounts: Vec<_> = self.payments.iter().map(|(amount, _)| *amount).collect();
+        amounts.sort();
+        amounts
+    }
+
+    /// Returns whether the file is accepted.
+    fn start_run(&mut self, amounts: &[u64], directory: &Path) -> bool {
+        let Ok(schedule) =
+            Schedule::new(&build_rows(amounts), &self.batch, &LedgerBatch::default(), directory)
+        else {
+            return false;
+        };
+        let mut skipped: Vec<_> = schedule.list_rows(Skip).map(|row_index| amounts[row_index]).collect();
+        skipped.sort();
+        assert_eq!(
+            skipped,
+            self.list_paid_amounts(),
+            "the skipped rows of {amounts:?} must be the paid ones"
+        );
+        self.runs.push((schedule, self.batch.totals.checksum, amounts.to_vec()));
+        true
+    }
+
+    fn send_row(&mut self, run_index: usize, row_index: usize, is_returnable: bool) {
+        let (schedule, base_checksum, amounts) = &self.runs[run_index];
+        if schedule.actions.get(row_index) == Some(&Pay)
+            && let Some(slot) = execute_payout(&mut self.batch, schedule, *base_checksum, row_index)
+        {
+            self.payments.push((amounts[row_index], is_returnable.then_some(slot)));
+            // A manifest keeps the deleted rows at its end, so a run with those rows may share it.
+            let has_all_payments = |(other, _, amounts): &(Schedule, u64, Vec<u64>)| {
+                let payments = self.payments.iter().map(|(amount, _)| (build_payment(*amount), ()));
+                other.manifest.hash == slot.manifest_hash
+                    && match_rows(&build_rows(amounts), 0..amounts.len(), payments.collect()).is_ok()
+            };
+            assert!(self.runs.iter().any(has_all_payments), "no file has {:?}", self.list_paid_amounts());
+        }
+    }
+
+    /// Returns whether the payment at `position` exists and has freed its slot.
+    fn return_payment(&mut self, position: usize) -> bool {
+        let Some(&(_, Some(slot))) = self.payments.get(position) else { return false };
+        self.payments.remove(position);
+        return_payout(&mut self.batch, &slot);
+        true
+    }
+}
+
+#[test]
+fn stalled_run_is_rejected_after_its_paid_row_has_returned_and_moved() {
+    let (mut model, directory) = (BatchModel::default(), Path::new("missing"));
+    assert!(model.start_run(&[1, 2, 3], directory));
+    model.send_row(0, 0, true);
+    assert!(model.start_run(&[1, 2, 3], directory) && model.return_payment(0));
+    assert!(model.start_run(&[2, 1, 3], directory));
+    model.send_row(2, 1, true);
+    model.send_row(1, 2, true);
+    assert_eq!(model.list_paid_amounts(), [1]);
+}
+
+#[test]
+fn return_invalidates_a_manifest_that_has_swapped_paid_rows() {
+    let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
+    assert!(model.start_run(&[1, 2, 3], directory.path()));
+    model.runs[0].0.manifest.save(directory.path()).unwrap();
+    (0..2).for_each(|row_index| model.send_row(0, row_index, true));
+    assert!(model.start_run(&[2, 1, 3], directory.path()));
+    model.send_row(1, 2, true);
+    assert!(model.return_payment(0));
+    assert!(!model.start_run(&[2, 1, 3], Path::new("missing")));
+    assert!(model.start_run(&[2, 1, 3], directory.path()));
+    model.send_row(2, 1, true);
+    assert_eq!(model.list_paid_amounts(), [1, 2, 3]);
+}
+
+#[test]
+fn returns_between_interleaved_runs_never_pay_a_row_twice_or_skip_an_unpaid_one() {
+    let (mut rng, mut return_count, mut accepted_count) = (StdRng::seed_from_u64(2), 0, 0);
+    // The first machine has the manifests of all files with up to 3 rows, and the second has none.
+    let saved_directory = tempfile::tempdir().unwrap();
+    let directories = [saved_directory.path(), Path::new("missing")];
+    let mut files = vec![Vec::new()];
+    for index in 0..13 {
+        let longer_files = [1, 2, 3].map(|amount| [&files[index][..], &[amount]].concat());
+        files.extend(longer_files);
+    }
+    for amounts in &files[1..] {
+        Manifest::new(amounts.iter().copied().map(build_payment).collect()).save(directories[0]).unwrap();
+    }
+    for _ in 0..10_000 {
+        let (mut model, activation_step) = (BatchModel::default(), rng.random_range(-20..10));
+        let mut amounts = files[rng.random_range(4..files.len())].clone();
+        assert!(model.start_run(&amounts, directories[1]));
+        for step in 0..40 {
+            match rng.random_range(0..10) {
+                0..3 => {
+                    amounts.shuffle(&mut rng);
+                    if rng.random_bool(0.2) {
+                        amounts = files[rng.random_range(1..files.len())].clone();
+                    }
+                    accepted_count +=
+                        usize::from(model.start_run(&amounts, directories[rng.random_range(0..2)]));
+                }
+                3..5 => return_count += usize::from(model.return_payment(rng.random_range(0..3))),
+                _ => {
+                    let run_index = rng.random_range(0..model.runs.len());
+                    model.send_row(run_index, rng.random_range(0..3), step >= activation_step);
+                }
+            }
+        }
+    }
+    assert!(return_count > 5000 && accepted_count > 20_000, "{return_count} returns, {accepted_count} runs");
 }
