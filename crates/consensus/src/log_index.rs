@@ -44,8 +44,10 @@ impl LogIndex {
         self.get_round_mut(round, position);
     }
 
-    /// Indexes `record` under those of its rounds that are between the floor and `max_round`.
-    pub fn insert_record(&mut self, record: &Record, position: LogPosition, max_round: Round) {
+    /// Indexes `record` under those of its rounds that are at or above the floor. A peer can vote for any round, so its
+    /// votes count only up to `max_vote_round`. An own vote must be found again however far it is ahead.
+    pub fn insert_record(&mut self, record: &Record, position: LogPosition, max_vote_round: Round) {
+        let max_round = if matches!(record, Record::Votes(_)) { max_vote_round } else { Round::MAX };
         let references = match record {
             Record::Proposal(proposal) | Record::OwnProposal(proposal) => {
                 let id = proposal.vertex.id;

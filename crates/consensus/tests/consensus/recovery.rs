@@ -1,5 +1,9 @@
 //! Restarts, lost and rolled-back disks, catching up, and state sync.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use mojave_consensus::{GC_DEPTH, Message};
 use mojave_types::storage::Log;
 
@@ -198,4 +202,56 @@ fn restart_before_the_installed_snapshot_is_durable_signs_nothing_twice() {
     cluster.heal_network();
     cluster.replicas[0].is_execution_paused = false;
     cluster.assert_progress(&ALL, 10 * SECOND);
+}
+
+/// A forgotten vote permits an abstention from the same vertex.
+#[test]
+fn vote_between_a_restart_and_the_repeated_state_sync_is_remembered() {
+    let mut cluster = Cluster::create(4, 12);
+    cluster.snapshot_interval = 10;
+    cluster.run_load(&ALL, 20 * MILLISECOND, SECOND);
+    let snapshots = cluster.replicas[0].disk.snapshots.clone();
+    cluster.crash_validator(0);
+    cluster.run_load(&ALL, 20 * MILLISECOND, 25 * SECOND);
+    // Without replies to its fence query, validator 0 logs the proposals of the stalled round but does not vote.
+    cluster.interceptor =
+        Box::new(|_, _, message| (!matches!(message, Message::FenceReply { .. })).then_some(0));
+    cluster.replicas[0].is_execution_paused = true;
+    cluster.start_validator(0);
+    cluster.run_load(&[1, 2, 3], 20 * MILLISECOND, 3 * SECOND);
+    cluster.interceptor = Box::new(|_, _, message| {
+        (!matches!(message, Message::FenceReply { .. } | Message::Votes(_))).then_some(0)
+    });
+    cluster.run_load(&[1, 2, 3], 20 * MILLISECOND, 2 * SECOND);
+    cluster.replicas[0].process.as_mut().unwrap().log.request_sync();
+    cluster.replicas[0].disk.log.complete_sync();
+    cluster.crash_validator(0);
+
+    let sequences = Rc::new(RefCell::new(BTreeMap::new()));
+    let observed = sequences.clone();
+    cluster.interceptor = Box::new(move |from, _, message| {
+        let ballot = match message {
+            Message::Votes(ballot) => ballot,
+            // It learns that it needs the snapshot only after its vote.
+            Message::FenceReply { progress, .. }
+            | Message::Progress { progress, .. }
+            | Message::Rounds { progress, .. }
+                if observed.borrow().is_empty() =>
+            {
+                progress.oldest_round = Default::default();
+                return Some(0);
+            }
+            _ => return Some(0),
+        };
+        for reference in ballot.references.iter().filter(|_| from == 0) {
+            let first_sequence = *observed.borrow_mut().entry(reference.id).or_insert(ballot.sequence);
+            assert_eq!(first_sequence, ballot.sequence, "a second ballot has {:?}", reference.id);
+        }
+        None
+    });
+    cluster.replicas[0].disk.snapshots = snapshots;
+    cluster.start_validator(0);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.replicas[0].state_sync_count, 2);
+    assert!(!sequences.borrow().is_empty());
 }
