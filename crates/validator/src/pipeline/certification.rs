@@ -200,7 +200,7 @@ impl Certification {
         verification_cost
     }
 
-    /// Certifies the pending blocks up to the one in the valid `certificate`.
+    /// Certifies the pending blocks up to the one in the valid `certificate`, unless the first would get too many descendants.
     pub fn apply_certificate(&mut self, certificate: Certificate, outbox: &mut Outbox, now: Micros) {
         let height = certificate.header.height;
         let Some((_, own)) = self.get_pending(height) else { return };
@@ -210,6 +210,9 @@ impl Certification {
                 HaltCause::Divergence,
                 format!("the executed header {own:?} differs from the certified header {certified:?}"),
             );
+        }
+        if !is_within_reach(&certificate, self.certified_height) {
+            return;
         }
         let blocks: Vec<_> =
             self.pending.drain(..(height - self.certified_height) as usize).map(|(_, block)| block).collect();

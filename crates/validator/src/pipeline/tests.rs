@@ -190,3 +190,13 @@ fn certificates_that_were_fetched_during_a_download_certify_the_replay() {
     }
     assert!(!test.certification.prefetcher.is_running());
 }
+
+#[test]
+fn stored_certificate_after_a_gap_gives_no_ancestor_too_many_descendants() {
+    let mut test = Test::new(10);
+    for (signed_height, expected_count) in [(10 + MAX_CERTIFICATE_DESCENDANTS, 0), (10, 10)] {
+        let certificate = test.create_certificate(10, signed_height);
+        test.certification.apply_certificate(certificate, &mut test.outbox, START);
+        assert_eq!(test.take_certificates().len(), expected_count);
+    }
+}
