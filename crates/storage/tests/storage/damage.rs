@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use mojave_storage::StorageError;
 use mojave_types::Height;
@@ -115,4 +116,20 @@ fn a_manifest_that_is_truncated_to_the_middle_of_a_state_sync_is_a_lost_disk() {
     store.commit_replacement();
     drop(store);
     assert_eq!(fixture.open().condition, DiskCondition::Lost);
+}
+
+#[test]
+fn a_manifest_record_with_the_type_of_a_recycled_log_is_a_lost_disk() {
+    for record_type in [5, 8, 11, 131] {
+        let fixture = create_used_fixture();
+        let name = fs::read_to_string(fixture.get_path(DATABASE).join("CURRENT")).unwrap();
+        let path = fixture.get_path(DATABASE).join(name.trim_end());
+        let mut bytes = fs::read(&path).unwrap();
+        let second_offset = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]]));
+        bytes[second_offset + 6] = record_type;
+        fs::write(&path, bytes).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(fixture.open().condition));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(DiskCondition::Lost), "{record_type}");
+    }
 }

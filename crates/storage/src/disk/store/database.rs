@@ -13,6 +13,7 @@ use mojave_types::storage::{ChangeSet, Partition, StateReader, WriteClass};
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter};
 
+use super::manifest::check_manifest;
 use super::options::{self, Expiry, SharedExpiry};
 use super::pacing::{Pacing, Urgency};
 use super::table_writer::write_tables;
@@ -83,11 +84,6 @@ fn check_opened_database(result: std::result::Result<DB, rocksdb::Error>, path: 
     verify_table_sizes(&database, path).map(|()| database)
 }
 
-/// Fails unless a database is at `path`. RocksDB's own check takes several errors for absence.
-fn require_database(path: &Path) -> Result<()> {
-    files::require_path(&path.join("CURRENT"))
-}
-
 /// If the write or the sync of an ingestion's MANIFEST record fails, RocksDB unlinks the tables, although the record may
 /// be complete. This links them again from `incoming`. RocksDB numbers tables in the order in which they are passed, and
 /// compares the unique id of each with the MANIFEST, so it would refuse a wrong one.
@@ -144,7 +140,7 @@ impl Database {
         if may_create {
             files::create_directory(path)?;
         } else {
-            require_database(path)?;
+            check_manifest(path)?;
             relink_incoming_tables(path)?;
         }
         // Opening writes a MANIFEST, for which an unfinished table may have left no space.
@@ -160,7 +156,7 @@ impl Database {
             let database = Self::open(&path.join(READER_NAME), true, failure)?;
             return database.link_tables(&[path.join(ONLY_TABLE_NAME)]).map(|()| database);
         }
-        require_database(path)?;
+        check_manifest(path)?;
         let result = DB::open_for_read_only(&options::create_checkpoint_options(), path, false);
         Ok(Self::new(check_opened_database(result, path)?, SharedExpiry::default(), failure))
     }

@@ -2,6 +2,7 @@
 
 mod database;
 mod genesis;
+mod manifest;
 mod options;
 mod pacing;
 mod readers;
