@@ -59,15 +59,17 @@ pub(crate) fn open_data_directory(
     data_directory: &Path,
     genesis_store: &Path,
     on_durable: impl Fn() + Clone + Send + Sync + 'static,
+    should_delete: &mut mojave_storage::DeletionCheck<'_>,
 ) -> Result<DataDirectory> {
     build_missing_genesis_store(network, id.shard, genesis_store)?;
-    let open = || {
-        mojave_storage::open(
+    let mut open = || {
+        mojave_storage::open_with_deletion_check(
             data_directory,
             genesis_store,
             network.compute_generation_id(),
             id,
             Box::new(on_durable.clone()),
+            should_delete,
         )
     };
     match open() {

@@ -19,6 +19,11 @@ impl DiskSpace {
         compute_needed_bytes(state_bytes).min(self.capacity_bytes / 5)
     }
 
+    /// Returns whether a further state of `state_bytes` leaves the reserve free.
+    pub fn has_room_for_state(self, state_bytes: u64) -> bool {
+        self.available_bytes >= state_bytes.saturating_add(self.compute_reserve_bytes(state_bytes))
+    }
+
     /// A move must leave half a reserve more than the state needs with its `incoming_bytes`, so that the shard keeps
     /// accepting requests. An urgent download may continue until the validator pauses.
     pub(crate) fn compute_download_budget(self, state_bytes: u64, incoming_bytes: u64) -> DiskBudget {

@@ -195,3 +195,44 @@ fn damaged_files_stay_until_the_validator_has_recovered() {
     wait_for_ready_counts(&shell, &[4]);
     assert!(!data_directory.join("unreplaced-1").exists());
 }
+
+#[test]
+fn damaged_files_that_leave_no_space_are_deleted_once_two_peers_have_their_blocks() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_host(&shell, 1);
+    expect_success(shell.0, &INITIALIZE);
+    let start_host = || Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "warn"));
+    let stop_host = |mut host: Background| {
+        send_signal(host.child.id(), Signal::TERM);
+        host.wait();
+    };
+    let host = start_host();
+    wait_for_ready_counts(&shell, &[4]);
+    shell.run("account open alice");
+    wait_for_ready_counts(&shell, &[4]);
+    stop_host(host);
+
+    let data_directory = shell.0.join("mojave-network/validators/0-3/data");
+    fs::remove_file(data_directory.join("state/current")).unwrap();
+    // A sparse file makes the state larger than the free space.
+    let space = rustix::fs::statvfs(shell.0).unwrap();
+    let file = fs::File::create(data_directory.join("state/sparse")).unwrap();
+    file.set_len(space.f_blocks * space.f_frsize).unwrap();
+    let keys = [0, 1].map(|index| shell.0.join(format!("mojave-network/validators/0-{index}/validator.key")));
+    keys.iter().for_each(|key| fs::rename(key, key.with_extension("hidden")).unwrap());
+    let (host, copy_path) = (start_host(), data_directory.join("damaged-1"));
+    wait_until("the state is moved aside", || copy_path.join("state").exists());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    stop_host(host);
+    assert!(copy_path.join("state/sparse").exists(), "one peer may be faulty");
+
+    // Validator 3 cannot recover with two peers, so only their heights permit the deletion.
+    fs::rename(keys[0].with_extension("hidden"), &keys[0]).unwrap();
+    let host = start_host();
+    wait_until("the damaged files are deleted", || !copy_path.exists());
+    stop_host(host);
+    fs::rename(keys[1].with_extension("hidden"), &keys[1]).unwrap();
+    let _host = start_host();
+    wait_for_ready_counts(&shell, &[4]);
+}

@@ -27,7 +27,7 @@ use mojave_types::Network;
 use mojave_types::storage::{DiskCondition, Log};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 
-use self::copy_cleanup::CopyCleanup;
+use self::copy_cleanup::{CopyCleanup, EarlyCleanup};
 use self::disk_watch::DiskWatch;
 use self::event_loop::EventLoop;
 pub use self::event_loop::StopReason;
@@ -112,8 +112,40 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
 
     let (inputs, input_receiver) = InputSender::new(waker.clone());
     let on_durable = move || waker.wake();
-    let mut disk =
-        open_data_directory(&network, id, &options.data_directory, &options.genesis_store, on_durable)?;
+    let (line_sender, lines) = std::sync::mpsc::sync_channel(1);
+    if options.standard_input != StandardInput::Ignored {
+        let has_commands = options.standard_input == StandardInput::FaultCommands;
+        inputs.forward_standard_input(has_commands.then_some(line_sender))?;
+    }
+    let data_directory = &options.data_directory;
+    let mut cleanup = EarlyCleanup {
+        id,
+        committee_size: network.committee_size,
+        data_directory,
+        endpoint: &mut endpoint,
+        inputs: &input_receiver,
+        is_stop_requested: false,
+    };
+    let disk = open_data_directory(
+        &network,
+        id,
+        data_directory,
+        &options.genesis_store,
+        on_durable,
+        &mut |copies| {
+            let result = cleanup.should_delete(copies);
+            result
+                .inspect_err(|error| tracing::warn!("keeping the damaged files: {error:#}"))
+                .unwrap_or(false)
+        },
+    );
+    if cleanup.is_stop_requested {
+        return Ok(StopReason::Requested);
+    }
+    let mut disk = disk?;
+    if disk.damaged_copies.is_some() {
+        tracing::warn!("keeping the damaged files until this validator has recovered from its peers");
+    }
     let is_first_start = disk.condition == DiskCondition::Intact && disk.log.get_end().0 == 0;
     let (heap_bytes, log_bytes) = resources.choose_preallocation_bytes(is_first_start);
     disk.log.preallocate(options.preallocated_log_bytes.unwrap_or(log_bytes))?;
@@ -144,11 +176,6 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     endpoint.start_listening(listener)?;
     dial_regular_peers(&mut endpoint, &config.network, id);
     inputs.forward_signals()?;
-    let (line_sender, lines) = std::sync::mpsc::sync_channel(1);
-    if options.standard_input != StandardInput::Ignored {
-        let has_commands = options.standard_input == StandardInput::FaultCommands;
-        inputs.forward_standard_input(has_commands.then_some(line_sender))?;
-    }
     let jobs = JobThreads::spawn(&inputs)?;
     tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition,
         is_first_start, ?min_turn_interval,

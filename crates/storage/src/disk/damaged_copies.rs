@@ -1,11 +1,14 @@
 //! The log and the state that a reset has replaced. They may be the last copy of the ledger, so they are moved aside,
-//! and deleted only once the peers have supplied the same history.
+//! and deleted only once the peers are known to have the same history.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use mojave_types::Height;
 
-use super::error::Result;
+use super::error::{Context, Result};
 use super::files;
 
 const DAMAGED_STEM: &str = "damaged";
@@ -25,14 +28,31 @@ pub(super) fn move_aside(directory: &Path, names: &[&str]) -> Result<()> {
     Ok(())
 }
 
+/// Adds the size of each file under `path` by its inode, since checkpoints share their tables.
+fn collect_file_sizes(path: &Path, sizes: &mut BTreeMap<u64, u64>) -> Result<()> {
+    let metadata = fs::symlink_metadata(path).context("inspect", path)?;
+    sizes.insert(metadata.ino(), metadata.len());
+    let names = if metadata.is_dir() { files::list_names(path)? } else { Vec::new() };
+    names.iter().try_for_each(|name| collect_file_sizes(&path.join(name), sizes))
+}
+
+/// Decides whether the copies are deleted before the recovery, which may need their space.
+pub type DeletionCheck<'a> = dyn FnMut(&DamagedCopies) -> bool + 'a;
+
 pub struct DamagedCopies {
     paths: Vec<PathBuf>,
     /// The newest block that the directory had when it was opened.
-    stored_height: Height,
+    pub stored_height: Height,
+    pub size_bytes: u64,
 }
 
 impl DamagedCopies {
-    pub(super) fn find(directory: &Path, stored_height: Height) -> Result<Option<Self>> {
+    /// Returns the copies in `directory`, or deletes them if `should_delete` says so.
+    pub(super) fn find(
+        directory: &Path,
+        read_stored_height: impl FnOnce() -> Result<Height>,
+        should_delete: &mut DeletionCheck<'_>,
+    ) -> Result<Option<Self>> {
         let mut names = files::list_names(directory)?;
         names.retain(|name| {
             name.split_once('-')
@@ -42,8 +62,14 @@ impl DamagedCopies {
         if paths.is_empty() {
             return Ok(None);
         }
-        tracing::warn!(?paths, "keeping the damaged files until this validator has recovered from its peers");
-        Ok(Some(Self { paths, stored_height }))
+        let mut sizes = BTreeMap::new();
+        paths.iter().try_for_each(|path| collect_file_sizes(path, &mut sizes))?;
+        let size_bytes = sizes.into_values().fold(0, u64::saturating_add);
+        let copies = Self { paths, stored_height: read_stored_height()?, size_bytes };
+        if should_delete(&copies) {
+            return copies.paths.iter().try_for_each(|path| files::remove_path(path)).map(|()| None);
+        }
+        Ok(Some(copies))
     }
 
     /// Must be called when the validator first is level with its committee, at `committee_height`. Deletes the copies,

@@ -11,7 +11,7 @@ use mojave_types::storage::{BlockArchive, DiskCondition, Log};
 use mojave_types::volume::SharedVolumeStore;
 use mojave_types::{DISK_VERSION, ValidatorId};
 
-use super::damaged_copies::{self, DamagedCopies};
+use super::damaged_copies::{self, DamagedCopies, DeletionCheck};
 use super::error::{Context, Result, StorageError};
 use super::records::RecordSequence;
 use super::store::{DiskStore, GenesisStore};
@@ -65,7 +65,8 @@ pub fn initialize(
         return Err(StorageError::AlreadyInitialized(path.to_owned()));
     }
     let genesis_tables = GenesisStore::open(genesis_store.as_ref(), network_id, id.shard)?.list_tables();
-    reset_directory(path, &genesis_tables, &Identity { network_id, id, was_reset: false })
+    start_reset(path, &Identity { network_id, id, was_reset: false })?;
+    finish_reset(path, &genesis_tables)
 }
 
 /// Opens a directory. An empty or damaged one restarts from `genesis_store` as [`DiskCondition::Lost`].
@@ -77,6 +78,18 @@ pub fn open(
     id: ValidatorId,
     on_durable: Box<dyn Fn() + Send + Sync>,
 ) -> Result<DataDirectory> {
+    open_with_deletion_check(data_directory, genesis_store, network_id, id, on_durable, &mut |_| false)
+}
+
+/// Like [`open`]. If the directory has damaged copies, it calls `should_delete` before it uses any more space.
+pub fn open_with_deletion_check(
+    data_directory: impl AsRef<Path>,
+    genesis_store: impl AsRef<Path>,
+    network_id: Digest,
+    id: ValidatorId,
+    on_durable: Box<dyn Fn() + Send + Sync>,
+    should_delete: &mut DeletionCheck<'_>,
+) -> Result<DataDirectory> {
     let path = data_directory.as_ref();
     let lock = lock_directory(path)?;
     let expected = Identity { network_id, id, was_reset: true };
@@ -85,17 +98,23 @@ pub fn open(
         let on_durable = on_durable.clone();
         open_intact(path, genesis_store.as_ref(), &expected, lock.clone(), Box::new(move || on_durable()))
     };
-    match open_once() {
+    let mut directory = match open_once() {
         Err(error @ StorageError::Damaged { .. }) => {
             // The directory links the genesis tables, so the damage may be in one of them.
             let genesis = GenesisStore::open(genesis_store.as_ref(), network_id, id.shard)?;
             genesis.verify_tables()?;
             tracing::warn!(%error, "the disk is lost; restarting from genesis and recovering from peers");
-            reset_directory(path, &genesis.list_tables(), &expected)?;
-            open_once()
+            start_reset(path, &expected)?;
+            let read_stored_height = || Ok(DiskArchive::open(&path.join(ARCHIVE_NAME))?.get_newest_height());
+            DamagedCopies::find(path, read_stored_height, should_delete)?;
+            finish_reset(path, &genesis.list_tables())?;
+            open_once()?
         }
-        result => result,
-    }
+        result => result?,
+    };
+    let stored_height = directory.archive.get_newest_height();
+    directory.damaged_copies = DamagedCopies::find(path, || Ok(stored_height), should_delete)?;
+    Ok(directory)
 }
 
 /// Keeps other processes out of a data directory.
@@ -158,24 +177,26 @@ fn open_intact(
     let volumes = Arc::new(DiskVolumes::open(&path.join(VOLUMES_NAME))?);
     let is_lost = identity.was_reset && log.get_end().0 == 0;
     let condition = if is_lost { DiskCondition::Lost } else { DiskCondition::Intact };
-    let damaged_copies = DamagedCopies::find(path, archive.get_newest_height())?;
-    Ok(DataDirectory { condition, log, store, archive, volumes, damaged_copies })
+    Ok(DataDirectory { condition, log, store, archive, volumes, damaged_copies: None })
 }
 
 /// Keeps the block archive and the volumes: they can be verified, and state sync would not restore them.
-fn reset_directory(path: &Path, genesis_tables: &[PathBuf], identity: &Identity) -> Result<()> {
+fn start_reset(path: &Path, identity: &Identity) -> Result<()> {
     let pending_path = path.join(PENDING_IDENTITY_NAME);
     if !files::is_present(&pending_path)? {
         damaged_copies::move_aside(path, &[IDENTITY_NAME, LOG_NAME, STATE_NAME])?;
     }
-    files::write_value(&pending_path, identity)?;
-    // An interrupted reset has created whatever is here.
+    // An interrupted reset has created whatever is here, and may have filled the disk with it.
     files::remove_path(&path.join(LOG_NAME))?;
     files::remove_path(&path.join(STATE_NAME))?;
+    files::write_value(&pending_path, identity)
+}
+
+fn finish_reset(path: &Path, genesis_tables: &[PathBuf]) -> Result<()> {
     DiskStore::create(&path.join(STATE_NAME), genesis_tables)?;
     RecordSequence::create(&path.join(LOG_NAME))?;
     if !files::is_present(&path.join(ARCHIVE_NAME))? {
         RecordSequence::create(&path.join(ARCHIVE_NAME))?;
     }
-    files::rename_durably(&pending_path, &path.join(IDENTITY_NAME))
+    files::rename_durably(&path.join(PENDING_IDENTITY_NAME), &path.join(IDENTITY_NAME))
 }
