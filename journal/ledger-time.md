@@ -65,5 +65,5 @@ period, so all transfers ended as `outcome_unknown`.
 | Let the gateway name the time | A faulty gateway could date a request years ahead, and submit it then |
 | **The later of the wall clock and a certified time of the sender's shard** | Chosen. The SDKs compute the sender's bucket, but only while some shard is ahead. |
 
-A command pays one quorum read for it, on connections that it needs anyway. An account that moves from a shard that is ahead to one that is not
-was not tested.
+A command pays one quorum read for it, on connections that it needs anyway. An account that moves from a shard that is ahead
+[takes its time along](inherited-watermark.md).

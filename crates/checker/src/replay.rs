@@ -217,7 +217,10 @@ impl Replay<'_, '_> {
             unreachable!("the caller matched it")
         };
         let header = self.context.logs.get_header(position.block);
-        let time_ms = header.ledger_time_ms;
+        let time_ms = match self.context.system.get_protocol(header.epoch).accepts_inherited_id_times {
+            true => self.get_account_time_ms(position.block),
+            false => header.ledger_time_ms,
+        };
         let signers = self.signers.as_deref().unwrap_or(&[Signer::Derived]);
         let verdicts = signers.iter().filter_map(|signer| match signer {
             Signer::Derived if entry.account != entry.key.account => None,

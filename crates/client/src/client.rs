@@ -105,7 +105,8 @@ impl Client {
         while read_shards != list_shards() {
             read_shards = list_shards();
             let start_reads = |shard: &ShardId| {
-                [Query::Header, Query::Ownership].map(|query| self.read_shard(*shard, query))
+                [Query::Header, Query::Ownership, Query::INHERITED_TIMES]
+                    .map(|query| self.read_shard(*shard, query))
             };
             let mut reads: Vec<_> = read_shards.iter().flat_map(start_reads).collect();
             while !reads.is_empty() && started_at.elapsed() < max_wait {

@@ -10,8 +10,8 @@ use mojave_ledger::{
 use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
-    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, CONTROL_SHARD, Height, MAX_PAGE_SIZE, Ownership,
-    Parameters, Query, Refusal, Ticket, TicketId,
+    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Height, MAX_PAGE_SIZE,
+    Ownership, Parameters, ProtocolConfig, Query, Refusal, Ticket, TicketId,
 };
 
 use crate::hops::{RecordKeeper, RowReader, get_account_time_ms};
@@ -34,6 +34,7 @@ pub struct HoldTimes {
 /// What a read needs at one height besides rows.
 pub struct Version {
     pub header: BlockHeader,
+    pub protocol: &'static ProtocolConfig,
     pub ownership: Arc<Ownership>,
     pub control: Option<Arc<ControlState>>,
 }
@@ -63,7 +64,9 @@ fn count_other_rows(answer: &Answer) -> usize {
         // An account has a balance row too.
         Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
         Answer::SeatMap(seats) => 1 + seats.len() / SEATS_PER_ROW,
-        Answer::Ownership(_) | Answer::Control(_) => BUCKET_COUNT / BUCKETS_PER_ROW,
+        Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes(_) => {
+            BUCKET_COUNT / BUCKETS_PER_ROW
+        }
         Answer::Account(_)
         | Answer::Record(_)
         | Answer::Ticket(_)
@@ -152,12 +155,17 @@ impl VersionHistory {
                 return Some(Answer::Refused(refusal));
             }
         }
-        let get_time_ms = |reader: &RowReader<'_>, account| {
-            get_account_time_ms(reader.state, parameters, ledger_time_ms, account).max(min_hold_time_ms)
+        let get_time_ms = |reader: &RowReader<'_>, account: AccountId| {
+            get_account_time_ms(reader.state, parameters, ledger_time_ms, account.bucket())
+                .max(min_hold_time_ms)
         };
         let reader = &mut RowReader { state, height };
         Some(match *query {
             Query::Header => Answer::Header(Box::new(version.header.clone())),
+            Query::INHERITED_TIMES => match version.protocol.accepts_inherited_id_times {
+                true => Answer::InheritedTimes(list_inherited_times(state, parameters, &version.header)?),
+                false => Answer::Refused(Refusal::Malformed),
+            },
             Query::Ownership => Answer::Ownership(Ownership::clone(&version.ownership)),
             Query::Control => match &version.control {
                 Some(control) => Answer::Control(Box::new(control.build_view(ledger_time_ms))),
@@ -225,6 +233,21 @@ impl VersionHistory {
             }
         })
     }
+}
+
+/// Returns `None` if a bucket has arrived or left since `header`.
+fn list_inherited_times(
+    state: &State,
+    parameters: &Parameters,
+    header: &BlockHeader,
+) -> Option<Vec<(BucketId, u64)>> {
+    let mut buckets = (0..BUCKET_COUNT as u16).map(BucketId);
+    buckets.all(|bucket| state.buckets.get_status_height(bucket) <= header.height).then(|| {
+        (state.buckets.list_active())
+            .map(|bucket| (bucket, get_account_time_ms(state, parameters, header.ledger_time_ms, bucket)))
+            .filter(|(_, time_ms)| *time_ms > header.ledger_time_ms)
+            .collect()
+    })
 }
 
 fn list_tickets(

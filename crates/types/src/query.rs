@@ -73,6 +73,10 @@ pub enum Query {
 }
 
 impl Query {
+    /// Asks a shard for [`Answer::InheritedTimes`]. It is no variant, because an older release drops a message that it
+    /// cannot decode. This one is refused as malformed before protocol 4.
+    pub const INHERITED_TIMES: Self = Self::Accounts { bucket: BucketId(u16::MAX), after: None, limit: 0 };
+
     /// Returns its share of [`crate::MAX_READ_WEIGHT`]: 1, or more if the answer can be large.
     pub fn get_weight(&self) -> usize {
         const LARGE_QUERY_WEIGHT: usize = 32;
@@ -105,7 +109,7 @@ impl Query {
             | Self::Sale(event)
             | Self::Buyer { event, .. }
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
-            Self::Accounts { bucket, .. } => Some(*bucket),
+            Self::Accounts { bucket, .. } => (*self != Self::INHERITED_TIMES).then_some(*bucket),
             Self::Header | Self::Ownership | Self::Control => None,
         }
     }
@@ -219,4 +223,6 @@ pub enum Answer {
     Buyer(Buyer),
     SeatMap(Vec<SeatStatus>),
     Reserves(Reserves),
+    /// The active buckets of which a previous owner had a later ledger time than this shard has, each with that time.
+    InheritedTimes(Vec<(BucketId, u64)>),
 }

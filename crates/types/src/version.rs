@@ -130,6 +130,8 @@ pub struct ProtocolConfig {
     pub omits_implied_digests: bool,
     /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
+    /// Whether the limit on future ids follows the ledger time of a bucket's previous owners too.
+    pub accepts_inherited_id_times: bool,
     /// Whether a last hop whose id is pruned on the counterparty's bucket sends its outcome to the sender's record.
     pub returns_pruned_outcomes: bool,
     /// Whether load reports are dropped while the channel to the control shard is half full.
@@ -183,6 +185,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
@@ -223,6 +226,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
@@ -257,6 +261,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
     min_forecast_base_cost: 0,
     has_shard_timer: true,
+    accepts_inherited_id_times: true,
     returns_pruned_outcomes: true,
     bounds_load_reports: true,
     keeps_volumes_of_moved_buckets: true,

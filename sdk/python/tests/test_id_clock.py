@@ -72,3 +72,12 @@ def test_gateway_cannot_date_ids_without_a_valid_certificate(gateway: Any) -> No
     gateway.network_fields = {"ledger_leads": [{**LEAD, "certificate": certificate}]}
     with pytest.raises(mojave.LedgerError, match="invalid_proof"):
         mojave.Ledger(gateway.url, NETWORK)
+
+
+@pytest.mark.parametrize(("offset_ms", "expected_offset_ms"), [(-3_600_000, -3_600_000), (3_600_000, 0)])
+def test_id_has_the_time_of_a_moved_bucket_up_to_the_certified_time(
+    gateway: Any, offset_ms: int, expected_offset_ms: int
+) -> None:
+    gateway.network_fields = {"ledger_leads": [{**LEAD, "time_ms": LEDGER_TIME_MS + offset_ms}]}
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS + expected_offset_ms

@@ -13,6 +13,7 @@ const MAX_LEAD_AGE_MS = 30_000;
 
 export interface LedgerLead {
   certificate: string;
+  time_ms?: number;
   buckets: number[];
 }
 
@@ -44,7 +45,7 @@ export class IdClock {
   /** Returns whether the caller must refresh the leads because `result` contradicts them. */
   claimRefresh(result: SubmitResult): boolean {
     if (result instanceof UnresolvedError) {
-      // The sender has left a shard with a lead, or an id that is current here is too old for the ledger.
+      // The sender has a lower lead after a move, or an id that is current here is too old for the ledger.
       return result.code === "id_in_future" || (result.code === "outcome_unknown" && !result.isFinal);
     }
     const outcome = result instanceof RejectedError ? result.outcome : result;
@@ -58,8 +59,10 @@ export class IdClock {
 
   /** Only a certificate can date an id ahead, since that extends its lifetime. */
   updateLeads(leads: readonly LedgerLead[]): void {
-    const entries = leads.flatMap(({ certificate, buckets }) => {
-      const timeMs = this.network.verifyLedgerTimeMs(certificate);
+    const entries = leads.flatMap(({ certificate, time_ms: bucketTimeMs, buckets }) => {
+      const certifiedMs = this.network.verifyLedgerTimeMs(certificate);
+      // A bucket that has left a shard keeps the time of its move.
+      const timeMs = Number.isSafeInteger(bucketTimeMs) ? Math.min(certifiedMs, Number(bucketTimeMs)) : certifiedMs;
       return buckets.map((bucket): [number, number] => [bucket, timeMs]);
     });
     this.#timesByBucketMs = new Map(entries);

@@ -64,3 +64,13 @@ test("gateway cannot date ids without a valid certificate", async (context) => {
   gateway.networkFields = { ledger_leads: [{ ...lead, certificate }] };
   await assert.rejects(Ledger.connect(gateway.url, network), { code: "invalid_proof" });
 });
+
+test("id has the time of a moved bucket, up to the certified time", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const gateway = await startGateway(context, []);
+  for (const offsetMs of [-3_600_000, 3_600_000]) {
+    gateway.networkFields = { ledger_leads: [{ ...lead, time_ms: LEDGER_TIME_MS + offsetMs }] };
+    const ledger = await Ledger.connect(gateway.url, network);
+    assert.equal(getIdTimeMs(ledger, signer.account), LEDGER_TIME_MS + Math.min(offsetMs, 0));
+  }
+});

@@ -63,7 +63,7 @@ pub struct ClientCore {
     /// The validator and the start time of each call. Start times ascend with the id.
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
     /// The internal read of a header for the id clock.
-    ledger_time_read: Option<CallId>,
+    ledger_time_reads: Vec<CallId>,
 }
 
 impl ClientCore {
@@ -78,7 +78,7 @@ impl ClientCore {
             procedures: BTreeMap::new(),
             followers: BTreeMap::new(),
             status_calls: BTreeMap::new(),
-            ledger_time_read: None,
+            ledger_time_reads: Vec::new(),
         }
     }
 
@@ -96,8 +96,7 @@ impl ClientCore {
     }
 
     pub fn count_in_flight(&self) -> usize {
-        let internal_count =
-            self.context.routes.get_refreshes().len() + usize::from(self.ledger_time_read.is_some());
+        let internal_count = self.context.routes.get_refreshes().len() + self.ledger_time_reads.len();
         self.submissions.len() + self.reads.calls.len() + self.followers.len() + self.status_calls.len()
             - internal_count
     }
@@ -196,8 +195,10 @@ impl ClientCore {
 
     /// Reads the ledger time of `shard`, which has refused `id` as too old, unless it is that old by the local clock too.
     fn check_ledger_time(&mut self, shard: ShardId, id: RequestId) {
-        if self.context.is_id_current(id) && self.ledger_time_read.is_none() {
-            self.ledger_time_read = self.read_shard(shard, Query::Header, self.context.now).ok();
+        if self.context.is_id_current(id) && self.ledger_time_reads.is_empty() {
+            let calls = [Query::Header, Query::INHERITED_TIMES]
+                .map(|query| self.read_shard(shard, query, self.context.now));
+            self.ledger_time_reads.extend(calls.into_iter().flatten());
         }
     }
 
@@ -271,6 +272,10 @@ impl ClientCore {
         let have_routes_changed = match result.as_ref().map(|read| &read.answer) {
             Ok(Answer::Ownership(ownership)) => routes.adopt_ownership(ownership),
             Ok(Answer::Control(view)) => routes.adopt_ownership(&view.ownership),
+            Ok(Answer::InheritedTimes(times_ms)) => {
+                routes.id_clock.observe_inherited_times(times_ms);
+                false
+            }
             Ok(Answer::Header(header)) => {
                 routes.id_clock.observe_header(header);
                 false
@@ -284,8 +289,8 @@ impl ClientCore {
         if call.0 >= self.call_count {
             self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.calls.remove(*refresh));
             self.context.routes.finish_refreshes();
-        } else if self.ledger_time_read == Some(call) {
-            self.ledger_time_read = None;
+        } else if self.ledger_time_reads.contains(&call) {
+            self.ledger_time_reads.retain(|other| *other != call);
         } else if let Some((mut procedure, started_at)) = self.procedures.remove(&call) {
             let continuation = procedure.handle_read(call, started_at, result, &mut self.context);
             self.continue_procedure(call, procedure, started_at, continuation);

@@ -1,7 +1,7 @@
 //! The times of new request ids while a shard's ledger time is ahead of the wall clock.
 
 use mojave_client::{ClientError, ClientEvent};
-use mojave_types::{Refusal, ShardId, Status};
+use mojave_types::{BucketId, Refusal, ShardId, Status};
 
 use crate::world::{Behavior, World, build_account};
 
@@ -41,6 +41,24 @@ fn refusal_of_a_current_id_as_too_old_makes_the_client_read_the_ledger_time() {
     assert!(matches!(world.wait_for_outcome(call), Err(ClientError::Refused(Refusal::OutcomeUnknown))));
     assert_eq!(world.core.create_request_id(world.now).timestamp_ms(), ledger_time_ms);
     assert_eq!(world.events.len(), 1);
+}
+
+#[test]
+fn id_time_follows_the_time_that_the_senders_bucket_has_inherited() {
+    let mut world = World::new();
+    let inherited_ms = world.now / 1000 + LEAD_MS;
+    world.ledger_times_ms = [1, inherited_ms + LEAD_MS];
+    world.run_transfers(1);
+    world.inherited_times_ms = vec![(BucketId(0), inherited_ms)];
+    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+    let call = world.submit_transfer();
+    assert!(matches!(world.wait_for_outcome(call), Err(ClientError::Refused(Refusal::OutcomeUnknown))));
+    assert_eq!(list_id_leads_ms(&world)[0], inherited_ms - world.now / 1000);
+    let lead = &world.core.id_clock().list_leads(world.now / 1000)[0];
+    assert_eq!(
+        (lead.shard, lead.ledger_time_ms, &lead.buckets[..]),
+        (ShardId(1), inherited_ms, &[BucketId(0)][..])
+    );
 }
 
 #[test]

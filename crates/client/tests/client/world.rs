@@ -55,6 +55,7 @@ pub struct World {
     pub eligible: ValidatorSet,
     /// Indexed by shard.
     pub ledger_times_ms: [u64; 2],
+    pub inherited_times_ms: Vec<(BucketId, u64)>,
     /// No shard closes a block before this time.
     pub stalled_until: Micros,
     pub events: Vec<(Micros, ClientEvent)>,
@@ -95,6 +96,7 @@ impl World {
             behaviors: BTreeMap::new(),
             eligible: ValidatorSet::full(10),
             ledger_times_ms: [0; 2],
+            inherited_times_ms: Vec::new(),
             stalled_until: 0,
             events: Vec::new(),
             sent: Vec::new(),
@@ -300,6 +302,9 @@ impl World {
 
     /// Every account exists, and its balance is the height of the read.
     fn answer_query(&self, shard: ShardId, height: Height, query: &Query) -> Answer {
+        if *query == Query::INHERITED_TIMES {
+            return Answer::InheritedTimes(self.inherited_times_ms.clone());
+        }
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {
             _ if owner != shard => Answer::Refused(Refusal::WrongShard { owner }),

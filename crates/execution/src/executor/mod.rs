@@ -120,8 +120,8 @@ impl Executor {
             load,
         };
         executor.preloads.add_copies(executor.destination.list_live_copies());
-        executor.publish_version();
         executor.error = executor.select_protocol().err();
+        executor.publish_version();
         executor
     }
 
@@ -366,6 +366,7 @@ impl Executor {
     fn publish_version(&mut self) {
         self.history.push_version(Version {
             header: self.block.get_finished_header().clone(),
+            protocol: self.protocol,
             ownership: self.ownership.clone(),
             control: self.control.clone(),
         });

@@ -9,23 +9,23 @@ use mojave_state::keys::RowKey;
 use mojave_state::{AccountSlot, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    Account, AccountId, EventId, Height, Ownership, Parameters, PayoutBatch, PayoutBatchId, PayoutPage,
-    TicketId, Value,
+    Account, AccountId, BucketId, EventId, Height, Ownership, Parameters, PayoutBatch, PayoutBatchId,
+    PayoutPage, TicketId, Value,
 };
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::Channels;
 use crate::{cancellations, routing};
 
-/// Returns the highest ledger time that any owner of `account` has had.
+/// Returns the highest ledger time that any owner of `bucket` has had.
 pub fn get_account_time_ms(
     state: &State,
     parameters: &Parameters,
     ledger_time_ms: u64,
-    account: AccountId,
+    bucket: BucketId,
 ) -> u64 {
     // A handoff carries the previous owner's time as its watermark.
-    let watermark_ms = state.buckets[account.bucket()].summary.watermark_ms;
+    let watermark_ms = state.buckets[bucket].summary.watermark_ms;
     let retention_ms = if watermark_ms == 0 { 0 } else { parameters.record_retention_ms };
     ledger_time_ms.max(watermark_ms.saturating_add(retention_ms))
 }
@@ -238,7 +238,12 @@ impl LedgerState for ShardLedger<'_> {
     }
 
     fn get_account_time_ms(&self, environment: &Environment<'_>, account: AccountId) -> u64 {
-        get_account_time_ms(self.state, &environment.genesis.parameters, environment.ledger_time_ms, account)
+        get_account_time_ms(
+            self.state,
+            &environment.genesis.parameters,
+            environment.ledger_time_ms,
+            account.bucket(),
+        )
     }
 
     fn request_block_at(&mut self, time_ms: u64) {

@@ -130,3 +130,66 @@ fn restore_keeps_an_outcome_that_was_on_its_way_to_the_sender() {
     (0..3).for_each(|shard| _ = test.commit(shard, vec![Item::Tick]));
     assert_outcome(&mut test, &signed, Settled);
 }
+
+/// Signs a transfer of 7 from wallet 1 to wallet 0, with an id of `time_ms`.
+fn sign_transfer_at(test: &mut TestNetwork, time_ms: u64) -> SignedRequest {
+    let [to, sender] = test.get_wallets();
+    let now_ms = std::mem::replace(&mut test.now_ms, time_ms);
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.now_ms = now_ms;
+    signed
+}
+
+fn read_inherited_times(test: &mut TestNetwork, shard: u16) -> Option<Answer> {
+    let executor = test.get_executor(shard);
+    executor.read(executor.get_height(), &Query::INHERITED_TIMES)
+}
+
+#[test]
+fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
+    let mut test = TestNetwork::new(3);
+    let [to, sender] = test.get_wallets();
+    let pruned = sign_transfer_at(&mut test, START_TIME_MS);
+    assert_eq!(test.settle(&pruned).status, Settled);
+    advance_shard(&mut test, 1);
+    let time_ms = test.get_executor(1).get_header().ledger_time_ms;
+    let mut sent = Vec::new();
+    for shard in [2, 0] {
+        test.move_bucket(sender.bucket(), shard);
+        test.wait_for_snapshots();
+        test.restart_secondary(shard);
+        let signed = sign_transfer_at(&mut test, time_ms + 60_000);
+        assert_eq!(test.settle(&signed).status, Settled);
+        sent.push(signed);
+        assert!(sent.iter().all(|signed| test.submit(signed).unwrap().step == Step::Replay));
+        assert_eq!(test.submit(&pruned), Err(Refusal::OutcomeUnknown));
+        let future = sign_transfer_at(&mut test, time_ms + 60_001);
+        assert_eq!(test.submit(&future), Err(Refusal::IdInFuture));
+        let expected = Answer::InheritedTimes(vec![(sender.bucket(), time_ms)]);
+        assert_eq!(read_inherited_times(&mut test, shard), Some(expected));
+    }
+    assert_eq!(read_inherited_times(&mut test, 2), Some(Answer::InheritedTimes(Vec::new())));
+
+    let replay = test.replay_blocks(&[usize::MAX; 3], |count| count - 1);
+    test.restore_from(&replay);
+    (0..3).for_each(|shard| _ = test.commit(shard, vec![Item::Tick]));
+    assert!(sent.iter().all(|signed| test.submit(signed).unwrap().step == Step::Replay));
+    assert_eq!(test.submit(&pruned), Err(Refusal::OutcomeUnknown));
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 3 * 7);
+}
+
+#[test]
+fn inherited_time_dates_ids_only_from_protocol_4() {
+    for (version, expected) in
+        [(ProtocolVersion::V3, Err(Refusal::IdInFuture)), (ProtocolVersion::V4, Ok(Saved))]
+    {
+        let mut test = TestNetwork::with_protocol(3, version);
+        advance_shard(&mut test, 1);
+        test.move_bucket(test.get_wallet(1).bucket(), 2);
+        let signed = sign_transfer_at(&mut test, START_TIME_MS + 2 * DAY_MS);
+        assert_eq!(test.submit(&signed).map(|entry| entry.status), expected);
+        let is_refused = read_inherited_times(&mut test, 2) == Some(Answer::Refused(Refusal::Malformed));
+        assert_eq!(is_refused, expected.is_err());
+        test.verify_history();
+    }
+}

@@ -7,30 +7,6 @@ use crate::harness::*;
 
 const DAY_MS: u64 = 86_400_000;
 
-/// Returns three shards, of which shard 1 has jumped two days ahead.
-fn create_network_after_jump() -> TestNetwork {
-    let mut test = TestNetwork::new(3);
-    test.now_ms += 2 * DAY_MS;
-    test.commit(1, vec![Item::Tick]);
-    test.now_ms -= 2 * DAY_MS;
-    test
-}
-
-#[test]
-#[should_panic(expected = "no id is usable: [Err(OutcomeUnknown), Err(IdInFuture), Err(IdInFuture)]")]
-fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
-    let mut test = create_network_after_jump();
-    let [to, sender] = test.get_wallets();
-    test.move_bucket(sender.bucket(), 2);
-    let results = [0, DAY_MS + 60_000, 2 * DAY_MS].map(|lead_ms| {
-        test.now_ms += lead_ms;
-        let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
-        test.now_ms -= lead_ms;
-        test.submit(&signed).map(|entry| entry.status)
-    });
-    assert!(results.iter().any(Result::is_ok), "no id is usable: {results:?}");
-}
-
 #[test]
 #[should_panic(expected = "200 of 200 payments are parked")]
 fn payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit() {

@@ -18,7 +18,7 @@ pub struct Network {
     fee_account: AccountId,
     fee_bps: u16,
     genesis: Encoded,
-    /// The shards whose ledger time is ahead of the gateway's clock. It is empty unless a clock is or was wrong.
+    /// The buckets whose ledger time is ahead of the gateway's clock. It is empty unless a clock is or was wrong.
     ledger_leads: Vec<LedgerLead>,
     /// The restores in the gateway's genesis.json, oldest first. The network id does not cover them.
     restores: Vec<Restore>,
@@ -32,10 +32,11 @@ pub struct Restore {
     shard_times_ms: Vec<u64>,
 }
 
-/// The request ids of accounts in `buckets` should have the ledger time of `certificate`.
+/// The request ids of accounts in `buckets` should have `time_ms`, or the ledger time of `certificate` if that is earlier.
 #[derive(Serialize, ToSchema)]
 pub struct LedgerLead {
     certificate: Encoded,
+    time_ms: u64,
     buckets: Vec<u16>,
 }
 
@@ -49,6 +50,7 @@ pub async fn get_network(services: State) -> Json<Network> {
     let genesis = &network.genesis;
     let leads = services.monitor.leads.list_certified().into_iter().map(|certified| LedgerLead {
         certificate: Encoded::new(&certified.certificate),
+        time_ms: certified.lead.ledger_time_ms,
         buckets: certified.lead.buckets.iter().map(|bucket| bucket.0).collect(),
     });
     let restores = genesis.restores.iter().map(|restore| Restore {

@@ -48,7 +48,7 @@ class IdClock:
         tolerance_ms = self._network.parameters.max_id_lead_ms
         for result in results:
             if isinstance(result, UnresolvedError):
-                # The sender has left a shard with a lead, or an id that is current here is too old for the ledger.
+                # The sender has a lower lead after a move, or an id that is current here is too old for the ledger.
                 if result.code == "id_in_future" or (result.code == "outcome_unknown" and not result.is_final):
                     return True
                 continue
@@ -65,8 +65,10 @@ class IdClock:
         try:
             for lead in document.get("ledger_leads", []):
                 time_ms = self._network.verify_ledger_time_ms(bytes.fromhex(lead["certificate"]))
+                # A bucket that has left a shard keeps the time of its move.
+                time_ms = min(time_ms, int(lead.get("time_ms", time_ms)))
                 times_by_bucket_ms.update(dict.fromkeys(lead["buckets"], time_ms))
-        except (KeyError, TypeError, ValueError):
+        except (KeyError, OverflowError, TypeError, ValueError):
             raise LedgerError("invalid_response", "the response to /v1/network has malformed ledger_leads") from None
         self._times_by_bucket_ms = times_by_bucket_ms
 

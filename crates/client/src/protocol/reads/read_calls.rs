@@ -60,6 +60,8 @@ impl Read {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum MessageClass {
     State,
+    /// Any move makes older heights unreadable for it.
+    InheritedTimes,
     Records(BucketId),
     RetriedRecord(CallId),
 }
@@ -170,6 +172,7 @@ impl ReadCalls {
             let class = match read.query {
                 Query::Record { .. } if read.timeout_count > 0 => MessageClass::RetriedRecord(call),
                 Query::Record { account, .. } => MessageClass::Records(account.bucket()),
+                Query::INHERITED_TIMES => MessageClass::InheritedTimes,
                 _ => MessageClass::State,
             };
             groups.entry(class).or_default().push(call);
