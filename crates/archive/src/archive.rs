@@ -9,7 +9,7 @@ use mojave_crypto::Digest;
 use mojave_network::Clock;
 use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{AuthenticatedClient, CertifiedBlock, Height, Network, RateLimiter, ShardId};
+use mojave_types::{AuthenticatedClient, BlockId, CertifiedBlock, Height, Network, RateLimiter, ShardId};
 
 use crate::location::ArchiveLocation;
 use crate::objects::{DamagedObject, Objects, ignore_damage};
@@ -32,6 +32,8 @@ pub struct Archive {
     pub(crate) objects: Objects,
     pub(crate) location: ArchiveLocation,
     cache: ListingCache,
+    /// It is empty without [`Self::with_uncertified_blocks`].
+    uncertified_blocks: BTreeMap<(ShardId, Height), CertifiedBlock>,
     clock: Clock,
     log_limiter: Mutex<RateLimiter>,
 }
@@ -56,6 +58,7 @@ impl Archive {
                 .with_context(|| format!("cannot open the archive {location}"))?,
             location: location.clone(),
             cache: ListingCache::default(),
+            uncertified_blocks: BTreeMap::new(),
             clock: Clock::new(),
             log_limiter: Mutex::new(RateLimiter::new(MAX_LOG_LINES_PER_S, 1)),
         })
@@ -67,6 +70,23 @@ impl Archive {
         self
     }
 
+    /// Makes [`Self::read_verified_blocks`] and [`Self::find_last_height`] continue with the blocks that only f+1 validators
+    /// have signed. Those may not be final while a committee runs, so it serves only a restore.
+    pub fn with_uncertified_blocks(mut self) -> Result<Self, ArchiveError> {
+        for shard in self.objects.network.clone().shards() {
+            let result = self.get_segments(shard).read_uncertified_chain();
+            for block in self.report_error(self.confirm_absence(result, |_| true))? {
+                self.uncertified_blocks.insert((shard, block.certificate.header.height), block);
+            }
+        }
+        Ok(self)
+    }
+
+    /// Returns the blocks that [`Self::with_uncertified_blocks`] has added, in ascending order.
+    pub fn iter_uncertified_ids(&self) -> impl Iterator<Item = BlockId> {
+        self.uncertified_blocks.values().map(|block| block.certificate.header.compute_id())
+    }
+
     /// Returns consecutive blocks from `first_height` that verify against genesis, or none if the archive lacks that
     /// height. It reads several segments at once.
     pub fn read_verified_blocks(
@@ -74,6 +94,9 @@ impl Archive {
         shard: ShardId,
         first_height: Height,
     ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
+        if let Some(block) = self.uncertified_blocks.get(&(shard, first_height)) {
+            return Ok(vec![block.clone()]);
+        }
         let result = self.get_segments(shard).read_range(first_height, Certificates::Verify);
         self.report_error(self.confirm_absence(result, Vec::is_empty))
     }
@@ -91,7 +114,9 @@ impl Archive {
 
     /// Returns the last height of `shard` that the archive is known to have had, whether or not it is still readable.
     pub fn find_last_height(&self, shard: ShardId) -> Result<Height, ArchiveError> {
-        self.report_error(self.confirm_absence(self.get_segments(shard).find_last_named_height(), |_| true))
+        let result = self.confirm_absence(self.get_segments(shard).find_last_named_height(), |_| true);
+        let uncertified = self.uncertified_blocks.range((shard, Height(0))..=(shard, Height::MAX));
+        Ok(uncertified.map(|((_, height), _)| *height).fold(self.report_error(result)?, Height::max))
     }
 
     /// Checks that this network's archive is at the location, and that it can be listed and read.

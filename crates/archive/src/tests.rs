@@ -3,6 +3,7 @@
 mod blocks;
 mod scrubbing;
 mod store;
+mod uncertified_blocks;
 mod volumes;
 
 use std::ops::Range;

@@ -109,7 +109,29 @@ impl Decider {
     /// Returns the predicted block if it is the next commit, has payload, and all of its batches are held. Its
     /// `replay_from` is not known yet.
     pub fn peek_prediction(&self, batch_store: &mut BatchStore, log: &mut dyn Log) -> Option<Commit> {
-        let (block, position, log_end) = self.prediction.as_ref()?;
+        self.build_predicted_commit(self.prediction.as_ref()?, batch_store, log)
+    }
+
+    /// Like [`Self::peek_prediction`], whatever the proposals of the next round link.
+    pub fn peek_unlinked_prediction(
+        &self,
+        store: &mut Store,
+        coins: &mut Coins,
+        log: &mut dyn Log,
+    ) -> Option<Commit> {
+        let dag = &store.dag;
+        let (block, position) = self
+            .committer
+            .predict_block(self.eligible(), dag, &mut |round| coins.compute_coin(round, dag))?;
+        self.build_predicted_commit(&(block, position, log.get_end()), &mut store.batches, log)
+    }
+
+    fn build_predicted_commit(
+        &self,
+        (block, position, log_end): &(Block, Position, LogPosition),
+        batch_store: &mut BatchStore,
+        log: &mut dyn Log,
+    ) -> Option<Commit> {
         if block.batches.is_empty() || self.commits.count_pending() > 0 {
             return None;
         }

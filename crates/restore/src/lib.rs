@@ -19,7 +19,7 @@ use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
 use mojave_execution::Replay;
 use mojave_node::deployment::HostDirectory;
-use mojave_types::{Genesis, Network, Restore};
+use mojave_types::{BlockId, Genesis, Network, Restore};
 
 use self::installation::Workspace;
 pub use self::report::{Report, ShardReport};
@@ -97,7 +97,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
     let (lost, begun) = find_lost_network(location, own)?;
-    let archive = Archive::open(location, lost.clone())?.with_retries();
+    let archive = Archive::open(location, lost.clone())?.with_retries().with_uncertified_blocks()?;
     let generation = find_unused_generation(&archive, &lost)?;
     // A skipped generation gets the same cut, and so keeps no block.
     let extend_restores = |restore: Restore| {
@@ -117,17 +117,24 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     if limits.is_none() {
         blocks::require_longest_cut(&archive, &lost, replay)?;
     }
-    let restore = replay.build_restore();
+    let mut restore = replay.build_restore();
+    let is_kept = |id: &BlockId| id.height <= replay.get_header(id.shard).height;
+    restore.uncertified_blocks = archive.iter_uncertified_ids().filter(is_kept).collect();
     ensure!(
         limits.is_none_or(|limits| limits == restore.heights),
         "restore {generation} ends at the heights {:?}, but this archive reaches only {:?}",
         limits.unwrap_or_default(),
         restore.heights
     );
+    ensure!(
+        begun.as_ref().is_none_or(|begun| begun.uncertified_blocks == restore.uncertified_blocks),
+        "restore {generation} in genesis.json has other uncertified_blocks than the archive; undo it on all hosts, and restore again"
+    );
     let network = extend_restores(restore)?;
 
     let archived = find_archived_network(&archive, &lost, replay)?;
-    let archive = (&Archive::open(location, archived.clone())?.with_retries(), archived.get_generation());
+    let archive = Archive::open(location, archived.clone())?.with_retries().with_uncertified_blocks()?;
+    let archive = (&archive, archived.get_generation());
     let mut report = report::build_report(directory, archive, &network, (replay, start), &survivors)?;
     if report.discarded_block_count <= *max_discarded_block_count {
         survivors::require_stopped_network(&network)?;

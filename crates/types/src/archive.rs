@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::Digest;
+use mojave_crypto::{Digest, Signature};
 
 use crate::volume::{ProvenPages, VolumeKey};
 use crate::{AuthenticatedClient, Height, ShardId};
@@ -25,6 +25,8 @@ pub enum ArchiveRequest {
     ConfirmStart(Digest),
     /// It counts only on a connection with an archiver's credential.
     Snapshot(SnapshotRequest),
+    /// Asks for a block of [`ArchiveReply::UncertifiedSignatures`]. It counts only on a connection with an archiver's credential.
+    GetUncertifiedBlock(Height),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +83,19 @@ pub enum ArchiveReply {
         start_key: Vec<u8>,
         chunk: SnapshotChunk,
     },
+    /// It precedes the backlog of a validator whose executed blocks get no certificate. They are in ascending order.
+    UncertifiedSignatures(Vec<UncertifiedSignature>),
+    /// An encoded `CertifiedBlock` without signatures.
+    UncertifiedBlock(Vec<u8>),
+}
+
+/// A validator's statement that its consensus log yields this block, as far as that is decided or can be predicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UncertifiedSignature {
+    pub height: Height,
+    pub header_hash: Digest,
+    /// Over `header_hash`, in `Network::uncertified_block_domain`.
+    pub signature: Signature,
 }
 
 /// What one validator does not know to be in the archive.

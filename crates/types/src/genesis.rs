@@ -190,6 +190,8 @@ pub struct Network {
     pub request_domain: Domain,
     pub block_domain: Domain,
     pub plan_domain: Domain,
+    /// That of an `UncertifiedSignature`, which therefore counts in no certificate.
+    pub uncertified_block_domain: Domain,
 }
 
 impl Network {
@@ -217,6 +219,7 @@ impl Network {
             request_domain: Domain::new("mojave/request", &id),
             block_domain: Domain::new("mojave/block", &id),
             plan_domain: Domain::new("mojave/plan", &id),
+            uncertified_block_domain: Domain::new("mojave/uncertified", &id),
         })
     }
 

@@ -24,6 +24,35 @@ pub struct Restore {
     /// The time of each of those blocks. It is empty in a restore of the release with protocol 3.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shard_times_ms: Vec<u64>,
+    /// The kept blocks whose certificates were lost or never completed. Genesis authenticates them instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uncertified_blocks: Vec<BlockId>,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct BlockId {
+    pub shard: ShardId,
+    pub height: Height,
+    pub header_hash: Digest,
+}
+
+impl BlockHeader {
+    pub fn compute_id(&self) -> BlockId {
+        BlockId { shard: self.shard, height: self.height, header_hash: self.compute_hash() }
+    }
 }
 
 impl Restore {
@@ -35,9 +64,12 @@ impl Restore {
 }
 
 /// Without `shard_times_ms` it has its released encoding, which generation ids hash. Otherwise an empty list precedes it,
-/// which `heights` never is.
+/// which `heights` never is. Likewise, two empty lists precede `uncertified_blocks`.
 impl BorshSerialize for Restore {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.uncertified_blocks.is_empty() {
+            BorshSerialize::serialize(&([0u32; 2], &self.uncertified_blocks), writer)?;
+        }
         if !self.shard_times_ms.is_empty() {
             BorshSerialize::serialize(&(Vec::<Height>::new(), &self.shard_times_ms), writer)?;
         }
@@ -48,10 +80,16 @@ impl BorshSerialize for Restore {
 impl BorshDeserialize for Restore {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (mut heights, mut shard_times_ms) = (Vec::<Height>::deserialize_reader(reader)?, Vec::new());
-        if heights.is_empty() {
-            (shard_times_ms, heights) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut uncertified_blocks = Vec::new();
+        while heights.is_empty() {
+            shard_times_ms = Vec::deserialize_reader(reader)?;
+            if shard_times_ms.is_empty() {
+                uncertified_blocks = Vec::deserialize_reader(reader)?;
+            }
+            heights = Vec::deserialize_reader(reader)?;
         }
-        Ok(Self { heights, ledger_time_ms: u64::deserialize_reader(reader)?, shard_times_ms })
+        let ledger_time_ms = u64::deserialize_reader(reader)?;
+        Ok(Self { heights, ledger_time_ms, shard_times_ms, uncertified_blocks })
     }
 }
 
@@ -94,6 +132,14 @@ impl Network {
         generations.take_while(|generation| self.get_last_kept_height(shard, *generation) < height).count()
     }
 
+    /// Returns the header hash of the block of `generation` that a restore has kept at `height` without a certificate.
+    #[inline]
+    pub fn find_uncertified_hash(&self, shard: ShardId, height: Height, generation: usize) -> Option<Digest> {
+        let restores = self.genesis.restores.iter().skip(generation);
+        let mut ids = restores.flat_map(|restore| &restore.uncertified_blocks);
+        ids.find(|id| (id.shard, id.height) == (shard, height)).map(|id| id.header_hash)
+    }
+
     /// Returns whether a restore has discarded the block of `header`. A generation that genesis does not know yet is valid.
     #[inline]
     pub fn is_discarded(&self, header: &BlockHeader) -> bool {
@@ -108,7 +154,11 @@ impl Network {
         let is_before_start = (generation.checked_sub(1).and_then(|index| restores.get(index)))
             .and_then(|restore| restore.heights.get(shard))
             .is_some_and(|height| header.height <= *height);
-        is_before_start || restores.iter().skip(generation).any(is_after_cut)
+        is_before_start
+            || restores.iter().skip(generation).any(is_after_cut)
+            || self
+                .find_uncertified_hash(header.shard, header.height, generation)
+                .is_some_and(|hash| hash != header.compute_hash())
     }
 }
 
@@ -136,16 +186,23 @@ mod tests {
 
     #[test]
     fn restore_without_shard_times_keeps_its_released_encoding() {
-        let released = Restore { heights: vec![Height(5)], ledger_time_ms: 7, shard_times_ms: Vec::new() };
+        let released = Restore { heights: vec![Height(5)], ledger_time_ms: 7, ..Restore::default() };
         assert_eq!(hex::encode(crate::encode(&released)), "0100000005000000000000000700000000000000");
+        let timed = Restore { shard_times_ms: vec![9], ..released.clone() };
+        let uncertified_blocks = vec![BlockHeader::default().compute_id()];
         let restores =
-            vec![released.clone(), Restore { shard_times_ms: vec![9], ..released.clone() }, released];
+            vec![released.clone(), timed.clone(), Restore { uncertified_blocks, ..timed }, released];
         assert_eq!(crate::decode::<Vec<Restore>>(&crate::encode(&restores)).unwrap(), restores);
     }
 
     #[test]
     fn block_at_a_kept_height_is_discarded_if_its_time_or_generation_is_later() {
-        let restore = Restore { heights: vec![Height(5)], ledger_time_ms: 70, shard_times_ms: vec![70] };
+        let restore = Restore {
+            heights: vec![Height(5)],
+            ledger_time_ms: 70,
+            shard_times_ms: vec![70],
+            ..Restore::default()
+        };
         let network = Network::new(Genesis { restores: vec![restore; 2], ..build_genesis(1, 4) }).unwrap();
         for (generation, ledger_time_ms, expected) in
             [(0, 70, false), (0, 71, true), (1, 70, true), (3, 71, false)]
@@ -160,11 +217,32 @@ mod tests {
         }
     }
 
+    #[test]
+    fn uncertified_block_is_valid_only_if_genesis_names_it_and_then_no_other_is() {
+        let header = BlockHeader { height: Height(5), ..BlockHeader::default() };
+        let uncertified_blocks = vec![header.compute_id()];
+        let restores = vec![Restore { heights: vec![Height(5)], uncertified_blocks, ..Restore::default() }];
+        let network = Network::new(Genesis { restores, ..build_genesis(1, 4) }).unwrap();
+        let mut unsigned = certify_header(&network, header.clone());
+        unsigned.signatures.clear();
+        assert_eq!(unsigned.prepare_verification(&network, &mut Default::default()), Ok(()));
+        assert!(unsigned.prepare_verification(&build_network(&[5]), &mut Default::default()).is_err());
+        unsigned.descendants.push(BlockHeader { parent: header.compute_hash(), ..BlockHeader::default() });
+        assert!(unsigned.prepare_verification(&network, &mut Default::default()).is_err());
+        let other = certify_header(&network, BlockHeader { ledger_time_ms: 1, ..header });
+        assert_eq!(other.prepare_verification(&network, &mut Default::default()), Err(ProofError::Discarded));
+    }
+
     /// `journal/rolled-back-fork-proof-stays-valid.md` shows why no verifier can pass it.
     #[test]
     #[should_panic(expected = "both blocks of height 4 are valid")]
     fn only_one_of_two_certified_blocks_within_the_cut_is_valid() {
-        let restore = Restore { heights: vec![Height(5)], ledger_time_ms: 70, shard_times_ms: vec![70] };
+        let restore = Restore {
+            heights: vec![Height(5)],
+            ledger_time_ms: 70,
+            shard_times_ms: vec![70],
+            ..Restore::default()
+        };
         let network = Network::new(Genesis { restores: vec![restore], ..build_genesis(1, 4) }).unwrap();
         let is_valid = |ledger_time_ms| {
             let header = BlockHeader { height: Height(4), ledger_time_ms, ..BlockHeader::default() };

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use mojave_crypto::Digest;
 use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmulation, Peer};
-use mojave_types::archive::{ArchiveReply, ArchiveRequest, Backlog};
+use mojave_types::archive::{ArchiveReply, ArchiveRequest, Backlog, UncertifiedSignature};
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{
-    ClientCredential, ClientMessage, Height, Lane, Network, ServerMessage, ShardId, ValidatorId,
-    ValidatorSet, decode, encode,
+    BlockId, CertifiedBlock, ClientCredential, ClientMessage, Height, Lane, Network, ServerMessage, ShardId,
+    ValidatorId, ValidatorSet, decode, encode,
 };
 
 use crate::segments::{Certificates, verify_blocks};
@@ -32,6 +32,8 @@ pub struct Committee {
     volume_lists: BTreeMap<ValidatorId, Vec<Digest>>,
     /// The members that wait for the start record of this process's generation.
     starting_members: BTreeSet<ValidatorId>,
+    /// Each member's last list, unverified.
+    uncertified_signatures: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
 }
 
 pub fn create_endpoint(
@@ -68,6 +70,7 @@ impl Committee {
             backlogs: BTreeMap::new(),
             volume_lists: BTreeMap::new(),
             starting_members: BTreeSet::new(),
+            uncertified_signatures: BTreeMap::new(),
         })
     }
 
@@ -105,6 +108,9 @@ impl Committee {
                     {
                         self.starting_members.insert(from);
                     }
+                    Ok(ServerMessage::Archive(ArchiveReply::UncertifiedSignatures(signatures))) => {
+                        self.uncertified_signatures.insert(from, signatures);
+                    }
                     Ok(message) => replies.extend(extract(from, message)),
                     Err(_) => {}
                 }
@@ -136,6 +142,32 @@ impl Committee {
             self.endpoint.flush();
         }
         Ok(())
+    }
+
+    /// Returns the lists that have arrived since the last call.
+    pub fn take_uncertified_signatures(&mut self) -> BTreeMap<ValidatorId, Vec<UncertifiedSignature>> {
+        std::mem::take(&mut self.uncertified_signatures)
+    }
+
+    /// Returns the block `id` with verified contents, from the first of `signers` that sends it.
+    pub fn fetch_uncertified_block(&mut self, id: BlockId, signers: ValidatorSet) -> Result<CertifiedBlock> {
+        let frame = encode(&ClientMessage::Archive(ArchiveRequest::GetUncertifiedBlock(id.height)));
+        for index in signers.iter() {
+            self.endpoint.send(Peer::Validator(ValidatorId { shard: id.shard, index }), Lane::Data, &frame);
+            let block = self.receive_reply(self.timeout, |_, message| {
+                let ServerMessage::Archive(ArchiveReply::UncertifiedBlock(bytes)) = message else {
+                    return None;
+                };
+                decode::<CertifiedBlock>(&bytes).ok().filter(|block| {
+                    block.certificate.header.compute_id() == id && block.verify_contents().is_ok()
+                })
+            })?;
+            if let Some(block) = block {
+                return Ok(block);
+            }
+        }
+        self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
+        bail!("no validator has sent the uncertified block {}", id.height)
     }
 
     /// Returns the number of members that have answered an `ArchiveRequest::GetVolumes`.

@@ -6,14 +6,12 @@ use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use borsh::BorshDeserialize;
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent, Driver, LinkEmulation};
 use mojave_crypto::Digest;
 use mojave_monitor::Task;
-use mojave_types::{BlockHeader, CertifiedBlock, Height, encode};
+use mojave_types::{CertifiedBlock, Height, encode};
 
 use super::shard::ShardContext;
-use crate::objects::ignore_damage;
 use crate::restores::OutdatedGenesis;
 
 /// It decides the cost of the requests. A longer one costs less, but leaves more blocks without a backup.
@@ -85,16 +83,6 @@ impl BlockFollower {
         Ok(())
     }
 
-    /// Returns the hash of the archived block before `height`, or `None` after a gap.
-    fn read_parent_hash(&self, height: Height) -> Result<Option<Digest>> {
-        if height == Height(1) {
-            return Ok(Some(self.context.get_network().id));
-        }
-        let segment = ignore_damage(self.context.get_segments().read_blocks(height - 1, &|_| true))?;
-        let header = segment.map(|segment| BlockHeader::deserialize(&mut segment.blocks[0].as_slice()));
-        Ok(header.transpose()?.map(|header| header.compute_hash()))
-    }
-
     /// Waits up to `timeout` for the verified blocks from `next_height`. Returns `None` if no validator has them.
     fn receive_page(
         &mut self,
@@ -131,7 +119,7 @@ impl BlockFollower {
         // The height of the first of `blocks`, which are in no upload yet.
         let mut first_height = self.resume_height.map_or_else(|| self.find_archive_end(), Ok)?;
         self.set_resume_height(first_height);
-        let mut parent = self.read_parent_hash(first_height)?;
+        let mut parent = self.context.get_segments().read_header_hash(first_height - 1)?;
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
         let (started_at, mut uploaded_at, mut is_at_gap) = (Instant::now(), None::<Instant>, false);
         loop {

@@ -6,6 +6,7 @@ mod block_repairs;
 pub(crate) mod committee;
 mod follower;
 mod shard;
+mod uncertified_blocks;
 mod volume_copies;
 
 use std::convert::Infallible;
@@ -24,6 +25,7 @@ use self::block_repairs::BlockRepairs;
 use self::committee::Committee;
 use self::follower::BlockFollower;
 use self::shard::ShardContext;
+use self::uncertified_blocks::UncertifiedBlocks;
 use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
 use crate::confirmation::authenticate_archiver;
@@ -73,11 +75,14 @@ fn prepare_backlog_round(
     let weak_quorum = network.committee_size.weak_quorum();
     let mut committee = Committee::connect(network, context.shard, credential, emulation)?;
     let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context.clone()));
+    let mut uncertified = UncertifiedBlocks::new(context.clone());
     Ok(move || {
         let backlogs = committee.collect_backlogs(BACKLOG_INTERVAL)?;
         committee.confirm_start(|| context.archive.record_start())?;
         // One failure must not block the other work.
-        volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))?;
+        (uncertified.run_round(&mut committee))
+            .and(volumes.run_round(&mut committee, &backlogs))
+            .and(repairs.run_round(&mut committee, &backlogs))?;
         task.record_result(backlogs.len() >= weak_quorum);
         Ok(())
     })

@@ -70,15 +70,21 @@ impl ShardContext {
         self.archive.get_segments(self.shard)
     }
 
-    /// Stores verified `blocks`, and tells the shard's validators to read them back.
-    pub fn publish_segment(&self, first_height: Height, blocks: &[Vec<u8>]) -> Result<()> {
+    /// Records the restores of genesis if block `height` follows the last one. It must precede the write of that block.
+    pub fn record_restores_before(&self, height: Height) -> Result<()> {
         let network = self.get_network();
         if !self.has_recorded_restores.load(Ordering::Relaxed)
-            && network.find_generation(self.shard, first_height) == network.get_generation()
+            && network.find_generation(self.shard, height) == network.get_generation()
         {
             self.archive.record_restores(&self.credential)?;
             self.has_recorded_restores.store(true, Ordering::Relaxed);
         }
+        Ok(())
+    }
+
+    /// Stores verified `blocks`, and tells the shard's validators to read them back.
+    pub fn publish_segment(&self, first_height: Height, blocks: &[Vec<u8>]) -> Result<()> {
+        self.record_restores_before(first_height)?;
         let id = self.get_segments().store_segment(&self.credential, first_height, blocks)?;
         let members = self.get_network().validators().filter(|validator| validator.shard == self.shard);
         members.for_each(|validator| self.announcer.send(validator, Announcement::Segment(id)));

@@ -68,11 +68,23 @@ pub(crate) struct SegmentName {
     pub digest: Option<Digest>,
     /// That of its blocks.
     pub generation: usize,
+    /// It is set for the segment of one uncertified block.
+    pub uncertified: Option<UncertifiedSuffix>,
 }
+
+/// `.uncertified-<sequence number>-<header hash>` after a name of format 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct UncertifiedSuffix {
+    /// It is higher than that of every block that was stored earlier at the same height.
+    pub sequence_number: u64,
+    pub header_hash: Digest,
+}
+
+const UNCERTIFIED_INFIX: &str = ".uncertified-";
 
 impl From<SegmentId> for SegmentName {
     fn from(SegmentId { first_height, last_height, size_bytes, digest }: SegmentId) -> Self {
-        Self { first_height, last_height, size_bytes, digest: Some(digest), generation: 0 }
+        Self { first_height, last_height, size_bytes, digest: Some(digest), generation: 0, uncertified: None }
     }
 }
 
@@ -80,12 +92,25 @@ impl SegmentName {
     /// Parses the file name of an object of `size_bytes`. No block is smaller than `min_block_bytes`.
     pub fn parse(format: Format, file_name: &str, size_bytes: u64, min_block_bytes: u64) -> Option<Self> {
         let parse_height = |text: &str| text.parse().ok().filter(|height| *height > 0).map(Height);
-        let name = match (format, &file_name.split('-').collect::<Vec<_>>()[..]) {
+        let (stem, uncertified) = match file_name.split_once(UNCERTIFIED_INFIX) {
+            None => (file_name, None),
+            Some((stem, suffix)) => {
+                let (number, hash) = suffix.split_once('-')?;
+                (
+                    stem,
+                    Some(UncertifiedSuffix {
+                        sequence_number: number.parse().ok()?,
+                        header_hash: hash.parse().ok()?,
+                    }),
+                )
+            }
+        };
+        let name = match (format, &stem.split('-').collect::<Vec<_>>()[..]) {
             (Format::V1, [first]) => {
                 let first_height = parse_height(first)?;
                 let last_height = Height(first_height.0.saturating_add(size_bytes / min_block_bytes));
                 let last_height = last_height.min(format.get_last_height(first_height));
-                Self { first_height, last_height, size_bytes, digest: None, generation: 0 }
+                Self { first_height, last_height, size_bytes, digest: None, generation: 0, uncertified: None }
             }
             (Format::V2, [first, last, size, digest, generation @ ..]) => Self {
                 first_height: parse_height(first)?,
@@ -93,6 +118,7 @@ impl SegmentName {
                 size_bytes: size.parse().ok()?,
                 digest: Some(digest.parse().ok()?),
                 generation: generation.first().map_or(Some(0), |text| text.parse().ok())?,
+                uncertified,
             },
             _ => return None,
         };
@@ -108,16 +134,27 @@ impl SegmentName {
 
     pub fn get_id(&self) -> Option<SegmentId> {
         let Self { first_height, last_height, size_bytes, digest, .. } = *self;
-        Some(SegmentId { first_height, last_height, size_bytes, digest: digest? })
+        Some(SegmentId {
+            first_height,
+            last_height,
+            size_bytes,
+            digest: digest.filter(|_| self.uncertified.is_none())?,
+        })
     }
 
     fn get_file_name(&self) -> String {
         let (first, last) = (self.first_height.0, self.last_height.0);
-        match (self.digest, self.generation) {
+        let stem = match (self.digest, self.generation) {
             (None, _) => format!("{first:012}"),
             (Some(digest), 0) => format!("{first:012}-{last:012}-{}-{digest}", self.size_bytes),
             (Some(digest), generation) => {
                 format!("{first:012}-{last:012}-{}-{digest}-{generation}", self.size_bytes)
+            }
+        };
+        match self.uncertified {
+            None => stem,
+            Some(UncertifiedSuffix { sequence_number, header_hash }) => {
+                format!("{stem}{UNCERTIFIED_INFIX}{sequence_number}-{header_hash}")
             }
         }
     }

@@ -34,16 +34,26 @@ impl Segments<'_> {
         (listed_at.elapsed() < MAX_LISTING_AGE).then_some(listing)
     }
 
-    pub(super) fn list_group(&self, format: Format, group: u64) -> Result<Listing> {
+    /// Returns all names in `group`, also those that readers must not see.
+    pub(super) fn list_names(&self, format: Format, group: u64) -> Result<Vec<SegmentName>> {
         let signature_bytes = self.objects.network.committee_size.quorum() * size_of::<Signature>();
         let min_block_bytes = (encode(&BlockHeader::default()).len() + signature_bytes) as u64;
         let parse_object = |file_name: &str, size_bytes| {
             SegmentName::parse(format, file_name, size_bytes, min_block_bytes)
                 .filter(|name| format.get_group(name.first_height) == group)
         };
-        let mut names =
-            self.objects.list_objects(&format.get_group_directory(self.shard, group), parse_object)?;
-        let network = &self.objects.network;
+        self.objects.list_objects(&format.get_group_directory(self.shard, group), parse_object)
+    }
+
+    pub(super) fn list_group(&self, format: Format, group: u64) -> Result<Listing> {
+        let (mut names, network) = (self.list_names(format, group)?, &self.objects.network);
+        // An uncertified block is part of the ledger only if a restore has kept it.
+        names.retain(|name| {
+            name.uncertified.is_none_or(|suffix| {
+                network.find_uncertified_hash(self.shard, name.first_height, name.generation)
+                    == Some(suffix.header_hash)
+            })
+        });
         // A reader reaches the group with the first segment of a generation before any block that its restore has discarded.
         if let Some(name) = names.iter().find(|name| name.generation > network.get_generation()) {
             return Err(OutdatedGenesis(name.generation).into());

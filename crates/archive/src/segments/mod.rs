@@ -6,6 +6,7 @@
 mod compression;
 mod layout;
 mod listing;
+mod uncertified;
 mod verified;
 
 use std::cmp::Reverse;
@@ -16,7 +17,7 @@ use mojave_types::{ClientCredential, Height, MAX_REPLY_FRAME_BYTES, ShardId};
 
 use self::compression::{compress_blocks, decompress_blocks};
 pub(crate) use self::layout::SegmentName;
-use self::layout::{Format, get_subject};
+use self::layout::{Format, UncertifiedSuffix, get_subject};
 pub(crate) use self::listing::ListingCache;
 pub(crate) use self::verified::{Certificates, verify_blocks};
 use crate::confirmation::{Confirmed, decode_confirmed, encode_confirmed};
@@ -147,6 +148,16 @@ impl Segments<'_> {
         first_height: Height,
         blocks: &[Vec<u8>],
     ) -> Result<SegmentId> {
+        self.write_segment(credential, first_height, blocks, None)
+    }
+
+    fn write_segment(
+        &self,
+        credential: &ClientCredential,
+        first_height: Height,
+        blocks: &[Vec<u8>],
+        uncertified: Option<UncertifiedSuffix>,
+    ) -> Result<SegmentId> {
         let block_count = blocks.len();
         ensure!(
             block_count > 0 && self.count_fitting_blocks(first_height, blocks) == block_count,
@@ -162,7 +173,8 @@ impl Segments<'_> {
             size_bytes,
             digest,
         };
-        self.objects.write(&self.get_name(id).get_path(self.shard), pieces.into_iter().collect())?;
+        let name = SegmentName { uncertified, ..self.get_name(id) };
+        self.objects.write(&name.get_path(self.shard), pieces.into_iter().collect())?;
         Ok(id)
     }
 }

@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::BorshDeserialize;
+use mojave_crypto::Digest;
 use mojave_types::archive::ConfirmedBlocks;
 use mojave_types::{AuthenticatedClient, BlockHeader, CertifiedBlock, Height, Network, ShardId, decode};
 
 use super::Segments;
 use super::layout::{Format, SegmentName};
-use crate::objects::DamagedObject;
+use crate::objects::{DamagedObject, ignore_damage};
 
 /// A range is read with this many concurrent requests, which hides the store's latency.
 const MAX_RANGE_SEGMENTS: usize = 32;
@@ -72,6 +73,16 @@ impl Segments<'_> {
             }
             Ok(is_accepted(&segment.archiver).then_some(segment))
         })
+    }
+
+    /// Returns the parent hash that the successor of block `height` must have, or `None` if the archive lacks that block.
+    pub fn read_header_hash(&self, height: Height) -> Result<Option<Digest>> {
+        if height == Height(0) {
+            return Ok(Some(self.objects.network.id));
+        }
+        let segment = ignore_damage(self.read_blocks(height, &|_| true))?;
+        let header = segment.map(|segment| BlockHeader::deserialize(&mut segment.blocks[0].as_slice()));
+        Ok(header.transpose()?.map(|header| header.compute_hash()))
     }
 
     /// Returns the blocks from `height` to the end of a segment, or none if the archive lacks that height.

@@ -121,7 +121,8 @@ fn header_of_a_discarded_block_ends_no_read() {
         let mut world = World::new();
         world.ledger_times_ms = [100; 2];
         let (heights, shard_times_ms) = (vec![Height(5); 2], vec![kept_time_ms; 2]);
-        let restores = vec![Restore { heights, ledger_time_ms: kept_time_ms, shard_times_ms }];
+        let restores =
+            vec![Restore { heights, ledger_time_ms: kept_time_ms, shard_times_ms, ..Restore::default() }];
         let network = Network::new(Genesis { restores, ..world.network.genesis.clone() }).unwrap();
         world.core = mojave_client::ClientCore::new(network.into(), Default::default(), [7; 32]);
         let call = world.core.read_at(ShardId(0), Height(0), Query::Header, world.now).unwrap();

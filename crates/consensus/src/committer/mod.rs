@@ -80,9 +80,9 @@ impl Committer {
         self.decide_slots(dag, get_coin, ValidatorSet::default())
     }
 
-    /// Returns the next block and the position after it, provided that every leader is committed. The `linked` authors
-    /// must be the strong links of this validator's proposal of the next round: f+1 honest ones that agree support every
-    /// leader.
+    /// Returns the next block and the position after it, provided that every leader is committed. It may be signed
+    /// only if `linked` are the strong links of this validator's proposal of the next round: f+1 honest ones that agree
+    /// support every leader.
     pub fn predict_block(
         &self,
         linked: ValidatorSet,

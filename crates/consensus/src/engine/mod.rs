@@ -167,6 +167,12 @@ impl Consensus {
         self.decider.peek_prediction(&mut self.store.batches, log)
     }
 
+    /// Returns the commit that any peer may have signed tentatively. This validator must not sign its blocks, since its own
+    /// proposal may not support them.
+    pub fn peek_undecided_commit(&mut self, log: &mut dyn Log) -> Option<Commit> {
+        self.decider.peek_unlinked_prediction(&mut self.store, &mut self.coins, log)
+    }
+
     /// Returns whether the decision on `round` is made, and [`Self::next_commit`] has returned it if it is a commit.
     pub fn has_consumed_round(&self, round: Round) -> bool {
         self.decider.position().round > round && self.decider.commits.count_pending() == 0

@@ -102,7 +102,8 @@ impl Replay {
         let headers = self.shards.iter().map(|progress| &progress.header);
         let shard_times_ms: Vec<_> = headers.clone().map(|header| header.ledger_time_ms).collect();
         let ledger_time_ms = shard_times_ms.iter().copied().min().unwrap_or_default();
-        Restore { heights: headers.map(|header| header.height).collect(), ledger_time_ms, shard_times_ms }
+        let heights = headers.map(|header| header.height).collect();
+        Restore { heights, ledger_time_ms, shard_times_ms, uncertified_blocks: Vec::new() }
     }
 
     /// Returns them oldest first.

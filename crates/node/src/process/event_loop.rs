@@ -151,6 +151,7 @@ impl EventLoop {
         let mut malformed_clients = Vec::<ClientId>::new();
         let (mut announcements, mut snapshot_requests) = (Vec::new(), Vec::new());
         let (mut backlog_clients, mut confirming_clients) = (Vec::new(), Vec::new());
+        let mut block_requests = Vec::new();
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
@@ -166,15 +167,16 @@ impl EventLoop {
                     Ok(ClientMessage::Archive(ArchiveRequest::Snapshot(request))) => {
                         snapshot_requests.push((client, request))
                     }
+                    Ok(ClientMessage::Archive(ArchiveRequest::GetUncertifiedBlock(height))) => {
+                        block_requests.push((client, height))
+                    }
                     Ok(ClientMessage::Archive(ArchiveRequest::ConfirmStart(generation_id))) => {
                         confirming_clients
                             .extend((generation_id == start_gate.generation_id).then_some(client))
                     }
                     Ok(message) => {
-                        if matches!(message, ClientMessage::Archive(ArchiveRequest::GetBacklog))
-                            && !start_gate.is_open()
-                        {
-                            backlog_clients.push(Peer::Client(client));
+                        if matches!(message, ClientMessage::Archive(ArchiveRequest::GetBacklog)) {
+                            backlog_clients.push(client);
                         }
                         protocol.handle_client_message(client, message, now)
                     }
@@ -196,12 +198,19 @@ impl EventLoop {
         {
             protocol.get_validator().handle_snapshot_request(client, request, clock.now());
         }
+        for (client, height) in block_requests.into_iter().filter(|(client, _)| endpoint.is_archiver(*client))
+        {
+            protocol.get_validator().send_uncertified_block(client, height);
+        }
+        for &client in backlog_clients.iter().filter(|client| endpoint.is_archiver(**client)) {
+            protocol.get_validator().report_uncertified_blocks(client, clock.now());
+        }
         if confirming_clients.into_iter().any(|client| endpoint.is_archiver(client)) {
             start_gate.open();
         }
-        if !backlog_clients.is_empty() {
+        if !backlog_clients.is_empty() && !start_gate.is_open() {
             let reply = ServerMessage::Archive(ArchiveReply::AwaitsStartRecord(start_gate.generation_id));
-            self.send_message(backlog_clients, Lane::Data, &reply);
+            self.send_message(backlog_clients.into_iter().map(Peer::Client), Lane::Data, &reply);
         }
         for client in malformed_clients {
             self.send_message([Peer::Client(client)], Lane::Data, &ServerMessage::Malformed);

@@ -158,7 +158,10 @@ impl ClientService {
             }
             // The shell handles these, since only it knows whether the client is an archiver.
             ClientMessage::Archive(
-                ArchiveRequest::Announce(_) | ArchiveRequest::ConfirmStart(_) | ArchiveRequest::Snapshot(_),
+                ArchiveRequest::Announce(_)
+                | ArchiveRequest::ConfirmStart(_)
+                | ArchiveRequest::Snapshot(_)
+                | ArchiveRequest::GetUncertifiedBlock(_),
             ) => {}
             ClientMessage::Archive(ArchiveRequest::GetVolumes) => {
                 self.queries.push(client, ClientQuery::Volumes, now);

@@ -109,6 +109,10 @@ impl Certification {
         self.pending.len()
     }
 
+    pub fn iter_pending(&self) -> impl Iterator<Item = &PendingBlock> {
+        self.pending.iter().map(|(_, pending)| pending)
+    }
+
     pub fn is_full(&self) -> bool {
         self.pending.len() >= MAX_UNCERTIFIED_BLOCKS
     }

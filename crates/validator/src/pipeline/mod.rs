@@ -13,7 +13,7 @@ mod tests;
 use std::sync::Arc;
 
 use mojave_consensus::Commit;
-use mojave_execution::Executor;
+use mojave_execution::{ExecutedBlock, Executor};
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::storage::BlockArchive;
 use mojave_types::{Height, Micros, VerifiedItems};
@@ -142,6 +142,12 @@ impl Pipeline {
         }
     }
 
+    /// Returns the blocks after the certified ones that are decided or tentative, in ascending order.
+    pub fn iter_uncertified_blocks(&self) -> impl Iterator<Item = &ExecutedBlock> {
+        let tentative = self.speculation.get_tentative().into_iter().flat_map(|tentative| &tentative.blocks);
+        self.certification.iter_pending().chain(tentative).map(|pending| &pending.block)
+    }
+
     /// Returns whether the next commit, if it is like the last, takes about as long as a log sync at most.
     pub fn has_small_blocks(&self) -> bool {
         self.last_entry_count <= MAX_SMALL_BLOCK_ENTRIES
@@ -205,6 +211,7 @@ impl Pipeline {
     pub fn execute_tentative_commit(
         &mut self,
         commit: Commit,
+        is_signable: bool,
         outbox: &mut Outbox,
         now: Micros,
     ) -> Option<&[VerifiedItems]> {
@@ -213,7 +220,14 @@ impl Pipeline {
         let (previous_header, previous_position) =
             (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
         let (items, blocks) = self.run_commit(&commit, outbox, now)?;
-        self.speculation.start(Tentative { commit, items, blocks, previous_header, previous_position });
+        self.speculation.start(Tentative {
+            commit,
+            items,
+            blocks,
+            previous_header,
+            previous_position,
+            is_signable,
+        });
         Some(&self.speculation.get_tentative()?.items)
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Tentative {
     /// The last decided block, and the consensus position after it.
     pub previous_header: BlockHeader,
     pub previous_position: Option<Vec<u8>>,
+    /// False if it is executed only for the archiver.
+    pub is_signable: bool,
 }
 
 impl Tentative {
@@ -94,6 +96,9 @@ impl Speculation {
         mut push: impl FnMut(&ExecutedBlock, BlockSignature, &mut Outbox),
     ) {
         let Stage::Tentative(tentative) = &mut self.stage else { return };
+        if !tentative.is_signable {
+            return;
+        }
         outbox.require_durable(tentative.commit.durable_after, log);
         let is_durable = tentative.commit.durable_after <= log.get_durable_end();
         for pending in tentative.blocks.iter_mut().filter(|pending| is_durable && !pending.is_pushed) {

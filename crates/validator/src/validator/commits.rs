@@ -1,5 +1,6 @@
 //! Feeds commits to the pipeline, and tells the other components what it has decoded, executed and certified.
 
+use mojave_consensus::Commit;
 use mojave_execution::ExecutedBlock;
 use mojave_sync::FlushRequest;
 use mojave_types::storage::allow_blocking_reads;
@@ -81,16 +82,29 @@ impl Validator {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             self.follow_execution(now);
         }
-        if !is_replaying
-            && self.pipeline.speculation.can_start()
-            && self.pipeline.can_execute(&self.sync)
+        if self.pipeline.can_execute(&self.sync)
             && !self.pipeline.has_commit()
-            && let Some(commit) = self.consensus.peek_tentative_commit(&mut *self.log)
-            && let Some(batches) = self.pipeline.execute_tentative_commit(commit, &mut self.outbox, now)
+            && let Some((commit, is_signable)) = self.peek_next_commit(is_replaying)
+            && let Some(batches) =
+                self.pipeline.execute_tentative_commit(commit, is_signable, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
         }
         self.roll_back_if_refuted(now);
+    }
+
+    /// Returns the commit to execute before its decision, and whether this validator may sign its blocks.
+    fn peek_next_commit(&mut self, is_replaying: bool) -> Option<(Commit, bool)> {
+        let speculation = &self.pipeline.speculation;
+        if !is_replaying
+            && speculation.can_start()
+            && let Some(commit) = self.consensus.peek_tentative_commit(&mut *self.log)
+        {
+            return Some((commit, true));
+        }
+        let is_needed = self.certification_stall.is_stalled_at(self.pipeline.chain.get_height())
+            && speculation.find_decided_height().is_none();
+        is_needed.then(|| self.consensus.peek_undecided_commit(&mut *self.log))?.map(|commit| (commit, false))
     }
 
     fn roll_back_if_refuted(&mut self, now: Micros) {

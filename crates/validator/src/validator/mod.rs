@@ -5,6 +5,7 @@ mod disk;
 mod reads;
 mod snapshot_requests;
 mod turn;
+mod uncertified_blocks;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use self::uncertified_blocks::CertificationStall;
 use crate::clients::{ClientContext, ClientService};
 use crate::commit_time::CommitTime;
 use crate::config::{Config, Storage};
@@ -63,6 +65,7 @@ pub struct Validator {
     readiness: Readiness,
     disk: DiskGuard,
     stall_timer: StallTimer,
+    certification_stall: CertificationStall,
     commit_time: CommitTime,
     statistics: Statistics,
     /// Whether the last turn left work that needs no further event.
@@ -111,6 +114,7 @@ impl Validator {
             readiness: Readiness::default(),
             disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
+            certification_stall: CertificationStall::default(),
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             has_more_work: true,

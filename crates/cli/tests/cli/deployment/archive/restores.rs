@@ -20,10 +20,17 @@ const RESTORE: &str = "restore --archive storage/bucket/ledger --directory";
 
 impl Fixture {
     fn create_with_wallets() -> Self {
+        Self::create_with_wallets_and_settings("")
+    }
+
+    /// `settings` are lines of the hosts file.
+    fn create_with_wallets_and_settings(settings: &str) -> Self {
         let population =
             format!("seed = 1\nwallet_count = {WALLET_COUNT}\ninitial_balance = {INITIAL_BALANCE}");
-        let mut fixture =
-            Self::create_with_settings(false, &format!("[population]\n{population}\npromoter_accounts = []"));
+        let mut fixture = Self::create_with_settings(
+            false,
+            &format!("{settings}\n[population]\n{population}\npromoter_accounts = []"),
+        );
         fixture.restart_hosts(true);
         fixture.restart_archiver("");
         fixture

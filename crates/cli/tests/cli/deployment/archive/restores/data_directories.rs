@@ -145,3 +145,60 @@ fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
     });
     assert!(has_excluded_directory, "all directories count as intact after each kill");
 }
+
+/// Without their stored blocks, the survivors are in the state of validators that no third signature has reached.
+#[test]
+fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
+    let _lock = lock_machine();
+    // A snapshot has a certificate, so none may follow the archived blocks.
+    let mut fixture =
+        Fixture::create_with_wallets_and_settings("[parameters]\nsnapshot_interval_ms = 600000");
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.archiver = None;
+    (0..4).for_each(|index| fixture.settle_transfer(index, index + 1));
+    wait_until("all validators are level and idle", || {
+        let statuses = fixture.list_statuses();
+        statuses.chunks(4).all(|shard| {
+            shard.iter().all(|status| {
+                (status.certified_height, status.unacknowledged_segment_count)
+                    == (shard[0].executed_height, 0)
+            })
+        })
+    });
+    let heights = [0, 4].map(|index| fixture.list_statuses()[index].certified_height);
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    for (host, shard) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        fs::remove_dir_all(fixture.get_data_path(host, shard).join("archive")).unwrap();
+    }
+    (3..=4).for_each(|host| fixture.delete_data(host, ""));
+
+    fixture.hosts = [1, 2].map(|host| fixture.deployment.start_host(host)).into();
+    fixture.restart_archiver("");
+    wait_until("the archiver has stored the survivors' blocks", || {
+        let archive =
+            fixture.open_archive(fixture.client.network().clone()).with_uncertified_blocks().unwrap();
+        (0..2).all(|shard| archive.find_last_height(ShardId(shard)).unwrap() >= heights[usize::from(shard)])
+    });
+    let archive = fixture.open_archive(fixture.client.network().clone());
+    assert!(archive.find_last_height(ShardId(0)).unwrap() < heights[0]);
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+
+    // The second pass repeats the restore, and the last host downloads the state.
+    (0..2).for_each(|_| assert_eq!(fixture.restore_hosts(1..=3, "")["generation"], 1));
+    fs::copy(fixture.get_path("h1/genesis.json"), fixture.get_path("h4/genesis.json")).unwrap();
+    fs::remove_dir_all(fixture.get_path("h4/genesis-stores")).unwrap();
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+    fixture.resend_requests();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.deployment.run_command("archive verify --network h1 --archive storage/bucket/ledger");
+    fixture.index_all_blocks("indirect.sqlite", "unset MOJAVE_ARCHIVE;");
+
+    fixture.stop_archived_network();
+    assert_eq!(fixture.restore_hosts(1..=4, "")["generation"], 2);
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+}

@@ -1,0 +1,70 @@
+//! Which of the stored blocks without a certificate a restore and other readers see.
+
+use mojave_types::testing::derive_validator_key;
+
+use super::*;
+
+impl Fixture {
+    /// Stores a child of `parent` with the signatures of the first `signer_count` validators, and returns its header.
+    fn store_uncertified_child(
+        &self,
+        parent: &BlockHeader,
+        ledger_time_ms: u64,
+        signer_count: u8,
+    ) -> BlockHeader {
+        let header = BlockHeader {
+            height: parent.height + 1,
+            parent: parent.compute_hash(),
+            ledger_time_ms,
+            ..parent.clone()
+        };
+        let signers: ValidatorSet = (0..signer_count).map(ValidatorIndex).collect();
+        let sign = |index| {
+            let key = derive_validator_key(ValidatorId { shard: SHARD, index });
+            key.sign(&self.network.uncertified_block_domain, &header.compute_hash())
+        };
+        let signatures = signers.iter().map(sign).collect();
+        let certificate =
+            Certificate { header: header.clone(), descendants: Vec::new(), signers, signatures };
+        let block = CertifiedBlock { certificate, events: Vec::new(), entries: Vec::new() };
+        let credential = create_credential(&self.network, "operator", true);
+        self.archive.get_segments(SHARD).store_uncertified_block(&credential, &block).unwrap();
+        header
+    }
+
+    fn list_uncertified_ids(&self) -> Vec<BlockId> {
+        let archive = Archive::open(&self.archive.location, self.network.clone()).unwrap();
+        archive.with_uncertified_blocks().unwrap().iter_uncertified_ids().collect()
+    }
+}
+
+#[test]
+fn restore_reads_the_last_stored_uncertified_chain_that_f_plus_1_have_signed() {
+    let fixture = Fixture::new();
+    let (segments, credential) =
+        (fixture.archive.get_segments(SHARD), create_credential(&fixture.network, "operator", true));
+    fixture.archive.create_marker().unwrap();
+    let blocks = fixture.build_blocks(1..4);
+    segments.store_segment(&credential, Height(1), &blocks[..2]).unwrap();
+    let parent = decode::<CertifiedBlock>(&blocks[1]).unwrap().certificate.header;
+
+    let rolled_back = fixture.store_uncertified_child(&parent, 10, 2);
+    let child = fixture.store_uncertified_child(&rolled_back, 10, 2);
+    assert_eq!(fixture.list_uncertified_ids(), [rolled_back.compute_id(), child.compute_id()]);
+    let kept = fixture.store_uncertified_child(&parent, 9, 2);
+    fixture.store_uncertified_child(&parent, 11, 1);
+    fixture.store_uncertified_child(&kept, 11, 1);
+    assert_eq!(fixture.list_uncertified_ids(), [kept.compute_id()]);
+    assert_eq!(fixture.archive.find_last_height(SHARD).unwrap(), Height(2));
+    assert!(fixture.archive.read_verified_blocks(SHARD, Height(3)).unwrap().is_empty());
+
+    let (heights, uncertified_blocks) = (vec![Height(3), Height(0)], vec![kept.compute_id()]);
+    let restores = vec![Restore { heights, uncertified_blocks, ..Restore::default() }];
+    let network = Network::new(Genesis { restores, ..fixture.network.genesis.clone() }).unwrap();
+    let restored = Archive::open(&fixture.archive.location, Arc::new(network)).unwrap();
+    assert_eq!(restored.read_verified_blocks(SHARD, Height(1)).unwrap()[2].certificate.header, kept);
+    assert_eq!(restored.find_last_height(SHARD).unwrap(), Height(3));
+
+    segments.store_segment(&credential, Height(3), &blocks[2..]).unwrap();
+    assert_eq!(fixture.list_uncertified_ids(), []);
+}
