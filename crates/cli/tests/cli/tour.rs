@@ -228,16 +228,21 @@ fn index_with_a_gap_refunds_only_later_events() {
     shell.run("ticket list treasury/1/1 --from alice --price 900");
     let first_missing_height = read_next_height();
     shell.run("ticket reprice treasury/1/1 --from alice --price 200");
+    sell_ticket(3);
     let missing_heights = first_missing_height..read_next_height();
     shell.run("ticket buy treasury/1 --from bob --seller alice --seats 1 --max-total 200");
     sell_ticket(2);
+    shell.run("ticket issue --from treasury --event 3 --first-seat 100 --count 1 --price 100");
 
     let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
     let (source, writer) =
         (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
     let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
-    (1..=2).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from treasury --event {event}")));
-    shell.expect_error("ticket refund-event --from treasury --event 1", "the index has skipped blocks");
+    (1..=3).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from treasury --event {event}")));
+    for event in [1, 3] {
+        let command = format!("ticket refund-event --from treasury --event {event} --timeout 10");
+        shell.expect_error(&command, "the index has skipped blocks");
+    }
     shell.run("ticket refund-event --from treasury --event 2");
-    assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1100, 800]);
+    assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1000, 800]);
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use mojave_client::Client;
 use mojave_indexer::{FeedFilter, IndexReader};
-use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, Query, ReceiptBody, Step};
+use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, Query, ReceiptBody, SeatRange, Status, Step};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -21,21 +21,28 @@ fn poll_until(timeout: Duration, mut is_done: impl FnMut() -> Result<bool>) -> R
     Ok(true)
 }
 
-pub fn wait_for_final_prices(client: &Client, index: &IndexReader, event: EventId) -> Result<()> {
+/// `ranges` are those of the cancelled `event` in the ledger.
+pub fn wait_for_final_prices(
+    client: &Client,
+    index: &IndexReader,
+    event: EventId,
+    ranges: &[SeatRange],
+) -> Result<()> {
     let timeout = Duration::from_micros(client.get_timeout());
-    // The ledger time of the event's first entry, if that entry has created it.
-    let (mut cursor, mut created_at_ms) = (None, None);
+    // The ledger time and the number of seats of each indexed issue.
+    let (mut cursor, mut issues) = (None, Vec::new());
     // A shard may resell until the cancellation has settled, which the ledger's row of the event does not show.
     let has_settled = poll_until(timeout, || {
         loop {
             let page = index.list_filtered_changes(FeedFilter::Event(event), cursor, MAX_PAGE_SIZE.into())?;
             for indexed in &page.entries {
-                if let Step::Request { operation: Operation::IssueTickets { .. }, .. } = indexed.entry.step {
-                    created_at_ms.get_or_insert(indexed.ledger_time_ms);
+                if let Step::Request { operation: Operation::IssueTickets { range, .. }, .. } =
+                    &indexed.entry.step
+                    && indexed.entry.status == Status::Settled
+                {
+                    issues.push((indexed.ledger_time_ms, u64::from(range.seat_count)));
                 } else if indexed.entry.step == Step::Receipt(ReceiptBody::Cancellation { event }) {
                     return Ok(true);
-                } else {
-                    created_at_ms.get_or_insert(0);
                 }
             }
             cursor = page.next_cursor;
@@ -58,8 +65,12 @@ pub fn wait_for_final_prices(client: &Client, index: &IndexReader, event: EventI
         );
     }
     let complete_from_ms = index.get_status()?.complete_from_ms;
+    // A ticket's history is complete if its seat was issued after the last gap. The events of genesis have no issue.
+    let complete_count: u64 =
+        issues.iter().filter(|(time_ms, _)| *time_ms >= complete_from_ms).map(|(_, count)| count).sum();
     ensure!(
-        created_at_ms.unwrap_or(0) >= complete_from_ms,
+        complete_from_ms == 0
+            || complete_count == ranges.iter().map(|range| u64::from(range.seat_count)).sum::<u64>(),
         "the index has skipped blocks before the ledger time {complete_from_ms}, so it may lack resales; nothing was \
          refunded. Pass a --database without gaps, or use `mojave ticket recall`"
     );

@@ -157,8 +157,8 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     let mut unpaid_count = refund.count_unpaid_tickets()?;
     // The event is cancelled now, so its policy is final.
     if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
-        wait_for_final_prices(&session.client, &index, event)?;
         let (ranges, _) = refund.read_cancelled_event()?;
+        wait_for_final_prices(&session.client, &index, event, &ranges)?;
         refund.premiums = Some(Premiums::read(session, &index, event, ranges, arguments.max_refund)?);
     }
     let withheld_count = refund.premiums.as_ref().map_or(0, |premiums| premiums.withheld_count);
