@@ -54,8 +54,12 @@ impl Progress for SilentProgress {
 
 /// Writes a network of one shard with other parameters, which `mojave localnet` then starts.
 pub fn create_network(directory: &Path, set_parameters: impl FnOnce(&mut Parameters)) {
+    create_network_from_spec(directory, |spec| set_parameters(&mut spec.hosts.parameters));
+}
+
+pub fn create_network_from_spec(directory: &Path, edit_spec: impl FnOnce(&mut NetworkSpec)) {
     let mut spec = NetworkSpec::for_loopback("test", 1, 4).unwrap();
-    set_parameters(&mut spec.hosts.parameters);
+    edit_spec(&mut spec);
     let (derived, _) = spec.derive_network().unwrap();
     let validators: Vec<_> = derived.network.validators().collect();
     let console = Console { progress: &SilentProgress, interrupt: &Default::default() };

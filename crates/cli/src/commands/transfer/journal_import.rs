@@ -26,13 +26,17 @@ impl ImportState {
         Ok(Self { markers, marker_batch_id, unresolved, unresolved_batch_id })
     }
 
+    pub fn has_started(&self) -> bool {
+        self.markers.paid_count > 0
+    }
+
     pub fn is_unfinished(&self) -> bool {
         self.markers.paid_count % 2 == 1
     }
 
     /// Returns whether the last import has finished, and was that of the journal with `journal_hash`.
     pub fn has_imported(&self, journal_hash: u64) -> bool {
-        !self.is_unfinished() && self.markers.paid_count > 0 && self.markers.manifest_hash == journal_hash
+        !self.is_unfinished() && self.has_started() && self.markers.manifest_hash == journal_hash
     }
 
     /// Returns the slots that start and finish the import. There is no first if an earlier run has started it.

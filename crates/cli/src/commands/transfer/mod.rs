@@ -1,5 +1,6 @@
 //! `mojave transfer`.
 
+mod batch_checks;
 mod journal_import;
 mod ledger_batch;
 mod manifest;
@@ -7,6 +8,7 @@ mod named_batch;
 mod old_journal;
 mod payout_file;
 mod report;
+mod restored_credits;
 mod schedule;
 mod sender;
 mod window;

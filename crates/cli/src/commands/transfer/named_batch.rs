@@ -1,15 +1,21 @@
 //! Previews or pays the rows of a file as a named batch.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use mojave_client::ClientError;
+use mojave_types::{PayoutSlot, ProtocolVersion, RequestId};
 
+use super::batch_checks::{BatchChecks, IMPORT_CHECK_INDEX};
 use super::journal_import::ImportState;
 use super::ledger_batch::{LedgerBatch, derive_batch_id, require_payout_protocol};
+use super::manifest::Manifest;
 use super::old_journal::{OldJournals, RecordReader};
 use super::payout_file::PayoutRow;
 use super::report::{Summary, print_preview};
-use super::schedule::{RowAction, Schedule};
+use super::restored_credits::wait_for_returns;
+use super::schedule::{RowAction, Schedule, Unconfirmed};
 use super::sender::Sender;
 use crate::commands::funds::read_available_balance;
 use crate::logging::print_notice;
@@ -35,19 +41,58 @@ struct RunPlan {
     schedule: Schedule,
     /// Identifies the journal that the run must import before it pays.
     journal_hash: Option<u64>,
+    /// The checks that the run records before it pays.
+    check_slots: Vec<PayoutSlot>,
 }
 
 impl NamedBatch<'_> {
     fn build_plan(&self, records: &RecordReader) -> Result<RunPlan> {
         let RecordReader { client, payer, .. } = *records;
         require_payout_protocol(client)?;
-        let batch = LedgerBatch::read(client, payer, derive_batch_id(self.name))?;
+        let (batch_id, genesis) = (derive_batch_id(self.name), &client.network().genesis);
+        let mut batch = LedgerBatch::read(client, payer, batch_id)?;
+        let checks = BatchChecks::read(client, payer, batch_id)?;
+        // From protocol 4 on a return frees its index, so only the returns of the last restore may still be in transit.
+        let frees_all_returns = genesis.protocol_version >= ProtocolVersion::V4;
+        let generation = genesis.restores.len();
+        let checked_generation =
+            if frees_all_returns { generation.saturating_sub(1) } else { checks.get_checked_generation() };
+        let mut returns = Ok(BTreeSet::new());
+        if batch.totals.paid_count > 0 && checked_generation < generation {
+            returns = wait_for_returns(client, payer, &genesis.restores[checked_generation..]);
+            batch = LedgerBatch::read(client, payer, batch_id)?;
+        }
+        let mut plan = self.match_file(records, batch, &checks)?;
+        let has_unconfirmed_row = match returns {
+            Ok(_) | Err(ClientError::BlocksUnavailable { .. }) if frees_all_returns => false,
+            Ok(payments) => plan.schedule.report_rows(RowAction::Skip, Unconfirmed::Returned, |row_index| {
+                payments.contains(&self.rows[row_index].payment)
+            }),
+            Err(error) => {
+                print_notice(format_args!("warning: cannot read the returns after a restore: {error}"));
+                plan.schedule.report_rows(RowAction::Skip, Unconfirmed::UnknownReturns, |_| true)
+            }
+        };
+        if !frees_all_returns && !has_unconfirmed_row && checked_generation < generation {
+            plan.check_slots.push(checks.build_slot(generation as u32));
+        }
+        Ok(plan)
+    }
+
+    /// Matches the file with `batch`, and with any journal of an older release.
+    fn match_file(
+        &self,
+        records: &RecordReader,
+        batch: LedgerBatch,
+        checks: &BatchChecks,
+    ) -> Result<RunPlan> {
+        let RecordReader { client, payer, .. } = *records;
         let import = ImportState::read(client, payer, derive_batch_id(self.name))?;
         let directory = self.journal_directory.join(payer.to_string());
         let describe_file = || format!("cannot pay {} as batch {:?}", self.path.display(), self.name);
         let schedule =
             Schedule::new(self.rows, &batch, &import.unresolved, &directory).with_context(describe_file)?;
-        let mut plan = RunPlan { batch, import, schedule, journal_hash: None };
+        let mut plan = RunPlan { batch, import, schedule, journal_hash: None, check_slots: Vec::new() };
         if plan.schedule.list_rows(RowAction::Pay).next().is_none() && !plan.import.is_unfinished() {
             return Ok(plan);
         }
@@ -58,14 +103,17 @@ impl NamedBatch<'_> {
                 plan.schedule.add_old_payments(self.rows, old_payments).with_context(describe_file)?;
                 plan.journal_hash = Some(old_batch.compute_hash());
             }
-        } else if plan.import.is_unfinished() {
+            return Ok(plan);
+        }
+        let is_new = plan.batch.totals.page_count == 0;
+        if plan.import.is_unfinished() {
             bail!(
                 "an older release ran batch {:?}, and the import of its journal has not finished; nothing was paid. Run \
                  the command on the machine that has the journal, or copy that to {}",
                 self.name,
                 directory.display()
             );
-        } else if plan.batch.totals.page_count == 0 {
+        } else if is_new {
             ensure!(
                 !self.must_exist,
                 "there is no batch to amend: account {payer} has paid nothing as {:?}. Nothing was paid. Check the \
@@ -73,6 +121,20 @@ impl NamedBatch<'_> {
                 self.name
             );
             journals.require_no_unnamed_copy(self.rows).with_context(describe_file)?;
+        }
+        // The release with protocol 3 imported journals without markers. Only an older network can have journals.
+        if client.network().genesis.protocol_version < ProtocolVersion::V3
+            && !plan.import.has_started()
+            && !checks.has_passed_import_check()
+        {
+            // A machine that ran the batch would have its journal. A request id names a batch only in a journal.
+            let has_run_batch = self.name.parse::<RequestId>().is_err()
+                && Manifest::load(&directory, plan.batch.totals.manifest_hash).is_some();
+            if is_new || has_run_batch {
+                plan.check_slots.push(checks.build_slot(IMPORT_CHECK_INDEX));
+            } else {
+                plan.schedule.report_rows(RowAction::Pay, Unconfirmed::UnmarkedImport, |_| true);
+            }
         }
         Ok(plan)
     }
@@ -87,7 +149,7 @@ impl NamedBatch<'_> {
         let Session { client, names, options } = self.session;
         let (payer, ref secret_key) = names.load_signer(self.signer)?;
         self.session.synchronize_id_clock(payer);
-        let RunPlan { batch, import, schedule, journal_hash } =
+        let RunPlan { batch, import, schedule, journal_hash, check_slots } =
             self.build_plan(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
         if schedule.list_rows(RowAction::Pay).count() == self.rows.len() {
             self.check_funds(payer)?;
@@ -113,6 +175,10 @@ impl NamedBatch<'_> {
         };
         if let Some(journal_hash) = journal_hash {
             sender.import_journal(&import, journal_hash)?;
+        }
+        // Without the record, later runs only report more rows.
+        if let Err(error) = check_slots.into_iter().try_for_each(|slot| sender.send_marker(slot)) {
+            print_notice(format_args!("warning: cannot record the checks of the batch: {error:#}"));
         }
         sender.send_all(&mut summary)?;
         // A ledger that was restored during the run has lost payments that it had confirmed.

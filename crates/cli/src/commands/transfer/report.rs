@@ -8,7 +8,7 @@ use mojave_types::AccountId;
 use serde::{Serialize, Serializer};
 
 use super::payout_file::{Payment, PayoutRow};
-use super::schedule::RowAction;
+use super::schedule::{RowAction, Unconfirmed};
 use crate::escaping::escape_controls;
 use crate::logging::print_notice;
 use crate::session::NetworkArguments;
@@ -25,6 +25,17 @@ impl fmt::Display for RowAction {
             Self::Hold => {
                 "an older release may have paid it, and no record in the ledger decides that; unless the payer's \
                  statement shows the payment, make it in a new batch"
+            }
+            Self::Report(Unconfirmed::Returned) => {
+                "a payment of this amount to this recipient returned after a restore, and the batch still counts the \
+                 row as paid; unless the recipient's statement shows the payment, make it in a new batch"
+            }
+            Self::Report(Unconfirmed::UnknownReturns) => {
+                "an earlier run sent it, but it may have returned after a restore, whose first blocks cannot be read"
+            }
+            Self::Report(Unconfirmed::UnmarkedImport) => {
+                "not sent: an older release began the batch, and a journal may have this row as sent; run the command \
+                 on the machine that began it, or, unless the payer's statement shows the payment, make it in a new batch"
             }
         })
     }
@@ -64,7 +75,7 @@ pub fn print_preview(rows: &[PayoutRow], actions: &[RowAction], options: &Networ
         let action = match action {
             RowAction::Pay => "pay",
             RowAction::Skip | RowAction::Import => "skip",
-            RowAction::Hold => "unresolved",
+            RowAction::Hold | RowAction::Report(_) => "unresolved",
         };
         PreviewJson { action, line: *line, to: payment.to, amount: payment.amount.to_string() }
     });

@@ -24,6 +24,19 @@ pub enum RowAction {
     /// An older release may have paid it, and the record of that request has expired. Its index is marked like that of
     /// an import, and as unresolved.
     Hold,
+    /// The run reports it, and sends nothing for it.
+    Report(Unconfirmed),
+}
+
+/// Why the state of a row's index does not tell whether its recipient has the money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unconfirmed {
+    /// The index is paid, and an equal payment has returned, which frees no index under protocol 3.
+    Returned,
+    /// The index is paid, and the returns after a restore are unknown.
+    UnknownReturns,
+    /// The index is unpaid, as the release with protocol 3 left that of a journal's row without an outcome.
+    UnmarkedImport,
 }
 
 pub struct Schedule {
@@ -141,6 +154,19 @@ impl Schedule {
         let unresolved_rows = match_rows(rows, candidates, attach_unit(old.unresolved))?;
         self.replace_actions(unresolved_rows, RowAction::Hold);
         Ok(())
+    }
+
+    /// Reports the rows with `action` for whose indexes in the file `is_selected` holds. Returns whether there is one.
+    pub fn report_rows(
+        &mut self,
+        action: RowAction,
+        reason: Unconfirmed,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> bool {
+        let row_indexes: Vec<_> =
+            self.list_rows(action).filter(|row_index| is_selected(*row_index)).collect();
+        row_indexes.iter().for_each(|row_index| self.actions[*row_index] = RowAction::Report(reason));
+        !row_indexes.is_empty()
     }
 
     fn replace_actions(&mut self, matches: Vec<(usize, ())>, action: RowAction) {

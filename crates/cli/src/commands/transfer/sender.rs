@@ -111,7 +111,7 @@ impl Sender<'_> {
             )
     }
 
-    fn send_marker(&self, slot: PayoutSlot) -> Result<()> {
+    pub fn send_marker(&self, slot: PayoutSlot) -> Result<()> {
         let operation = Operation::Payout { to: self.payer, amount: 0, slot };
         let outcome = self.client.submit(self.client.sign(self.payer, self.secret_key, operation));
         check_outcome(outcome.wait()).map(drop).map_err(|failure| anyhow!(failure.reason))
@@ -130,7 +130,11 @@ impl Sender<'_> {
                 summary.earlier_count += 1;
             }
         }
-        self.add_failures(self.schedule.list_rows(RowAction::Hold), &RowAction::Hold.to_string(), summary);
+        for (row, action) in self.rows.iter().zip(&self.schedule.actions) {
+            if matches!(action, RowAction::Hold | RowAction::Report(_)) {
+                summary.add_failure(row.line, &action.to_string());
+            }
+        }
         self.send_rows(RowAction::Pay, summary);
         Ok(())
     }

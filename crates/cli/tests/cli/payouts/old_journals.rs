@@ -231,3 +231,53 @@ fn paid_row_whose_recipient_is_missing_after_a_restore_is_reported() {
     declare_restore(&shell);
     shell.expect_error(&command, "line 2: an earlier run sent it, but a restore has lost its recipient");
 }
+
+#[test]
+fn batch_that_protocol_3_may_have_imported_is_not_continued_by_another_machine() {
+    use mojave_types::{PayoutBatchId, PayoutSlot, ProtocolVersion, Status};
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_network_from_spec(shell.0, |spec| {
+        spec.hosts.protocol_version = Some(ProtocolVersion::V2);
+        spec.hosts.parameters.record_retention_ms = 4000;
+    });
+    let _localnet = start_network(&shell);
+    write_journal(&shell, Some("march"), &[Progress::Confirmed, Progress::Sent]);
+    shell.run("protocol activate 4");
+    wait_until_records_expire(&shell);
+
+    // The release with protocol 3 marked the confirmed row as paid, and recorded nothing else of an import.
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network, ClientConfig::default(), None).unwrap();
+    let [treasury, recipient] = ["treasury", "a"].map(|name| {
+        mojave_client::KeyFile::load(shell.0.join(format!("mojave-network/keys/{name}.key"))).unwrap()
+    });
+    let payment_digest = hash_value("mojave/payout-payment:", &(recipient.account.unwrap(), 1_u64));
+    let slot = PayoutSlot {
+        batch: PayoutBatchId(hash_value("mojave/payout-batch:", &"march").0[..16].try_into().unwrap()),
+        index: 0,
+        manifest_hash: 1,
+        base_checksum: 0,
+        payment_hash: u64::from_le_bytes(payment_digest.0[..8].try_into().unwrap()),
+    };
+    let payer = treasury.account.unwrap();
+    let import = client.sign(payer, &treasury.secret_key, Operation::Payout { to: payer, amount: 0, slot });
+    assert_eq!(client.submit(import).wait().unwrap().status(), Status::Settled);
+
+    shell.write("copy.csv", &shell.read("pay.csv"));
+    let other_command = format!("{PAY_FILE} copy.csv --amend --journal-directory other --batch");
+    for _ in 0..2 {
+        shell.expect_error(&format!("{other_command} march"), "line 3: not sent: an older release began");
+    }
+    assert_eq!(get_balances(&shell), [11, 0, 0]);
+    shell.expect_error(&format!("{PAY_FILE} pay.csv --batch march"), "line 3: an older release may have");
+    shell.write("copy.csv", &(shell.read("pay.csv") + "c,7\n"));
+    shell.expect_error(&format!("{other_command} march"), "line 3: an older release may have");
+    assert_eq!(get_balances(&shell), [11, 5, 7]);
+
+    // Any machine continues a batch that this release has begun.
+    shell.write("april.csv", "to,amount\na,1\n");
+    shell.run(&format!("{PAY_FILE} april.csv --batch april"));
+    shell.write("copy.csv", "to,amount\na,1\nb,1\n");
+    assert_eq!(shell.run(&format!("{other_command} april"))["paid_count"], 1);
+}

@@ -4,6 +4,7 @@ mod archive_errors;
 mod data_directories;
 mod generations;
 mod late_archive;
+mod returned_payouts;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
