@@ -64,16 +64,18 @@ def test_audit_balances_during_a_sale_with_fees_royalties_moves_and_clock_skew(d
 
     def move_buckets() -> None:
         for bucket in itertools.takewhile(lambda _: not should_stop.is_set(), itertools.count()):
-            deployment.run_command(f"plan submit {bucket} --to {(bucket + 1) % 3} --network h1")
+            deployment.run_command(f"plan submit {bucket} --to {(bucket + 1) % 3} --no-wait --network h1")
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
         moves = executor.submit(move_buckets)
         try:
             reports = [run_json_command(deployment, "audit") for _ in range(AUDIT_COUNT)]
+            run_json_command(deployment, "audit --accounts")
         finally:
             should_stop.set()
         moves.result()
     assert any(report["requests"] for report in reports), "no audit saw a request in flight"
+    assert any(int(report["moving"]["money"]) for report in reports), "no audit saw a bucket between its owners"
     assert reports[0]["epoch"] < reports[-1]["epoch"], "no bucket moved between the audits"
 
 

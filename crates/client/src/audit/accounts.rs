@@ -2,13 +2,19 @@
 
 use std::collections::VecDeque;
 
-use mojave_types::{Answer, BUCKET_COUNT, BlockHeader, BucketId, MAX_PAGE_SIZE, Ownership, Query, Value};
+use mojave_types::{
+    Answer, BUCKET_COUNT, BlockHeader, BucketId, MAX_PAGE_SIZE, Ownership, Query, Refusal, Value,
+};
 
 use super::AuditError;
 use super::report::AccountSum;
-use crate::Client;
+use crate::{Client, ClientError};
 
-const MAX_PAGES_IN_FLIGHT: usize = 64;
+/// The most accounts that the pages in flight can return.
+const MAX_ACCOUNTS_IN_FLIGHT: usize = 64_000;
+/// Validators keep a height for a few seconds, so a shard with small buckets must take few round trips. 512 such pages are
+/// half of what a validator queues for a client.
+const FIRST_PAGE_SIZE: u16 = 125;
 
 /// Money is summed account by account, and tickets bucket by bucket.
 pub fn sum_accounts(
@@ -17,29 +23,37 @@ pub fn sum_accounts(
     header: &BlockHeader,
 ) -> Result<AccountSum, AuditError> {
     let (shard, height) = (header.shard, header.height);
-    let read_page = |bucket, after| {
-        (bucket, client.read_at(shard, height, Query::Accounts { bucket, after, limit: MAX_PAGE_SIZE }))
-    };
-    let mut buckets =
+    let buckets =
         (0..BUCKET_COUNT as u16).map(BucketId).filter(|bucket| ownership.get_owner(*bucket) == shard);
-    let mut pages: VecDeque<_> =
-        buckets.by_ref().take(MAX_PAGES_IN_FLIGHT).map(|bucket| read_page(bucket, None)).collect();
+    let mut unread: VecDeque<_> = buckets.map(|bucket| (bucket, None, FIRST_PAGE_SIZE)).collect();
+    let (mut pages, mut requested_count) = (VecDeque::new(), 0);
     let mut sum = AccountSum::default();
-    while let Some((bucket, page)) = pages.pop_front() {
-        let Answer::Accounts { accounts, bucket_total } = page.wait()?.answer else {
+    loop {
+        while requested_count < MAX_ACCOUNTS_IN_FLIGHT
+            && let Some((bucket, after, limit)) = unread.pop_front()
+        {
+            requested_count += usize::from(limit);
+            let page = client.read_at(shard, height, Query::Accounts { bucket, after, limit });
+            pages.push_back((bucket, usize::from(limit), page));
+        }
+        let Some((bucket, limit, page)) = pages.pop_front() else { return Ok(sum) };
+        requested_count -= limit;
+        let answer = match page.wait() {
+            // The bucket's value is in flight until its handoff arrives.
+            Err(ClientError::Refused(Refusal::Migrating { .. })) => continue,
+            read => read?.answer,
+        };
+        let Answer::Accounts { accounts, bucket_total } = answer else {
             return Err(AuditError::Conflict { shard, height });
         };
         let money = accounts.iter().map(|(_, account)| account.balance).fold(0, u64::wrapping_add);
-        let is_last_page = accounts.len() < MAX_PAGE_SIZE.into();
+        let is_last_page = accounts.len() < limit;
         sum.account_count += accounts.len() as u64;
         sum.held = sum
             .held
             .wrapping_add(Value { money, tickets: if is_last_page { bucket_total.tickets } else { 0 } });
-        if is_last_page {
-            pages.extend(buckets.next().map(|bucket| read_page(bucket, None)));
-        } else {
-            pages.push_back(read_page(bucket, accounts.last().map(|(id, _)| *id)));
+        if !is_last_page {
+            unread.push_back((bucket, accounts.last().map(|(id, _)| *id), MAX_PAGE_SIZE));
         }
     }
-    Ok(sum)
 }

@@ -110,6 +110,18 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
     })
 }
 
+fn is_free_refund_claim(entry: &Entry) -> bool {
+    matches!(&entry.step, Step::Receipt(ReceiptBody::RefundClaim { seat, .. }) if seat.terms.face_price == 0)
+}
+
+/// Returns what `entry` adds to the value that its shard holds, apart from issued tickets, if the entry shows that.
+pub fn compute_held_change(entry: &Entry) -> Option<Value> {
+    let sent_count = classify_hop(entry).map_or(0, |(_, ticket_count)| ticket_count);
+    let received_count = if let Step::Receipt(body) = &entry.step { body.get_value().tickets } else { 0 };
+    let (money, tickets) = (entry.balance_change.cast_unsigned(), received_count.wrapping_sub(sent_count));
+    (!is_free_refund_claim(entry)).then_some(Value { money, tickets })
+}
+
 impl Hop {
     fn is_inside(&self, cut: &[Height]) -> bool {
         self.height <= cut[self.shard.index()]
@@ -148,16 +160,12 @@ impl Flows {
     pub fn add_entry(&mut self, header: &BlockHeader, entry: &Entry) {
         let Some((index, sent_ticket_count)) = classify_hop(entry) else { return };
         let flow = self.0.entry(entry.key).or_default();
-        let (mut received, mut may_return_ticket) = (Value::default(), false);
+        let mut received = Value::default();
         match &entry.step {
             Step::Request { operation, .. } => {
                 flow.origin = Some((header.ledger_time_ms, operation.get_counterparty()))
             }
-            Step::Receipt(body) => {
-                received = body.get_value();
-                may_return_ticket =
-                    matches!(body, ReceiptBody::RefundClaim { seat, .. } if seat.terms.face_price == 0);
-            }
+            Step::Receipt(body) => received = body.get_value(),
             Step::Replay => {}
         }
         flow.hops.push(Hop {
@@ -167,7 +175,7 @@ impl Flows {
             balance_change: entry.balance_change,
             received,
             sent_ticket_count,
-            may_return_ticket,
+            may_return_ticket: is_free_refund_claim(entry),
         });
     }
 

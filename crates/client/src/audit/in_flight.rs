@@ -5,10 +5,11 @@
 
 use std::time::{Duration, Instant};
 
-use mojave_types::{Height, RequestKey, Value};
+use mojave_types::{Height, MoveId, RequestKey, Value};
 
 use super::AuditError;
 use super::flows::UnmatchedValue;
+use super::handoffs::sum_handoffs;
 use super::report::AuditReport;
 use super::source::AuditSource;
 use super::window::BlockWindow;
@@ -16,7 +17,7 @@ use super::window::BlockWindow;
 /// The blocks per shard before the cut that are always read. Each further read takes twice as many.
 const FIRST_BLOCK_COUNT: u64 = 64;
 const MAX_REQUEST_COUNT: usize = 1_000_000;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Unmatched value that was sent within this time of the window's start may have arrived before the window, since ledger
 /// times differ between shards. It decides when to read more blocks and which requests to list, but not the verdict.
 const WINDOW_MARGIN_MS: u64 = 60_000;
@@ -72,11 +73,13 @@ fn find_stalled_value(
     Ok(stalled.into_iter().map(assign_ticket).collect())
 }
 
-/// Fills in the requests of `report`, whose headers are those at `cut`.
+/// Fills in the requests of `report`, whose headers are those at `cut`. `switched_ids` must include each move
+/// whose handoff crosses `cut`.
 pub fn itemize_in_flight<S: AuditSource>(
     source: &S,
     mut window: BlockWindow<'_, S>,
     cut: &[Height],
+    switched_ids: &[MoveId],
     report: &mut AuditReport,
 ) -> Result<(), AuditError> {
     window.read_earlier_blocks(FIRST_BLOCK_COUNT)?;
@@ -94,10 +97,16 @@ pub fn itemize_in_flight<S: AuditSource>(
         let end = window.list_last_heights();
         window.read_later_blocks()?;
         values = window.flows.list_arrivals(cut, &end);
-        let next_remainder = values.iter().map(|(_, value)| *value).fold(expected, Value::wrapping_sub);
+        let handoffs = sum_handoffs(&window.handoffs, cut, &end);
+        report.moving = handoffs.value;
+        let parts = values.iter().map(|(_, value)| *value).chain([report.moving]);
+        let next_remainder = parts.fold(expected, Value::wrapping_sub);
         if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
             (progressed_at, has_backlog) = (Instant::now(), None);
         } else if has_timed_out {
+            if switched_ids.iter().any(|id| !handoffs.resolved_ids.contains(id)) {
+                return Err(AuditError::NoConsistentCut);
+            }
             values.extend(find_stalled_value(&mut window, (cut, &end), remainder)?);
             break;
         } else {
@@ -106,7 +115,7 @@ pub fn itemize_in_flight<S: AuditSource>(
     }
     report.requests = window.flows.describe_requests(values.into_iter());
     // No block is left to show value that a channel has held since before the window.
-    let earlier = subtract_value(expected, report.sum_requests())
+    let earlier = subtract_value(expected, report.sum_requests().wrapping_add(report.moving))
         .filter(|earlier| *earlier != Value::default() && window.find_start_time_ms().is_some())
         .filter(|earlier| subtract_value(report.supply, *earlier).is_some() && has_backlog == Some(true));
     report.sent_before_window = earlier.unwrap_or_default();

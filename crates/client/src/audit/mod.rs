@@ -6,6 +6,7 @@
 
 mod accounts;
 mod flows;
+mod handoffs;
 mod in_flight;
 mod report;
 mod source;
@@ -15,16 +16,16 @@ mod window;
 
 use std::time::{Duration, Instant};
 
-use in_flight::itemize_in_flight;
-use mojave_types::{BlockHeader, Epoch, Height, MovePhase, ShardId};
+use in_flight::{POLL_INTERVAL, itemize_in_flight};
+use mojave_types::{BlockHeader, Epoch, Height, MoveId, MovePhase, ShardId};
 pub use report::{AccountSum, AuditReport, InFlightRequest, ShardBalance};
 use source::AuditSource;
 use window::BlockWindow;
 
 use crate::{Client, ClientError};
 
-/// A cut is discarded if a bucket is between its owners. Further attempts follow until the client's timeout.
-const MIN_ATTEMPTS: usize = 100;
+/// Further attempts follow until the client's timeout.
+const MIN_ATTEMPTS: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default)]
@@ -38,28 +39,43 @@ pub struct AuditOptions {
 pub enum AuditError {
     #[error(transparent)]
     Client(#[from] ClientError),
-    #[error("found no consistent cut without a moving bucket before the timeout")]
+    #[error("found no consistent cut before the timeout: a bucket move is stalled after its switch")]
     NoConsistentCut,
     #[error("shard {shard} certified or answered conflicting data at height {height}")]
     Conflict { shard: ShardId, height: Height },
 }
 
 pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, AuditError> {
-    let (started_at, timeout) = (Instant::now(), Duration::from_micros(client.get_timeout()));
-    for _ in (0..).take_while(|attempt| *attempt < MIN_ATTEMPTS || started_at.elapsed() < timeout) {
+    retry_with_new_cuts(Duration::from_micros(client.get_timeout()), || {
         let start = client.read_headers()?;
         let view = client.get_control_view().wait()?;
         let sum_accounts = |header: &BlockHeader| {
             options.sums_accounts.then(|| accounts::sum_accounts(client, &view.ownership, header)).transpose()
         };
-        if view.moves.iter().all(|status| status.phase != MovePhase::Switched)
-            && let Some(report) = audit_current_cut(client, &start, view.ownership.epoch, sum_accounts)?
-        {
-            return Ok(report);
+        let switched = view.moves.iter().filter(|status| status.phase == MovePhase::Switched);
+        let switched_ids: Vec<_> = switched.map(|status| status.id).collect();
+        audit_current_cut(client, &start, view.ownership.epoch, &switched_ids, sum_accounts)
+    })
+}
+
+/// Repeats `audit_cut` after the errors that a later cut can avoid. Validators drop the state of a cut during any delay
+/// of a few seconds.
+fn retry_with_new_cuts(
+    timeout: Duration,
+    mut audit_cut: impl FnMut() -> Result<AuditReport, AuditError>,
+) -> Result<AuditReport, AuditError> {
+    let (started_at, mut attempt_count) = (Instant::now(), 0);
+    loop {
+        attempt_count += 1;
+        match audit_cut() {
+            Err(AuditError::NoConsistentCut | AuditError::Client(ClientError::HeightUnavailable { .. }))
+                if attempt_count < MIN_ATTEMPTS || started_at.elapsed() < timeout =>
+            {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
         }
-        std::thread::sleep(RETRY_DELAY);
     }
-    Err(AuditError::NoConsistentCut)
 }
 
 /// Runs `work` on one thread per header.
@@ -73,19 +89,31 @@ fn map_shards<T: Send>(
     })
 }
 
-/// Returns `None` if a shard has yet to start `epoch`. The control state must have been seen in `epoch`, with all handoffs
-/// complete, after `start` was read.
+/// Returns one header per shard, once all have started `epoch`.
+fn wait_for_epoch<S: AuditSource>(source: &S, epoch: Epoch) -> Result<Vec<BlockHeader>, AuditError> {
+    let started_at = Instant::now();
+    loop {
+        let has_timed_out = started_at.elapsed() >= S::ARRIVAL_TIMEOUT;
+        let headers = source.read_headers()?;
+        if headers.iter().all(|header| header.epoch >= epoch) {
+            return Ok(headers);
+        } else if has_timed_out {
+            return Err(AuditError::NoConsistentCut);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// `epoch` and `switched_ids` must be from a control state that was read after `start`.
 fn audit_current_cut(
     source: &impl AuditSource,
     start: &[BlockHeader],
     epoch: Epoch,
+    switched_ids: &[MoveId],
     sum_accounts: impl Fn(&BlockHeader) -> Result<Option<AccountSum>, AuditError> + Sync,
-) -> Result<Option<AuditReport>, AuditError> {
+) -> Result<AuditReport, AuditError> {
     // The causes of all entries up to `start` are inside `first_cut`, so only entries in the window can raise the cut.
-    let first_cut = source.read_headers()?;
-    if first_cut.iter().any(|header| header.epoch < epoch) {
-        return Ok(None);
-    }
+    let first_cut = wait_for_epoch(source, epoch)?;
     let mut window = BlockWindow::new(source, start);
     window.read_later_blocks()?;
     // No entry has its cause in a later epoch, so the cut stays inside this one.
@@ -96,6 +124,6 @@ fn audit_current_cut(
     let mut report = AuditReport::new(source.get_network(), &headers);
     let sums = map_shards(&headers, sum_accounts)?;
     report.shards.iter_mut().zip(sums).for_each(|(shard, sum)| shard.accounts = sum);
-    itemize_in_flight(source, window, &cut, &mut report)?;
-    Ok(Some(report))
+    itemize_in_flight(source, window, &cut, switched_ids, &mut report)?;
+    Ok(report)
 }

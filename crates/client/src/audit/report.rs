@@ -44,8 +44,10 @@ pub struct AuditReport {
     /// On channels: all that was sent minus all that was received.
     pub in_flight: Value,
     pub shards: Vec<ShardBalance>,
-    /// Oldest first. With `sent_before_window`, they add up to `parked` plus `in_flight`.
+    /// Oldest first. With `moving` and `sent_before_window`, they add up to `parked` plus `in_flight`.
     pub requests: Vec<InFlightRequest>,
+    /// The part of `in_flight` in buckets that are between their owners.
+    pub moving: Value,
     /// The part of `in_flight` that a stalled channel has held since before the oldest blocks that could be read.
     pub sent_before_window: Value,
     /// The blocks whose header and entries disagree about the change in held money.
@@ -77,6 +79,7 @@ impl AuditReport {
             in_flight: sum(|totals| totals.sent.wrapping_sub(totals.received)),
             shards: shards.collect(),
             requests: Vec::new(),
+            moving: Value::default(),
             sent_before_window: Value::default(),
             mismatched_blocks: Vec::new(),
             verified_block_count: 0,
@@ -88,7 +91,8 @@ impl AuditReport {
     }
 
     fn is_itemized(&self) -> bool {
-        self.sum_requests().wrapping_add(self.sent_before_window) == self.parked.wrapping_add(self.in_flight)
+        self.sum_requests().wrapping_add(self.moving).wrapping_add(self.sent_before_window)
+            == self.parked.wrapping_add(self.in_flight)
     }
 
     fn compute_total(&self) -> Value {
@@ -168,6 +172,10 @@ impl fmt::Display for AuditReport {
         }
         if self.requests.len() > limit {
             writeln!(formatter, "and {} more", self.requests.len() - limit)?;
+        }
+        if self.moving != Value::default() {
+            let Value { money, tickets } = self.moving;
+            writeln!(formatter, "\nIn moving buckets: money {money} and {tickets} tickets")?;
         }
         if self.sent_before_window != Value::default() {
             let Value { money, tickets } = self.sent_before_window;

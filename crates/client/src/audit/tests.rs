@@ -5,8 +5,9 @@ use std::sync::Mutex;
 use mojave_crypto::Digest;
 use mojave_types::testing::{build_genesis, certify_header};
 use mojave_types::{
-    AccountId, CertifiedBlock, Entry, EventId, Network, Operation, ReceiptBody, RejectCode, RequestId,
-    RequestKey, Seat, SeatChoice, Status, Step, TicketId, TicketTerms, Totals, Value,
+    AccountId, BucketId, BucketMove, CertifiedBlock, Entry, EventId, Network, Operation, ReceiptBody,
+    RejectCode, RequestId, RequestKey, Seat, SeatChoice, ShardEvent, Status, Step, TicketId, TicketTerms,
+    Totals, Value,
 };
 
 use super::*;
@@ -67,7 +68,7 @@ impl ScriptedLedger {
         (header.height, header.ledger_time_ms) = (header.height + 1, self.times_ms[shard]);
         change_totals(&mut header.totals);
         self.times_ms[shard] += 10;
-        self.chains[shard].push(CertifiedBlock { entries, ..block });
+        self.chains[shard].push(CertifiedBlock { entries, events: Vec::new(), ..block });
     }
 
     /// Adds a block with one hop of the request `number`, which puts `sent` on channels.
@@ -112,13 +113,38 @@ impl ScriptedLedger {
         (0..block_count).for_each(|_| self.push_block(shard, Vec::new(), |_| {}));
     }
 
+    /// Adds a block of `epoch` that hands off and activates the moves with these ids and amounts.
+    fn push_handoffs(&mut self, shard: usize, epoch: u64, sent: &[(u32, u64)], activated: &[(u32, u64)]) {
+        let [sent_money, received_money] =
+            [sent, activated].map(|moves| moves.iter().map(|(_, amount)| amount).sum::<u64>());
+        self.push_block(shard, Vec::new(), |totals| {
+            totals.held.money = totals.held.money + received_money - sent_money;
+            totals.sent.money += sent_money;
+            totals.received.money += received_money;
+        });
+        let (block, bucket) = (self.chains[shard].last_mut().unwrap(), BucketId(0));
+        block.certificate.header.epoch = Epoch(epoch);
+        let route = BucketMove { bucket, source: ShardId(shard as u16), destination: ShardId(9) };
+        let moves = sent.iter().map(|(id, _)| (MoveId(*id), route)).collect();
+        block.events.push(ShardEvent::EpochStarted { moves });
+        let activate =
+            |(id, _): &(u32, u64)| ShardEvent::BucketActivated { id: MoveId(*id), bucket, size_bytes: 0 };
+        block.events.extend(activated.iter().map(activate));
+    }
+
+    /// Audits the first block of each shard, which is of epoch 1. The control state has switched move 1.
+    fn audit_switched_move(&self) -> Result<AuditReport, AuditError> {
+        *self.first_reads.lock().unwrap() = vec![[1; 3], [0; 3]];
+        audit_current_cut(self, &self.read_headers()?, Epoch(1), &[MoveId(1)], |_| Ok(None))
+    }
+
     fn audit_at(&self, heights: [usize; 3]) -> AuditReport {
         *self.first_reads.lock().unwrap() = vec![heights, [0; 3]];
         self.audit_last_blocks()
     }
 
     fn audit_last_blocks(&self) -> AuditReport {
-        audit_current_cut(self, &self.read_headers().unwrap(), Epoch(0), |_| Ok(None)).unwrap().unwrap()
+        audit_current_cut(self, &self.read_headers().unwrap(), Epoch(0), &[], |_| Ok(None)).unwrap()
     }
 }
 
@@ -298,6 +324,50 @@ fn cut_ends_before_a_handoff_that_starts_during_the_audit() {
     ledger.chains[0][2].certificate.header.epoch = Epoch(1);
     ledger.push_last_hop(1, 1, ReceiptBody::Credit { amount: 100 });
     assert_balanced(&ledger.audit_at([2, 0, 0]), &[(1, make_value(100, 0))]);
+}
+
+#[test]
+fn overlapping_handoffs_balance_only_if_each_value_arrives_whole() {
+    for (first_excess, second_excess) in [(0, 0), (1, 0), (0, 1)] {
+        let mut ledger = ScriptedLedger::new();
+        ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
+        ledger.push_handoffs(1, 1, &[], &[]);
+        ledger.push_handoffs(2, 1, &[], &[]);
+        // The block that activates move 1 also hands off move 2, whose value is known only from its activation.
+        ledger.push_handoffs(1, 2, &[(2, 300)], &[(1, 5000 + first_excess)]);
+        assert!(matches!(ledger.audit_switched_move(), Err(AuditError::NoConsistentCut)));
+        ledger.push_handoffs(2, 2, &[], &[(2, 300 + second_excess)]);
+        // Move 3 is still in flight, but wholly after the cut.
+        ledger.push_handoffs(0, 3, &[(3, 70)], &[]);
+        let report = ledger.audit_switched_move().unwrap();
+        assert_eq!(report.moving.money, 5000 + first_excess + second_excess);
+        assert_eq!(report.is_balanced(), first_excess + second_excess == 0, "{report}");
+    }
+}
+
+#[test]
+fn audit_takes_a_new_cut_after_validators_drop_the_state_of_one() {
+    let ledger = ScriptedLedger::new();
+    for (failure_count, timeout, is_ok) in [(5, Duration::MAX, true), (5, Duration::ZERO, false)] {
+        let mut attempt_count = 0;
+        let result = retry_with_new_cuts(timeout, || {
+            attempt_count += 1;
+            audit_current_cut(
+                &ledger,
+                &ledger.read_headers()?,
+                Epoch(0),
+                &[],
+                |&BlockHeader { shard, height, .. }| {
+                    if attempt_count > failure_count {
+                        Ok(None)
+                    } else {
+                        Err(ClientError::HeightUnavailable { shard, height }.into())
+                    }
+                },
+            )
+        });
+        assert_eq!(result.is_ok(), is_ok);
+    }
 }
 
 #[test]

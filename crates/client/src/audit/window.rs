@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use mojave_types::{BlockHeader, CertifiedBlock, Epoch, Height, ShardEvent, ShardId};
 
 use super::flows::Flows;
+use super::handoffs::HandoffBlock;
 use super::source::AuditSource;
 use super::{AuditError, map_shards};
 use crate::ClientError;
@@ -14,6 +15,7 @@ use crate::ClientError;
 struct BlockRun {
     headers: VecDeque<BlockHeader>,
     flows: Flows,
+    handoffs: Vec<HandoffBlock>,
     block_count: u64,
     mismatched_blocks: Vec<(ShardId, Height)>,
     /// Whether the validators no longer have a block that was requested.
@@ -29,6 +31,7 @@ pub struct BlockWindow<'a, S> {
     /// Per shard, the ledger time of the oldest block that was read, or 0 if that is the shard's first.
     first_times_ms: Vec<u64>,
     pub flows: Flows,
+    pub handoffs: Vec<HandoffBlock>,
     pub block_count: u64,
     /// The blocks whose change of `Totals::held` differs from that of the balances in their entries.
     pub mismatched_blocks: Vec<(ShardId, Height)>,
@@ -70,6 +73,7 @@ impl BlockRun {
                 if parent_hash.is_some_and(|hash| hash != header.parent) {
                     return Err(AuditError::Conflict { shard, height });
                 }
+                run.handoffs.extend(HandoffBlock::from_block(parent.as_ref(), block));
                 if parent.replace(header.clone()).is_some_and(|parent| !matches_totals(&parent, block)) {
                     run.mismatched_blocks.push((shard, height));
                 }
@@ -95,6 +99,7 @@ impl<'a, S: AuditSource> BlockWindow<'a, S> {
                 .map(|header| if header.height.0 > 0 { header.ledger_time_ms } else { 0 })
                 .collect(),
             flows: Flows::default(),
+            handoffs: Vec::new(),
             block_count: 0,
             mismatched_blocks: Vec::new(),
         }
@@ -102,6 +107,7 @@ impl<'a, S: AuditSource> BlockWindow<'a, S> {
 
     fn add_run(&mut self, run: BlockRun) {
         self.flows.merge(run.flows);
+        self.handoffs.extend(run.handoffs);
         self.block_count += run.block_count;
         self.mismatched_blocks.extend(run.mismatched_blocks);
     }

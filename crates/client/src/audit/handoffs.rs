@@ -1,0 +1,78 @@
+//! The value of the buckets that are between their owners at a cut.
+//!
+//! A handoff has no entry. It shows as the change in held value that the entries of a block do not explain, and one block
+//! can send and receive several buckets. So only a group of blocks that has both ends of its moves gives an exact sum.
+
+use foldhash::HashSet;
+use mojave_types::{BlockHeader, CertifiedBlock, Height, MoveId, ShardEvent, ShardId, Value};
+
+use super::flows::compute_held_change;
+
+/// A block that hands off or activates at least one bucket.
+pub struct HandoffBlock {
+    shard: ShardId,
+    height: Height,
+    sent_ids: Vec<MoveId>,
+    activated_ids: Vec<MoveId>,
+    /// The value activated minus the value handed off. It is `None` if the parent or the entries do not show it.
+    change: Option<Value>,
+}
+
+#[derive(Default)]
+pub struct HandoffSum {
+    /// The value of the buckets that left their source inside the cut, and arrive after it.
+    pub value: Value,
+    /// The moves that are activated inside the cut, or whose value is included.
+    pub resolved_ids: HashSet<MoveId>,
+}
+
+fn compute_unexplained_change(parent: &BlockHeader, block: &CertifiedBlock) -> Option<Value> {
+    let (before, after) = (&parent.totals, &block.certificate.header.totals);
+    let issued = Value { money: 0, tickets: after.issued_tickets.wrapping_sub(before.issued_tickets) };
+    let change = after.held.wrapping_sub(before.held).wrapping_sub(issued);
+    block.entries.iter().try_fold(change, |rest, entry| Some(rest.wrapping_sub(compute_held_change(entry)?)))
+}
+
+impl HandoffBlock {
+    pub fn from_block(parent: Option<&BlockHeader>, block: &CertifiedBlock) -> Option<Self> {
+        let BlockHeader { shard, height, .. } = block.certificate.header;
+        let (mut sent_ids, mut activated_ids) = (Vec::new(), Vec::new());
+        for event in &block.events {
+            if let ShardEvent::EpochStarted { moves } = event {
+                sent_ids.extend(moves.iter().filter(|(_, route)| route.source == shard).map(|(id, _)| *id));
+            } else if let ShardEvent::BucketActivated { id, .. } = event {
+                activated_ids.push(*id);
+            }
+        }
+        (!sent_ids.is_empty() || !activated_ids.is_empty()).then(|| {
+            let change = parent.and_then(|parent| compute_unexplained_change(parent, block));
+            Self { shard, height, sent_ids, activated_ids, change }
+        })
+    }
+
+    fn is_inside(&self, cut: &[Height]) -> bool {
+        self.height <= cut[self.shard.index()]
+    }
+}
+
+/// Adds up the handoffs that cross `cut`, as far as the blocks inside `end` show them. `blocks` must have the handoff of
+/// each activation inside `end`, unless that handoff is inside `cut`.
+pub fn sum_handoffs(blocks: &[HandoffBlock], cut: &[Height], end: &[Height]) -> HandoffSum {
+    let (earlier, later): (Vec<_>, Vec<_>) = blocks.iter().partition(|block| block.is_inside(cut));
+    let (mut usable, mut unusable): (Vec<_>, Vec<_>) =
+        later.into_iter().partition(|block| block.is_inside(end) && block.change.is_some());
+    loop {
+        let activated_ids: HashSet<_> = usable.iter().flat_map(|block| &block.activated_ids).collect();
+        let unknown_ids: HashSet<_> = unusable.iter().flat_map(|block| &block.sent_ids).collect();
+        let is_incomplete = |block: &&HandoffBlock| {
+            block.sent_ids.iter().any(|id| !activated_ids.contains(id))
+                || block.activated_ids.iter().any(|id| unknown_ids.contains(id))
+        };
+        let Some(index) = usable.iter().position(is_incomplete) else { break };
+        unusable.push(usable.swap_remove(index));
+    }
+    HandoffSum {
+        value: usable.iter().filter_map(|block| block.change).fold(Value::default(), Value::wrapping_add),
+        resolved_ids: earlier.iter().chain(&usable).flat_map(|block| &block.activated_ids).copied().collect(),
+    }
+}
