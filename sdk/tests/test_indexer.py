@@ -4,6 +4,7 @@ import collections
 import dataclasses
 import itertools
 import shutil
+import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 import httpx
 import pytest
 from postgres import Postgres, run_query
-from support import TEST_TIMEOUT_S, Localnet, list_feed, start_localnet, start_server, wait_until
+from support import EXECUTABLE, TEST_TIMEOUT_S, Localnet, list_feed, start_localnet, start_server, wait_until
 
 import mojave_ledger as mojave
 
@@ -131,3 +132,13 @@ def wait_for_credits(localnet: Localnet, indexer_url: str) -> list[mojave.Entry]
     with mojave.Ledger(indexer_url, localnet.ledger.network) as ledger:
         wait_until(lambda: sum(entry.kind == "credit" for entry in list_feed(ledger)) == wallet_count)
         return [entry for entry in list_feed(ledger) if entry.kind == "credit"]
+
+
+def test_indexer_exits_with_74_on_a_full_disk(localnet: Localnet, tmp_path: Path) -> None:
+    localnet.open_wallets(400, 1)
+    options = ["--network", localnet.directory, "--database", tmp_path / "index.sqlite", "--listen", "127.0.0.1:0"]
+    # The limits, in units of 512 bytes, fail the start and a later commit.
+    for limit in (8, 560):
+        command = ["sh", "-c", f'trap "" XFSZ; ulimit -f {limit}; exec "$@"', "sh", EXECUTABLE, "indexer", *options]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TEST_TIMEOUT_S)
+        assert result.returncode == 74, result.stderr

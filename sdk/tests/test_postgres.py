@@ -191,3 +191,55 @@ def test_second_indexer_is_refused_at_its_start(localnet: Localnet, postgres: Po
             indexer.kill()
         with start_server("indexer", *list_server_options(localnet, url)) as indexer:
             wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)
+
+
+def test_indexer_takes_its_lock_again_after_losing_it(localnet: Localnet, postgres: Postgres) -> None:
+    holders = "FROM pg_locks WHERE locktype = 'advisory' AND granted AND objsubid = 2"
+    with start_server("indexer", *list_server_options(localnet, postgres.url)) as indexer:
+        # The server ends the session of a paused indexer in the same way.
+        first_holder = run_query(postgres.url, f"SELECT pid {holders}")
+        assert run_query(postgres.url, f"SELECT pg_terminate_backend(pid) {holders}") == "t"
+        wait_until(lambda: run_query(postgres.url, f"SELECT pid {holders}") not in ("", first_holder))
+        result = localnet.run_command("indexer", "--database", postgres.url, "--listen", "no-port", check=False)
+        assert "another indexer writes to this database" in result.stderr and indexer.poll() is None
+
+
+def test_abandoned_query_sends_no_further_statement(localnet: Localnet, postgres: Postgres) -> None:
+    [wallet] = localnet.open_wallets(1, 1)
+    options = list_server_options(localnet, f"{postgres.url}?connect_timeout=1000")
+    with start_server("indexer", *options) as indexer:
+        wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)
+    with start_server("gateway", *options) as gateway, postgres.hold_transaction("LOCK posting_pages"):
+        with postgres.hold_transaction("LOCK progress"):
+            url = f"{gateway.url}/v1/accounts/{wallet.account}/statement?timeout_ms=1000"
+            assert httpx.get(url, timeout=TEST_TIMEOUT_S).json()["error"]["code"] == "timeout"
+        sql = "SELECT count(*) FROM pg_stat_activity WHERE state <> 'idle' AND query ~ '^SELECT (revision|run),'"
+        wait_until(lambda: run_query(postgres.url, sql) == "0")
+
+
+def test_period_takes_few_statements_also_before_the_backfill(localnet: Localnet, postgres: Postgres) -> None:
+    [wallet] = localnet.open_wallets(1, 1)
+    for _ in range(10):
+        localnet.settle_operations(wallet, [mojave.Transfer(wallet.account, 1)] * 500)
+    options = list_server_options(localnet, postgres.url)
+    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
+        sql = f"SELECT count(*) FROM entries WHERE account = decode('{wallet.account}', 'hex')"
+        wait_until(lambda: run_query(postgres.url, sql) == "10002")
+        wait_until(lambda: get_statement_result(indexer, wallet.account) == 100)
+        times_ms = [entry.ledger_time_ms for entry in ledger.list_statement(wallet.account, page_size=1000)]
+    run_query(postgres.url, "ALTER ROLE mojave SET log_statement = 'all'")
+    query: dict[str, Any] = {"since_ms": times_ms[-1], "until_ms": times_ms[-1500], "timeout_ms": 100000}
+    with start_server("gateway", *options, "--max-index-lag-s", 1000) as gateway:
+
+        def count_statements(**page_query: Any) -> tuple[int, str]:
+            first_count = (postgres.directory / "log").read_text().count("LOG:")
+            url = f"{gateway.url}/v1/accounts/{wallet.account}/statement"
+            page = httpx.get(url, params=query | page_query, timeout=TEST_TIMEOUT_S).json()
+            assert len(page["items"]) == 100
+            return (postgres.directory / "log").read_text().count("LOG:") - first_count, page["next_cursor"]
+
+        first_count, cursor = count_statements()
+        later_count, _ = count_statements(cursor=cursor)
+        run_query(postgres.url, "DELETE FROM progress WHERE id = 1")
+        unexamined_count, _ = count_statements()
+    assert first_count <= 25 and later_count <= 12 and unexamined_count <= 30

@@ -39,7 +39,7 @@ pub struct Services {
     pub status: ServiceStatus,
     clients: Vec<Client>,
     call_count: AtomicUsize,
-    index: Option<Arc<IndexReader>>,
+    index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
     max_index_lag: Duration,
 }
@@ -60,7 +60,7 @@ impl Services {
             status: ServiceStatus::default(),
             clients,
             call_count: AtomicUsize::new(0),
-            index: index.map(Arc::new),
+            index,
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
             max_index_lag,
         }
@@ -77,12 +77,13 @@ impl Services {
         [light, busy].map(|clients| clients[turn % clients.len()].clone())
     }
 
-    /// The index's timeout includes the wait for a slot. A call that ends during that wait leaves no work queued.
+    /// The index's timeout includes the wait for a slot. A call that ends leaves no work but its current statement.
     pub async fn query_index<T: Send + 'static>(
         &self,
         query: impl FnOnce(&IndexReader) -> Result<T, IndexError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let index = self.index.clone().ok_or_else(|| {
+        let caller = Arc::new(());
+        let index = self.index.as_ref().map(|index| index.bind_to_caller(&caller)).ok_or_else(|| {
             ApiError::new(
                 Code::IndexNotConfigured,
                 "history needs `mojave indexer` and the gateway's --database",

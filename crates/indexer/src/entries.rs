@@ -64,6 +64,9 @@ pub(crate) fn read_listed_entries(
     connection: &mut Connection,
     sequences: &[u64],
 ) -> Result<Vec<IndexedEntry>, IndexError> {
+    if sequences.is_empty() {
+        return Ok(Vec::new());
+    }
     let sql = connection.select_dialect(
         "SELECT sequence, shard, height, ledger_time_ms, entry FROM entries \
          WHERE sequence IN (SELECT value FROM json_each($1)) ORDER BY sequence DESC",
@@ -71,17 +74,40 @@ pub(crate) fn read_listed_entries(
          WHERE sequence = ANY($1) ORDER BY sequence DESC",
     );
     let values: Vec<_> = sequences.iter().map(|sequence| *sequence as i64).collect();
-    require_count(connection.query_rows(sql, &[Parameter::Integers(&values)], convert_row)?, sequences.len())
+    let entries = connection.query_rows(sql, &[Parameter::Integers(&values)], convert_row)?;
+    require_count(entries.len(), sequences.len()).map(|()| entries)
+}
+
+/// Returns the highest of `sequences`, which are distinct, whose entry has a time up to `until_ms`.
+pub(crate) fn find_last_until(
+    connection: &mut Connection,
+    sequences: &[u64],
+    until_ms: u64,
+) -> Result<Option<u64>, IndexError> {
+    if sequences.is_empty() {
+        return Ok(None);
+    }
+    let sql = connection.select_dialect(
+        "SELECT count(*), max(CASE WHEN ledger_time_ms <= $1 THEN sequence + 1 ELSE 0 END) FROM entries \
+         WHERE sequence IN (SELECT value FROM json_each($2)) HAVING count(*) > 0",
+        "SELECT count(*), max(CASE WHEN ledger_time_ms <= $1 THEN sequence + 1 ELSE 0 END) FROM entries \
+         WHERE sequence = ANY($2) HAVING count(*) > 0",
+    );
+    let values: Vec<_> = sequences.iter().map(|sequence| *sequence as i64).collect();
+    let parameters =
+        [Parameter::Integer(until_ms.try_into().unwrap_or(i64::MAX)), Parameter::Integers(&values)];
+    let mut rows =
+        connection.query_rows(sql, &parameters, |row| Ok((row.get_unsigned(0)?, row.get_unsigned(1)?)))?;
+    let (row_count, end_sequence) = rows.pop().unwrap_or_default();
+    require_count(row_count as usize, sequences.len()).map(|()| end_sequence.checked_sub(1))
 }
 
 /// Rows that were deleted or are hidden must not give a shorter history.
-fn require_count(entries: Vec<IndexedEntry>, expected_count: usize) -> Result<Vec<IndexedEntry>, IndexError> {
-    match entries.len() {
-        count if count == expected_count => Ok(entries),
-        count => Err(IndexError::Damaged(format!(
-            "table entries returned {count} of {expected_count} indexed rows"
-        ))),
+fn require_count(count: usize, expected_count: usize) -> Result<(), IndexError> {
+    if count == expected_count {
+        return Ok(());
     }
+    Err(IndexError::Damaged(format!("table entries returned {count} of {expected_count} indexed rows")))
 }
 
 fn read_entries_from(
@@ -108,5 +134,5 @@ pub(crate) fn read_entry_range(
         entries.extend(read_entries_from(connection, range.start + chunk.start as u64, chunk.len())?);
         Ok(())
     })?;
-    require_count(entries, entry_count)
+    require_count(entries.len(), entry_count).map(|()| entries)
 }

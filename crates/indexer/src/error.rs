@@ -1,15 +1,27 @@
 //! The errors of indexing and of queries.
 
 use std::error::Error;
+use std::io;
+use std::path::Path;
 
 use mojave_client::ClientError;
 use mojave_crypto::Digest;
 use mojave_types::{Height, ShardId};
+use rusqlite::ErrorCode;
+use tokio_postgres::error::SqlState;
+
+/// The `errno` of a failed device, which has no `io::ErrorKind`.
+const EIO: i32 = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     #[error("database error: {0}")]
     Database(String),
+    /// `source` tells a full or failed disk from other errors.
+    #[error("database error: {message}")]
+    Io { message: String, source: io::Error },
+    #[error("the caller no longer waits for the query")]
+    Cancelled,
     #[error("the database is damaged: {0}")]
     Damaged(String),
     #[error("the database has format version {0}, which a newer release wrote")]
@@ -38,16 +50,34 @@ pub enum IndexError {
     Source(ClientError),
 }
 
+impl IndexError {
+    pub(crate) fn from_io(path: &Path, source: io::Error) -> Self {
+        Self::Io { message: format!("cannot access {}", path.display()), source }
+    }
+}
+
 impl From<rusqlite::Error> for IndexError {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Database(error.to_string())
+        let message = error.to_string();
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => Self::Io { message, source: io::ErrorKind::StorageFull.into() },
+            Some(ErrorCode::SystemIoFailure) => {
+                Self::Io { message, source: io::Error::from_raw_os_error(EIO) }
+            }
+            _ => Self::Database(message),
+        }
     }
 }
 
 impl From<tokio_postgres::Error> for IndexError {
     fn from(error: tokio_postgres::Error) -> Self {
         // The message of a `tokio_postgres::Error` is only its category.
-        Self::Database(error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}")))
+        let message = error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
+        match error.code() {
+            Some(&SqlState::DISK_FULL) => Self::Io { message, source: io::ErrorKind::StorageFull.into() },
+            Some(&SqlState::IO_ERROR) => Self::Io { message, source: io::Error::from_raw_os_error(EIO) },
+            _ => Self::Database(message),
+        }
     }
 }
 

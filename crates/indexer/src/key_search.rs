@@ -1,4 +1,4 @@
-//! Searches the entries of one posting key by time, and oldest first. Postings list them only newest first, so both bisect.
+//! Searches the entries of one posting key by time, and oldest first. Postings have no times, and list entries only newest first.
 
 use std::ops::Range;
 
@@ -6,13 +6,17 @@ use mojave_types::BucketId;
 
 use crate::IndexError;
 use crate::database::Connection;
-use crate::entries::{IndexedEntry, read_listed_entries};
+use crate::entries::{IndexedEntry, find_last_until, read_listed_entries};
 use crate::postings::PostingKey;
 use crate::progress::Progress;
 use crate::shard_changes::load_examined_count;
 
 /// The most entries that a scan reads at a time.
 const SCAN_PAGE_SIZE: usize = 1000;
+/// The most entries whose times one step of a search compares.
+const PROBE_COUNT: usize = 128;
+/// The most pages of postings that one step of a scan by time reads. Each step takes 8 times as many as the last.
+const MAX_SCAN_PAGE_COUNT: usize = 512;
 
 pub(crate) struct KeySearch<'a> {
     pub connection: &'a mut Connection,
@@ -30,7 +34,7 @@ impl KeySearch<'_> {
 
     pub fn read_newest(&mut self, start: u64, end: u64) -> Result<Option<IndexedEntry>, IndexError> {
         let sequences = self.find_newest(start, end, 1)?;
-        Ok(if sequences.is_empty() { None } else { read_listed_entries(self.connection, &sequences)?.pop() })
+        Ok(read_listed_entries(self.connection, &sequences)?.pop())
     }
 
     /// Returns the `limit` newest entries in `range` for which `is_selected` holds, newest first.
@@ -52,48 +56,79 @@ impl KeySearch<'_> {
         Ok(entries)
     }
 
-    /// Returns the sequence number that separates the last entry up to `until_ms` from those after it. The key must be
+    /// Returns the sequence number after the last entry up to `until_ms`, or `start` if that is higher. The key must be
     /// that of an account in `bucket`. Entries before the boundary have later times if a move has set the time back.
-    pub fn find_time_boundary(&mut self, bucket: BucketId, until_ms: u64) -> Result<u64, IndexError> {
-        let mut end = load_examined_count(self.connection)?;
-        let is_early = |indexed: &IndexedEntry| indexed.ledger_time_ms <= until_ms;
-        if let Some(last) = self.read_selected(end..self.progress.cut.entry_count, 1, is_early)?.pop() {
-            return Ok(last.sequence + 1);
+    /// `known` are any entries of the key, which narrow the search.
+    pub fn find_time_boundary(
+        &mut self,
+        bucket: BucketId,
+        until_ms: u64,
+        start: u64,
+        known: &[IndexedEntry],
+    ) -> Result<u64, IndexError> {
+        let mut end = load_examined_count(self.connection)?.max(start);
+        if let Some(last) = self.scan_times(end..self.progress.cut.entry_count, until_ms)? {
+            return Ok(last + 1);
         }
         let (progress, key) = (self.progress, PostingKey::for_bucket(bucket));
-        let changes = KeySearch { connection: self.connection, progress, key }.read_selected(
-            0..end,
-            usize::MAX,
-            |_| true,
-        )?;
-        for change in changes {
-            if is_early(&change) {
-                let boundary = self.bisect_times(change.sequence..end, until_ms)?;
-                if self.read_newest(change.sequence, boundary)?.is_some() {
-                    return Ok(boundary);
+        let mut bucket_search = KeySearch { connection: self.connection, progress, key };
+        for change in bucket_search.read_selected(start..end, usize::MAX, |_| true)? {
+            if change.sequence < end && change.ledger_time_ms <= until_ms {
+                if let Some(last) = self.search_times(change.sequence..end, until_ms, known)? {
+                    return Ok(last + 1);
                 }
+                // It skips the owners under which the account had no entry.
+                end = self.find_newest(start, change.sequence, 1)?.pop().map_or(start, |newest| newest + 1);
             }
-            end = change.sequence;
+            end = end.min(change.sequence);
         }
-        self.bisect_times(0..end, until_ms)
+        Ok(self.search_times(start..end, until_ms, known)?.map_or(start, |last| last + 1))
     }
 
-    /// Separates the entries up to `until_ms` from the later ones in a range whose entries are of one shard.
-    fn bisect_times(
-        &mut self,
-        Range { mut start, mut end }: Range<u64>,
-        until_ms: u64,
-    ) -> Result<u64, IndexError> {
-        // The first probe ends the search for a time after the last entry.
-        let mut middle = end;
-        while start < end {
-            match self.read_newest(start, middle)? {
-                Some(newest) if newest.ledger_time_ms > until_ms => end = newest.sequence,
-                _ => start = middle,
+    /// Returns the last entry up to `until_ms` in a range that has few postings.
+    fn compare_times(&mut self, range: Range<u64>, until_ms: u64) -> Result<Option<u64>, IndexError> {
+        let sequences = self.progress.postings.list_sequences(self.connection, self.key, range)?;
+        find_last_until(self.connection, &sequences, until_ms)
+    }
+
+    /// Returns the last entry up to `until_ms` in a range whose times may be in any order.
+    fn scan_times(&mut self, mut range: Range<u64>, until_ms: u64) -> Result<Option<u64>, IndexError> {
+        let mut samples = self.progress.postings.list_page_ends(self.connection, self.key, range.clone())?;
+        let mut page_count = 8;
+        while !range.is_empty() {
+            samples.truncate(samples.len().saturating_sub(page_count));
+            let step_start = samples.last().copied().unwrap_or(range.start);
+            if let Some(last) = self.compare_times(step_start..range.end, until_ms)? {
+                return Ok(Some(last));
             }
-            middle = start + (end - start).div_ceil(2);
+            (range.end, page_count) = (step_start, MAX_SCAN_PAGE_COUNT.min(page_count * 8));
         }
-        Ok(start)
+        Ok(None)
+    }
+
+    /// Returns the last entry up to `until_ms` in a range whose entries are of one shard, so that their times ascend.
+    fn search_times(
+        &mut self,
+        mut range: Range<u64>,
+        until_ms: u64,
+        known: &[IndexedEntry],
+    ) -> Result<Option<u64>, IndexError> {
+        for indexed in known {
+            if range.contains(&indexed.sequence) {
+                *if indexed.ledger_time_ms <= until_ms { &mut range.start } else { &mut range.end } =
+                    indexed.sequence;
+            }
+        }
+        let mut samples = self.progress.postings.list_page_ends(self.connection, self.key, range.clone())?;
+        while !samples.is_empty() {
+            let probes: Vec<_> =
+                samples.iter().copied().step_by(samples.len().div_ceil(PROBE_COUNT)).collect();
+            let last = find_last_until(self.connection, &probes, until_ms)?;
+            range.start = last.unwrap_or(range.start);
+            range.end = probes.into_iter().find(|probe| Some(*probe) > last).unwrap_or(range.end);
+            samples.retain(|sample| Some(*sample) > last && *sample < range.end);
+        }
+        self.compare_times(range, until_ms)
     }
 
     /// Returns up to `limit` of the first entries from `start`, oldest first, and the sequence number that follows them.

@@ -5,6 +5,7 @@
 //! part of a commit, so a reader's snapshot has each posting in at least one listed run.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
@@ -297,6 +298,67 @@ impl PostingIndex {
         }
     }
 
+    fn list_run_ids(&self) -> Vec<i64> {
+        let merging_runs = self.merges.iter().flat_map(|merge| merge.inputs.iter().chain([&merge.output]));
+        self.runs.iter().chain(merging_runs).map(|run| run.id as i64).collect()
+    }
+
+    /// Returns the sequence numbers of `key` in `range` among the postings that `sql` selects, in ascending order. Its
+    /// parameters are the runs, and the postings of the range's end and start.
+    fn query_sequences(
+        &self,
+        connection: &mut Connection,
+        sql: &'static str,
+        key: PostingKey,
+        range: Range<u64>,
+    ) -> Result<Vec<u64>, IndexError> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (run_ids, after, last) =
+            (self.list_run_ids(), key.build_posting(range.end), key.build_posting(range.start));
+        let parameters = [Parameter::Integers(&run_ids), Parameter::Bytes(&after), Parameter::Bytes(&last)];
+        let pages = connection.query_rows(sql, &parameters, |row| decode_page(row.get_bytes(0)?, &after))?;
+        let postings = pages.iter().flatten().filter(|posting| **posting <= last);
+        Ok(postings.map(get_sequence).collect::<BTreeSet<_>>().into_iter().collect())
+    }
+
+    /// Returns all sequence numbers of `key` in `range`, in ascending order and in one round trip.
+    pub fn list_sequences(
+        &self,
+        connection: &mut Connection,
+        key: PostingKey,
+        range: Range<u64>,
+    ) -> Result<Vec<u64>, IndexError> {
+        let sql = connection.select_dialect(
+            "SELECT postings FROM json_each($1) AS ids CROSS JOIN posting_pages \
+             WHERE run = ids.value AND last_posting > $2 AND last_posting <= coalesce(( \
+             SELECT min(last_posting) FROM posting_pages WHERE run = ids.value AND last_posting >= $3), $3)",
+            "SELECT postings FROM unnest($1::bigint[]) AS ids(value) CROSS JOIN LATERAL ( \
+             (SELECT postings FROM posting_pages WHERE run = ids.value AND last_posting > $2 AND last_posting < $3) \
+             UNION ALL (SELECT postings FROM posting_pages WHERE run = ids.value AND last_posting >= $3 \
+             ORDER BY last_posting LIMIT 1)) pages",
+        );
+        self.query_sequences(connection, sql, key, range)
+    }
+
+    /// Like [`Self::list_sequences`], for those that end a page. Between two of them, each run has at most one page.
+    pub fn list_page_ends(
+        &self,
+        connection: &mut Connection,
+        key: PostingKey,
+        range: Range<u64>,
+    ) -> Result<Vec<u64>, IndexError> {
+        let sql = connection.select_dialect(
+            "SELECT last_posting FROM json_each($1) AS ids CROSS JOIN posting_pages \
+             WHERE run = ids.value AND last_posting > $2 AND last_posting <= $3",
+            "SELECT last_posting FROM unnest($1::bigint[]) AS ids(value) CROSS JOIN LATERAL ( \
+             SELECT last_posting FROM posting_pages \
+             WHERE run = ids.value AND last_posting > $2 AND last_posting <= $3 OFFSET 0) pages",
+        );
+        self.query_sequences(connection, sql, key, range)
+    }
+
     /// Returns the `limit` highest sequence numbers of `key` below `end_sequence`, in descending order.
     pub fn find_sequences(
         &self,
@@ -305,9 +367,7 @@ impl PostingIndex {
         end_sequence: u64,
         limit: usize,
     ) -> Result<Vec<u64>, IndexError> {
-        let merging_runs = self.merges.iter().flat_map(|merge| merge.inputs.iter().chain([&merge.output]));
-        let run_ids: Vec<_> = self.runs.iter().chain(merging_runs).map(|run| run.id as i64).collect();
-        let mut pages = read_first_pages(connection, &run_ids, &key.build_posting(end_sequence))?;
+        let mut pages = read_first_pages(connection, &self.list_run_ids(), &key.build_posting(end_sequence))?;
         let mut postings = BTreeSet::new();
         // The last posting read and the id of each run that may have more of `key`.
         let mut open_runs = BTreeSet::new();

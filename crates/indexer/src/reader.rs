@@ -1,6 +1,6 @@
 //! Statements, ticket histories, listings and the change feed. Every method blocks.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
@@ -62,16 +62,24 @@ pub struct IndexStatus {
 }
 
 /// Holds one connection per concurrent caller, so callers bound their concurrency.
+#[derive(Clone)]
 pub struct IndexReader {
-    location: DatabaseLocation,
-    network: Network,
-    idle_connections: Mutex<Vec<Connection>>,
+    location: Arc<DatabaseLocation>,
+    network: Arc<Network>,
+    idle_connections: Arc<Mutex<Vec<Connection>>>,
+    caller: Option<Weak<()>>,
 }
 
 impl IndexReader {
     /// Does not access the database, which may be down or not yet created.
     pub fn new(location: DatabaseLocation, network: &Network) -> Self {
-        Self { location, network: network.clone(), idle_connections: Mutex::default() }
+        let (location, network) = (Arc::new(location), Arc::new(network.clone()));
+        Self { location, network, idle_connections: Arc::default(), caller: None }
+    }
+
+    /// Returns a reader on the same connections, whose queries end after their current statement once `caller` is dropped.
+    pub fn bind_to_caller(&self, caller: &Arc<()>) -> Self {
+        Self { caller: Some(Arc::downgrade(caller)), ..self.clone() }
     }
 
     /// Fails unless an indexer of `network` has created the database.
@@ -85,7 +93,7 @@ impl IndexReader {
 
     /// Returns the limit of each wait for the database.
     pub fn get_timeout(&self) -> Duration {
-        match &self.location {
+        match &*self.location {
             DatabaseLocation::Sqlite(_) => READ_TIMEOUT,
             DatabaseLocation::Postgres(location) => location.extend_timeout(READ_TIMEOUT),
         }
@@ -99,6 +107,7 @@ impl IndexReader {
         let idle_connection = lock_pool().pop();
         let mut connection =
             idle_connection.map_or_else(|| Connection::open_existing(&self.location, READ_TIMEOUT), Ok)?;
+        connection.caller.clone_from(&self.caller);
         let result = connection.read_snapshot(|connection| {
             let (_, progress) = Progress::load(connection, &self.network)?;
             if let Some((shard, height)) = progress.chain.lost_block {
@@ -106,10 +115,12 @@ impl IndexReader {
             }
             action(connection, progress)
         });
-        if matches!(result, Err(IndexError::Database(_))) {
+        // A file that was replaced during the query may have been read with the log of the other.
+        let result = connection.require_same_file().and(result);
+        if matches!(result, Err(IndexError::Database(_) | IndexError::Io { .. })) {
             // After a restart of the server, the other connections are closed too.
             lock_pool().clear();
-        } else if let Connection::Postgres(_) = connection {
+        } else if let DatabaseLocation::Postgres(_) = *self.location {
             // A SQLite connection would go on reading its file after that was deleted or replaced.
             lock_pool().push(connection);
         }
@@ -177,17 +188,23 @@ impl IndexReader {
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
-            let mut end = progress.resolve_end_cursor(connection, cursor)?;
+            let end = progress.resolve_end_cursor(connection, cursor)?;
             let mut search =
                 KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
-            let start = match range.since_ms.and_then(|since_ms| since_ms.checked_sub(1)) {
-                Some(before_ms) => search.find_time_boundary(account.bucket(), before_ms)?,
-                None => 0,
-            };
-            if let Some(until_ms) = range.until_ms {
-                end = end.min(search.find_time_boundary(account.bucket(), until_ms)?);
+            let (bucket, read_count) = (account.bucket(), limit.saturating_add(1));
+            // On all pages but the first and the last, these entries decide both ends without a search.
+            let mut entries = search.read_selected(0..end, read_count, |_| true)?;
+            if let (Some(until_ms), Some(newest)) = (range.until_ms, entries.first())
+                && newest.ledger_time_ms > until_ms
+            {
+                let boundary = search.find_time_boundary(bucket, until_ms, 0, &entries)?;
+                entries = search.read_selected(0..end.min(boundary), read_count, |_| true)?;
             }
-            let entries = search.read_selected(start..end, limit.saturating_add(1), |_| true)?;
+            let before_ms = range.since_ms.and_then(|since_ms| since_ms.checked_sub(1));
+            if let (Some(before_ms), Some(oldest)) = (before_ms, entries.last()) {
+                let start = search.find_time_boundary(bucket, before_ms, oldest.sequence, &entries)?;
+                entries.retain(|indexed| indexed.sequence >= start);
+            }
             self.build_history_page(connection, progress, entries, limit)
         })
     }
@@ -197,7 +214,7 @@ impl IndexReader {
         self.read_snapshot(|connection, progress| {
             let mut search =
                 KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
-            let boundary = search.find_time_boundary(account.bucket(), time_ms)?;
+            let boundary = search.find_time_boundary(account.bucket(), time_ms, 0, &[])?;
             if let Some(previous) = search.read_newest(0, boundary)? {
                 return Ok(Some(previous.entry.balance));
             }

@@ -30,20 +30,19 @@ pub struct IndexWriter {
     applied_count: u64,
     shard_changes: ShardChanges,
     max_id_lead_ms: u64,
-    lock: WriterLock,
+    _lock: WriterLock,
 }
 
 impl IndexWriter {
     /// Opens the database, and creates or migrates its tables.
     pub fn open(location: &DatabaseLocation, network: &Network) -> Result<Self, IndexError> {
-        let mut connection = Connection::open(location, WRITE_TIMEOUT)?;
-        let lock = WriterLock::acquire(location, WRITE_TIMEOUT)?;
+        let (mut connection, lock) = Connection::open_locked(location, WRITE_TIMEOUT)?;
         let (revision, progress) = Progress::prepare_database(&mut connection, network)?;
         let applied_count = connection.read_snapshot(load_applied_count)?;
         let shard_changes = connection.read_snapshot(ShardChanges::load)?;
         Ok(Self {
             shard_changes,
-            lock,
+            _lock: lock,
             connection,
             revision,
             progress,
@@ -77,7 +76,7 @@ impl IndexWriter {
     }
 
     pub(crate) fn require_same_file(&self) -> Result<(), IndexError> {
-        self.lock.require_same_file()
+        self.connection.require_same_file()
     }
 
     pub(crate) fn has_lost_block(&self) -> bool {

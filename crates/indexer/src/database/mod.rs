@@ -4,65 +4,71 @@ mod chunks;
 mod location;
 mod postgres;
 mod schema;
+mod sqlite_file;
 mod tls;
 mod values;
 mod writer_lock;
 
+use std::sync::Weak;
 use std::time::Duration;
-
-use rusqlite::OpenFlags;
 
 pub(crate) use self::chunks::run_in_chunks;
 pub use self::location::DatabaseLocation;
 use self::postgres::PostgresConnection;
 use self::schema::{POSTGRES_SCHEMA, SQLITE_SCHEMA};
+use self::sqlite_file::SqliteFile;
 pub(crate) use self::values::{Parameter, Row};
 pub(crate) use self::writer_lock::WriterLock;
 use crate::IndexError;
 
-/// `synchronous = FULL` matters: a sequence number that a consumer has seen must survive a power loss.
-const SQLITE_SETTINGS: &str = "
-    PRAGMA page_size = 16384;
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    PRAGMA secure_delete = OFF;
-    PRAGMA cache_size = -32768;
-    PRAGMA journal_size_limit = 268435456;";
-
-/// After an [`IndexError::Database`], it must be dropped.
-pub(crate) enum Connection {
-    Sqlite(rusqlite::Connection),
+enum Backend {
+    Sqlite(rusqlite::Connection, SqliteFile),
     Postgres(PostgresConnection),
+}
+
+/// After an [`IndexError::Database`] or an [`IndexError::Io`], it must be dropped.
+pub(crate) struct Connection {
+    backend: Backend,
+    /// Once its value is dropped, each query fails with [`IndexError::Cancelled`].
+    pub caller: Option<Weak<()>>,
 }
 
 impl Connection {
     /// `timeout` limits each wait for a locked SQLite file or for PostgreSQL.
-    pub fn open(location: &DatabaseLocation, timeout: Duration) -> Result<Self, IndexError> {
-        match location {
+    pub fn open_locked(
+        location: &DatabaseLocation,
+        timeout: Duration,
+    ) -> Result<(Self, WriterLock), IndexError> {
+        let (backend, lock) = match location {
             DatabaseLocation::Sqlite(path) => {
-                let connection = rusqlite::Connection::open(path)?;
-                connection.busy_timeout(timeout)?;
-                connection.execute_batch(SQLITE_SETTINGS)?;
-                Ok(Self::Sqlite(connection))
+                let (connection, file) = SqliteFile::open_connection(path, true, timeout)?;
+                let lock = WriterLock::acquire_file(&file.build_path("-lock"))?;
+                (Backend::Sqlite(connection, file), lock)
             }
-            DatabaseLocation::Postgres(location) => {
-                PostgresConnection::open(location, timeout).map(Self::Postgres)
-            }
-        }
+            DatabaseLocation::Postgres(location) => (
+                Backend::Postgres(PostgresConnection::open(location, timeout)?),
+                WriterLock::acquire_postgres(location, timeout)?,
+            ),
+        };
+        Ok((Self { backend, caller: None }, lock))
     }
 
-    /// Unlike [`Self::open`], it never creates or configures a SQLite file.
+    /// Unlike [`Self::open_locked`], it never creates or configures a SQLite file.
     pub fn open_existing(location: &DatabaseLocation, timeout: Duration) -> Result<Self, IndexError> {
-        let DatabaseLocation::Sqlite(path) = location else { return Self::open(location, timeout) };
-        if let Ok(false) = path.try_exists() {
-            return Err(IndexError::Database(format!("{location} does not exist; start the indexer first")));
-        }
-        let connection = rusqlite::Connection::open_with_flags(
-            path,
-            OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE,
-        )?;
-        connection.busy_timeout(timeout)?;
-        Ok(Self::Sqlite(connection))
+        let backend = match location {
+            DatabaseLocation::Sqlite(path) => {
+                let (connection, file) = SqliteFile::open_connection(path, false, timeout)?;
+                Backend::Sqlite(connection, file)
+            }
+            DatabaseLocation::Postgres(location) => {
+                Backend::Postgres(PostgresConnection::open(location, timeout)?)
+            }
+        };
+        Ok(Self { backend, caller: None })
+    }
+
+    pub fn require_same_file(&self) -> Result<(), IndexError> {
+        if let Backend::Sqlite(_, file) = &self.backend { file.require_same_file() } else { Ok(()) }
     }
 
     pub fn create_tables(&mut self) -> Result<(), IndexError> {
@@ -79,13 +85,13 @@ impl Connection {
     }
 
     pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
-        if matches!(self, Self::Sqlite(_)) { sqlite } else { postgres }
+        if matches!(self.backend, Backend::Sqlite(..)) { sqlite } else { postgres }
     }
 
     fn run_script(&mut self, script: &str) -> Result<(), IndexError> {
-        match self {
-            Self::Sqlite(connection) => Ok(connection.execute_batch(script)?),
-            Self::Postgres(connection) => connection.run_script(script),
+        match &self.backend {
+            Backend::Sqlite(connection, _) => Ok(connection.execute_batch(script)?),
+            Backend::Postgres(connection) => connection.run_script(script),
         }
     }
 
@@ -110,12 +116,12 @@ impl Connection {
         begin: &str,
         action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        match self {
-            Self::Sqlite(connection) => connection.execute_batch(begin)?,
-            Self::Postgres(connection) => connection.begin_transaction(begin)?,
+        match &self.backend {
+            Backend::Sqlite(connection, _) => connection.execute_batch(begin)?,
+            Backend::Postgres(connection) => connection.begin_transaction(begin)?,
         }
         let result = action(self);
-        if matches!(result, Err(IndexError::Database(_))) {
+        if matches!(result, Err(IndexError::Database(_) | IndexError::Io { .. })) {
             // A rollback could wait for another timeout. Dropping the connection rolls back too.
             return result;
         }
@@ -130,13 +136,16 @@ impl Connection {
         parameters: &[Parameter<'_>],
         mut convert: impl FnMut(Row<'_>) -> Result<T, IndexError>,
     ) -> Result<Vec<T>, IndexError> {
-        match self {
-            Self::Sqlite(connection) => {
+        if self.caller.as_ref().is_some_and(|caller| caller.strong_count() == 0) {
+            return Err(IndexError::Cancelled);
+        }
+        match &self.backend {
+            Backend::Sqlite(connection, _) => {
                 let mut statement = connection.prepare_cached(sql)?;
                 let rows = statement.query(rusqlite::params_from_iter(parameters))?;
                 rows.and_then(|row| convert(Row::Sqlite(row))).collect()
             }
-            Self::Postgres(connection) => connection
+            Backend::Postgres(connection) => connection
                 .query_rows(sql, parameters)?
                 .iter()
                 .map(|row| convert(Row::Postgres(row)))
@@ -159,8 +168,8 @@ impl Connection {
         table: &'static str,
         rows: impl Iterator<Item = [Parameter<'a>; COLUMN_COUNT]>,
     ) -> Result<(), IndexError> {
-        match self {
-            Self::Sqlite(connection) => {
+        match &self.backend {
+            Backend::Sqlite(connection, _) => {
                 let sql = format!("INSERT INTO {table} VALUES ({})", ["?"; COLUMN_COUNT].join(","));
                 let mut statement = connection.prepare_cached(&sql)?;
                 for row in rows {
@@ -168,7 +177,7 @@ impl Connection {
                 }
                 Ok(())
             }
-            Self::Postgres(connection) => {
+            Backend::Postgres(connection) => {
                 let rows: Vec<_> = rows.collect();
                 run_in_chunks(rows.len(), |range| connection.copy_rows(table, &rows[range]))
             }

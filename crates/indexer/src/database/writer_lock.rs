@@ -3,12 +3,11 @@
 //! The entries do not depend on it: each commit also checks the revision of table `progress`.
 
 use std::fs::{File, TryLockError};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
-use super::DatabaseLocation;
+use super::location::PostgresLocation;
 use super::postgres::PostgresConnection;
 use crate::IndexError;
 
@@ -20,71 +19,70 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Dropping it releases the lock.
 pub(crate) enum WriterLock {
-    Sqlite { _lock_file: File, path: PathBuf, file_id: (u64, u64) },
+    Sqlite { _lock_file: File },
     Postgres { _stop_sender: Sender<()> },
 }
 
-fn wait_for_lock(mut try_lock: impl FnMut() -> Result<bool, IndexError>) -> Result<(), IndexError> {
+/// Returns false after `LOCK_TIMEOUT`.
+fn wait_for_lock(mut try_lock: impl FnMut() -> Result<bool, IndexError>) -> Result<bool, IndexError> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     while !try_lock()? {
         if Instant::now() >= deadline {
-            return Err(IndexError::ConcurrentWriter);
+            return Ok(false);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(())
+    Ok(true)
 }
 
-fn read_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
-    path.metadata().map(|metadata| (metadata.dev(), metadata.ino()))
+/// Opens or creates `path` for writing. Returns `None` if another process keeps it locked.
+pub(super) fn lock_file(path: &Path) -> Result<Option<File>, IndexError> {
+    let convert_error = |source| IndexError::from_io(path, source);
+    let file = File::options().write(true).create(true).truncate(false).open(path).map_err(convert_error)?;
+    let is_locked = wait_for_lock(|| match file.try_lock() {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(convert_error(error)),
+    })?;
+    Ok(is_locked.then_some(file))
+}
+
+/// Returns a connection whose open transaction holds the lock.
+fn lock_postgres(location: &PostgresLocation, timeout: Duration) -> Result<PostgresConnection, IndexError> {
+    // A session's lock would outlive this process behind a transaction pooler. At this isolation level, an open
+    // transaction holds no snapshot that would stop VACUUM.
+    let connection = PostgresConnection::open(location, timeout)?;
+    connection.begin_transaction("BEGIN ISOLATION LEVEL READ COMMITTED")?;
+    let sql =
+        "SELECT 1 WHERE pg_try_advisory_xact_lock(hashtext('mojave'), hashtext(concat(current_schema())))";
+    let is_locked = wait_for_lock(|| Ok(!connection.query_rows(sql, &[])?.is_empty()))?;
+    is_locked.then_some(connection).ok_or(IndexError::ConcurrentWriter)
 }
 
 impl WriterLock {
-    /// The database must exist.
-    pub fn acquire(location: &DatabaseLocation, timeout: Duration) -> Result<Self, IndexError> {
-        match location {
-            DatabaseLocation::Sqlite(path) => {
-                let convert_error = |error| IndexError::Database(format!("cannot lock {location}: {error}"));
-                // Closing a descriptor of the database itself would release the locks of SQLite in this process.
-                let mut lock_path = path.canonicalize().map_err(convert_error)?.into_os_string();
-                lock_path.push("-lock");
-                let file = File::create(lock_path).map_err(convert_error)?;
-                wait_for_lock(|| match file.try_lock() {
-                    Ok(()) => Ok(true),
-                    Err(TryLockError::WouldBlock) => Ok(false),
-                    Err(TryLockError::Error(error)) => Err(convert_error(error)),
-                })?;
-                let file_id = read_file_id(path).map_err(convert_error)?;
-                Ok(Self::Sqlite { _lock_file: file, path: path.clone(), file_id })
-            }
-            DatabaseLocation::Postgres(location) => {
-                // A session's lock would outlive this process behind a transaction pooler. At this isolation level, an
-                // open transaction holds no snapshot that would stop VACUUM.
-                let connection = PostgresConnection::open(location, timeout)?;
-                connection.begin_transaction("BEGIN ISOLATION LEVEL READ COMMITTED")?;
-                let sql = "SELECT 1 WHERE pg_try_advisory_xact_lock(hashtext('mojave'), hashtext(concat(current_schema())))";
-                wait_for_lock(|| Ok(!connection.query_rows(sql, &[])?.is_empty()))?;
-                let (stop_sender, stop_receiver) = channel();
-                std::thread::spawn(move || {
-                    while stop_receiver.recv_timeout(KEEPALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                        if let Err(error) = connection.run_script("SELECT 1") {
-                            return tracing::warn!(%error, "lost the lock that refuses a second indexer");
-                        }
-                    }
-                });
-                Ok(Self::Postgres { _stop_sender: stop_sender })
-            }
-        }
+    /// `lock_path` must not be the database: closing a descriptor of that would release SQLite's locks in this process.
+    pub(super) fn acquire_file(lock_path: &Path) -> Result<Self, IndexError> {
+        Ok(Self::Sqlite { _lock_file: lock_file(lock_path)?.ok_or(IndexError::ConcurrentWriter)? })
     }
 
-    /// SQLite would go on writing to a deleted file, which no reader can open.
-    pub fn require_same_file(&self) -> Result<(), IndexError> {
-        let Self::Sqlite { path, file_id, .. } = self else { return Ok(()) };
-        let cause = match read_file_id(path) {
-            Ok(current_id) if current_id == *file_id => return Ok(()),
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => format!("cannot be read: {error}"),
-            _ => "was deleted or replaced".to_owned(),
-        };
-        Err(IndexError::Database(format!("{} {cause}", path.display())))
+    /// A lost lock is acquired again. Its holder may then be this indexer's former session, so only the revision decides
+    /// which of two indexers stops.
+    pub(super) fn acquire_postgres(
+        location: &PostgresLocation,
+        timeout: Duration,
+    ) -> Result<Self, IndexError> {
+        let (location, mut holder) = (location.clone(), Some(lock_postgres(location, timeout)?));
+        let (stop_sender, stop_receiver) = channel();
+        std::thread::spawn(move || {
+            while stop_receiver.recv_timeout(KEEPALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                if let Some(Err(error)) = holder.as_ref().map(|connection| connection.run_script("SELECT 1"))
+                {
+                    tracing::warn!(%error, "lost the lock that refuses a second indexer; acquiring it again");
+                    holder = None;
+                }
+                holder = holder.or_else(|| lock_postgres(&location, timeout).ok());
+            }
+        });
+        Ok(Self::Postgres { _stop_sender: stop_sender })
     }
 }

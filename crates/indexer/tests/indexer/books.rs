@@ -199,3 +199,46 @@ fn sale_is_an_error_while_its_amounts_are_not_yet_derived() {
     wait_until(|| read_sale().is_ok());
     assert_eq!(read_sale().unwrap(), Some(SaleAmounts { gross: 1, fee: 0, royalty: 0 }));
 }
+
+/// The account has several runs of postings, and more pages than one step of a search probes.
+#[test]
+fn periods_of_a_large_account_are_exact_before_and_after_the_backfill() {
+    let harness = Harness::new(2);
+    let (mut heights, mut times_ms) = ([0; 2], Vec::new());
+    for (shard, owner_times_ms) in [(0, 100..110), (1, 50..550), (0, 500..520), (0, 520..600)] {
+        for time_ms in owner_times_ms {
+            harness.ledger_time_ms.set(time_ms);
+            let mut entries = vec![build_freeze(1)];
+            for _ in 0..100 {
+                times_ms.push(time_ms);
+                let entry = build_request(1, 1, Operation::FreezeAccount, Settled);
+                entries.push(Entry { balance_change: 1, balance: times_ms.len() as u64, ..entry });
+            }
+            harness.append_block(shard, vec![], entries);
+            heights[usize::from(shard)] += 1;
+        }
+        let _indexer = harness.start_indexer(FollowerOptions::default());
+        harness.wait_for_heights(&heights);
+    }
+    let reader = harness.open_reader();
+    let count_until = |time_ms| {
+        times_ms.iter().rposition(|entry_ms| *entry_ms <= time_ms).map_or(0, |index| index as u64 + 1)
+    };
+    for sql in ["", "UPDATE progress SET revision = 30000 WHERE id = 1", "DELETE FROM progress WHERE id = 1"]
+    {
+        harness.open_sqlite().execute_batch(sql).unwrap();
+        for time_ms in (48..604).step_by(11) {
+            assert_eq!(reader.find_balance(build_account(1), time_ms).unwrap(), Some(count_until(time_ms)));
+            let range = TimeRange { since_ms: Some(time_ms + 1), until_ms: Some(time_ms + 2) };
+            let (mut balances, mut cursor) = (Vec::new(), None);
+            loop {
+                let page = reader.list_statement(build_account(1), range, cursor, 1000).unwrap();
+                balances.extend(page.entries.iter().map(|indexed| indexed.entry.balance));
+                let Some(next_cursor) = page.next_cursor else { break };
+                cursor = Some(next_cursor);
+            }
+            let expected = (count_until(time_ms) + 1..=count_until(time_ms + 2)).rev();
+            assert_eq!(balances, Vec::from_iter(expected), "{time_ms} after {sql:?}");
+        }
+    }
+}

@@ -110,3 +110,48 @@ fn indexer_stops_when_its_file_is_deleted() {
     let error = wait_for_error(&mut indexer);
     assert!(error.to_string().contains("deleted or replaced"), "{error}");
 }
+
+/// Returns the path of a complete database with all blocks of `harness`.
+fn build_replacement(harness: &Harness, name: &str) -> std::path::PathBuf {
+    let path = harness.get_database_path().with_file_name(name);
+    harness.open_sqlite().execute("VACUUM INTO ?", [path.to_str()]).expect("the copy is written");
+    path
+}
+
+#[test]
+fn replacement_does_not_get_the_log_of_the_former_file() {
+    for is_reader_first in [true, false] {
+        let harness = Harness::new(1);
+        harness.append_freezes(0, 1..2);
+        let mut indexer = harness.start_indexer(FollowerOptions::default());
+        harness.wait_for_heights(&[1]);
+        let replacement = build_replacement(&harness, "copy.sqlite");
+        harness.append_freezes(0, 2..4);
+        harness.wait_for_heights(&[3]);
+        harness.set_hidden(0, true);
+
+        std::fs::rename(replacement, harness.get_database_path()).unwrap();
+        if is_reader_first {
+            assert_eq!(harness.list_feed(), [build_freeze(1)]);
+        }
+        assert!(wait_for_error(&mut indexer).to_string().contains("deleted or replaced"));
+        let _indexer = harness.start_indexer(FollowerOptions::default());
+        assert_eq!(harness.list_feed(), [build_freeze(1)]);
+        harness.set_hidden(0, false);
+        harness.wait_for_heights(&[3]);
+        let check = harness.open_sqlite().query_row("PRAGMA integrity_check", [], |row| row.get(0));
+        assert_eq!(check, Ok("ok".to_owned()));
+    }
+}
+
+#[test]
+fn copy_of_all_files_keeps_its_log() {
+    let [harness, copy] = [Harness::new(1), Harness::new(1)];
+    harness.append_freezes(0, 1..3);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    for file in std::fs::read_dir(harness.get_database_path().parent().unwrap()).unwrap().flatten() {
+        std::fs::copy(file.path(), copy.get_database_path().with_file_name(file.file_name())).unwrap();
+    }
+    assert_eq!(copy.list_feed(), [1, 2].map(build_freeze));
+}

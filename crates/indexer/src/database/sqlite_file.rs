@@ -1,0 +1,134 @@
+//! Opens a SQLite file without the write-ahead log of a file that it has replaced.
+//!
+//! SQLite finds the log by name, and would apply it to any file at the path. So the indexer records in `DATABASE-files`
+//! which files it uses together. A log is foreign if it is still the recorded file and the database is not. A copy of
+//! all the files therefore keeps its log.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use mojave_types::{decode, encode};
+use rusqlite::OpenFlags;
+
+use super::writer_lock::lock_file;
+use crate::IndexError;
+
+/// `synchronous = FULL` matters: a sequence number that a consumer has seen must survive a power loss. The query
+/// creates the log.
+const WRITER_SETTINGS: &str = "
+    PRAGMA page_size = 16384;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA secure_delete = OFF;
+    PRAGMA cache_size = -32768;
+    PRAGMA journal_size_limit = 268435456;
+    SELECT count(*) FROM sqlite_schema;";
+/// The database, its log and the log's index.
+const FILE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
+const RECORD_SUFFIX: &str = "-files";
+
+/// An inode number, which may be reused, and its creation time in nanoseconds, or 0 if the file system has none.
+type FileId = (u64, u128);
+
+pub(crate) struct SqliteFile {
+    /// Without symbolic links, as SQLite names the log.
+    resolved_path: PathBuf,
+    path: PathBuf,
+    id: Option<FileId>,
+}
+
+fn ignore_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, IndexError> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(|source| IndexError::from_io(path, source)),
+    }
+}
+
+fn read_file_id(path: &Path) -> Result<Option<FileId>, IndexError> {
+    Ok(ignore_missing(path, path.metadata())?.map(|metadata| {
+        let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        (metadata.ino(), created.unwrap_or_default().as_nanos())
+    }))
+}
+
+impl SqliteFile {
+    /// Only a writer creates or configures the file.
+    pub fn open_connection(
+        path: &Path,
+        is_writer: bool,
+        timeout: Duration,
+    ) -> Result<(rusqlite::Connection, Self), IndexError> {
+        let mut flags = OpenFlags::default();
+        flags.set(OpenFlags::SQLITE_OPEN_CREATE, is_writer);
+        let previous_id = read_file_id(path)?;
+        if previous_id.is_none() && !is_writer {
+            let message = format!("{} does not exist; start the indexer first", path.display());
+            return Err(IndexError::Database(message));
+        }
+        // It opens the log only for the first statement.
+        let connection = rusqlite::Connection::open_with_flags(path, flags)?;
+        connection.busy_timeout(timeout)?;
+        let file = Self {
+            resolved_path: path.canonicalize().map_err(|source| IndexError::from_io(path, source))?,
+            path: path.to_owned(),
+            id: if previous_id.is_some() { previous_id } else { read_file_id(path)? },
+        };
+        if is_writer || !file.list_foreign_files()?.is_empty() {
+            // The lock keeps a process from deleting the log that another has just created.
+            let record = lock_file(&file.build_path(RECORD_SUFFIX))?.ok_or_else(|| {
+                IndexError::Database(format!("another process holds {}{RECORD_SUFFIX}", path.display()))
+            })?;
+            file.require_same_file()?;
+            for path in file.list_foreign_files()? {
+                ignore_missing(&path, fs::remove_file(&path))?;
+            }
+            if is_writer {
+                connection.execute_batch(WRITER_SETTINGS)?;
+                file.write_record(record)?;
+            }
+        }
+        file.require_same_file()?;
+        Ok((connection, file))
+    }
+
+    pub fn build_path(&self, suffix: &str) -> PathBuf {
+        let mut path = self.resolved_path.clone().into_os_string();
+        path.push(suffix);
+        path.into()
+    }
+
+    fn list_foreign_files(&self) -> Result<Vec<PathBuf>, IndexError> {
+        let record_path = self.build_path(RECORD_SUFFIX);
+        let record = ignore_missing(&record_path, fs::read(&record_path))?.unwrap_or_default();
+        // Older releases write no record, and a crash can leave an incomplete one.
+        let ids: [Option<FileId>; 3] = decode(&record).unwrap_or_default();
+        let mut paths = Vec::new();
+        for (suffix, id) in FILE_SUFFIXES.into_iter().zip(ids).skip(1) {
+            let path = self.build_path(suffix);
+            if ids[0] != self.id && id.is_some() && read_file_id(&path)? == id {
+                paths.push(path);
+            }
+        }
+        Ok(paths)
+    }
+
+    fn write_record(&self, mut record: File) -> Result<(), IndexError> {
+        let [_, log_id, log_index_id] = FILE_SUFFIXES.map(|suffix| read_file_id(&self.build_path(suffix)));
+        let bytes = encode(&[self.id, log_id?, log_index_id?]);
+        let result = record.write_all(&bytes).and_then(|()| record.set_len(bytes.len() as u64));
+        result
+            .and_then(|()| record.sync_all())
+            .map_err(|source| IndexError::from_io(&self.build_path(RECORD_SUFFIX), source))
+    }
+
+    /// SQLite would go on using a deleted file, which no other process can open.
+    pub fn require_same_file(&self) -> Result<(), IndexError> {
+        if read_file_id(&self.path)? == self.id {
+            return Ok(());
+        }
+        Err(IndexError::Database(format!("{} was deleted or replaced", self.path.display())))
+    }
+}
