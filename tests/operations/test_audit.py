@@ -1,9 +1,11 @@
 """Runs `mojave audit` on correct ledgers under load, with skewed clocks and with a stalled channel."""
 
 import concurrent.futures
+import contextlib
 import itertools
 import json
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +51,25 @@ def run_json_command(deployment: Deployment, line: str) -> Any:
     return json.loads(deployment.run_command(f"{line} --network h1 --json"))
 
 
+@contextlib.contextmanager
+def run_overlapping_moves(deployment: Deployment, shard_count: int) -> Iterator[None]:
+    should_stop = threading.Event()
+
+    def move_buckets() -> None:
+        for bucket in itertools.takewhile(lambda _: not should_stop.is_set(), itertools.count()):
+            line = f"plan submit {bucket} --to {(bucket + 1) % shard_count} --no-wait --network h1"
+            # A plan is rejected while too many moves are in progress.
+            deployment.run_command(line, check=False)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        moves = executor.submit(move_buckets)
+        try:
+            yield
+        finally:
+            should_stop.set()
+        moves.result()
+
+
 def test_audit_balances_during_a_sale_with_fees_royalties_moves_and_clock_skew(deployment: Deployment) -> None:
     (deployment.root / "w.toml").write_text(SALE_WORKLOAD)
     prepare_workload(deployment, shard_count=3)
@@ -60,23 +81,23 @@ def test_audit_balances_during_a_sale_with_fees_royalties_moves_and_clock_skew(d
     wait_until_ready(deployment)
     deployment.start_process("load", [EXECUTABLE, *build_load_line().split()])
     wait_until("the sale runs", lambda: run_json_command(deployment, "status")["shards"][0]["height"] > 50)
-    should_stop = threading.Event()
-
-    def move_buckets() -> None:
-        for bucket in itertools.takewhile(lambda _: not should_stop.is_set(), itertools.count()):
-            deployment.run_command(f"plan submit {bucket} --to {(bucket + 1) % 3} --no-wait --network h1")
-
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        moves = executor.submit(move_buckets)
-        try:
-            reports = [run_json_command(deployment, "audit") for _ in range(AUDIT_COUNT)]
-            run_json_command(deployment, "audit --accounts")
-        finally:
-            should_stop.set()
-        moves.result()
+    with run_overlapping_moves(deployment, 3):
+        reports = [run_json_command(deployment, "audit") for _ in range(AUDIT_COUNT)]
     assert any(report["requests"] for report in reports), "no audit saw a request in flight"
     assert any(int(report["moving"]["money"]) for report in reports), "no audit saw a bucket between its owners"
     assert reports[0]["epoch"] < reports[-1]["epoch"], "no bucket moved between the audits"
+
+
+def test_audit_sums_accounts_of_a_distant_network_while_buckets_move(deployment: Deployment) -> None:
+    deployment.create_network(2)
+    for shard in range(2):
+        start_shard(deployment, shard, "--genesis h1/genesis.json --emulate-link 200,0,0")
+    wait_until_ready(deployment)
+    with run_overlapping_moves(deployment, 2):
+        wait_until("a bucket has moved", lambda: run_json_command(deployment, "audit")["epoch"] > 0)
+        for _ in range(3):
+            report = run_json_command(deployment, "audit --accounts --timeout 100")
+            assert all(shard["accounts"]["held"] == shard["totals"]["held"] for shard in report["shards"])
 
 
 def write_genesis_without_other_shards(deployment: Deployment, shard: int) -> Path:
