@@ -292,6 +292,16 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveIndexBehind"}', value: 1 }]
 
+  - name: a gateway that cannot read its database, and one that missed a single query
+    interval: 5s
+    input_series:
+      - { series: 'mojave_gateway_index_readable{instance="a"}', values: 1x12 0x12 }
+      - { series: 'mojave_gateway_index_readable{instance="b"}', values: 1x20 0 1x3 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="MojaveIndexUnreadable"}', value: 1 }]
+
   - name: a validator that is cut off
     interval: 5s
     input_series:

@@ -159,6 +159,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No quorum of this shard answers the service.
+      - alert: MojaveIndexUnreadable
+        expr: 'last_over_time({__name__=~"mojave_(gateway|indexer)_index_readable"}[20s]) == 0'
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The index database does not answer the service or has a broken chain, so history is unavailable.
       - alert: MojaveIndexBehind
         expr: 'last_over_time({__name__=~"mojave_(gateway|indexer)_index_lag_seconds"}[20s]) > 10'
         for: 30s

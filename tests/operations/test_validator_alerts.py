@@ -235,6 +235,17 @@ def test_stopped_indexer(deployment: Deployment) -> None:
         deployment.expect_alerts("IndexBehind")
 
 
+def test_gateway_without_its_database(deployment: Deployment) -> None:
+    deployment.create_network()
+    deployment.start_network()
+    deployment.start_service("indexer", "--network h1 --database index.sqlite")
+    deployment.start_service("gateway", "--network h1 --database index.sqlite")
+    deployment.start_prometheus()
+    deployment.kill_process("indexer")
+    (deployment.root / "index.sqlite").unlink()
+    deployment.expect_alerts("IndexUnreadable")
+
+
 def test_processes_that_restart_between_scrapes(deployment: Deployment) -> None:
     deployment.create_network()
     deployment.start_network()

@@ -30,6 +30,8 @@ pub fn is_probe_path(path: &str) -> bool {
 /// Returns why history is not served.
 async fn report_index(services: &Services, report: &mut Report) -> Option<String> {
     let status = tokio::time::timeout(DATABASE_TIMEOUT, services.query_index(IndexReader::get_status)).await;
+    let help = "1 if the index database answers, and its chain is not broken.";
+    report.set_gauge("index_readable", help, vec![], matches!(status, Ok(Ok(_))));
     let Ok(Ok(status)) = status else {
         return Some("the index database does not answer, or has a broken chain".to_owned());
     };
