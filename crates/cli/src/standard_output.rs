@@ -5,7 +5,28 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result};
 
+use crate::escaping::escape_controls;
 use crate::logging::print_notice;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct FormatArguments {
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl FormatArguments {
+    /// Prints `json` with `--json`, and `text` without.
+    pub fn print(self, text: impl Display, json: impl serde::Serialize) -> Result<()> {
+        let output = if self.json { serde_json::to_string_pretty(&json)? } else { text.to_string() };
+        print_result(escape_controls(output.trim_end()))
+    }
+
+    /// Like [`print_progress`]. With `--json`, standard output has only the result, so `text` goes to standard error.
+    pub fn print_progress(self, text: impl Display) {
+        if self.json { print_notice(format_args!("{text}")) } else { print_progress(text) }
+    }
+}
 
 /// Treats a closed pipe as success, since its reader needs no more output.
 pub fn ignore_closed_pipe(result: io::Result<()>) -> io::Result<()> {

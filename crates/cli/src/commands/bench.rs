@@ -9,7 +9,7 @@ use mojave_testbed::report::Report;
 use mojave_testbed::workload::Workload;
 use mojave_testbed::{Bench, BenchOptions, Progress};
 
-use crate::standard_output::print_result;
+use crate::standard_output::FormatArguments;
 use crate::terminal::Terminal;
 
 /// Run a workload on a new local network, check the recorded history and report
@@ -53,6 +53,8 @@ pub struct ReportArguments {
     /// Also print a table over time
     #[arg(long, value_name = "STEP", num_args = 0..=1, default_missing_value = "window")]
     timeline: Option<TimelineStep>,
+    #[command(flatten)]
+    pub format: FormatArguments,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -83,15 +85,15 @@ impl ReportArguments {
             let result = File::create(path).and_then(|mut file| writeln!(file, "{json}"));
             result.with_context(|| format!("cannot write {}", path.display()))?;
         }
-        match self.timeline {
-            Some(TimelineStep::Second) => print_result(report.format_seconds())?,
-            Some(TimelineStep::Window) => print_result(report.format_windows())?,
-            None => {}
-        }
-        print_result(report)?;
+        let mut text = match self.timeline {
+            Some(TimelineStep::Second) => format!("{}\n{report}", report.format_seconds()),
+            Some(TimelineStep::Window) => format!("{}\n{report}", report.format_windows()),
+            None => report.to_string(),
+        };
         if let Some(directory) = &report.directory {
-            print_result(format!("data        {}", directory.display()))?;
+            text += &format!("\ndata        {}", directory.display());
         }
+        self.format.print(text, report)?;
         ensure!(report.check.passed, "the history check failed");
         Ok(())
     }

@@ -9,8 +9,9 @@ use mojave_node::deployment::{
     Assignment, CeremonyProgress, ExchangeDirectory, HostDirectory, HostsFile, Placement, advance_ceremony,
 };
 use mojave_types::CommitteeSize;
+use serde_json::json;
 
-use crate::standard_output::print_result;
+use crate::standard_output::FormatArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LISTED_FILES: usize = 10;
@@ -25,6 +26,8 @@ pub struct Arguments {
     /// Waits for missing files, for an exchange directory that is shared or synchronized.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 #[derive(clap::Args)]
@@ -74,20 +77,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 CeremonyProgress::Finished => {}
             }
         }
-        if missing_files.is_empty() {
-            print_result("Finished. Exchange the confirmation files, then run `mojave genesis`.")?;
-            return Ok(());
+        let paths: Vec<_> = missing_files.iter().map(|path| path.to_string_lossy()).collect();
+        let json = json!({ "is_finished": paths.is_empty(), "missing_files": paths });
+        if paths.is_empty() {
+            return arguments
+                .format
+                .print("Finished. Exchange the confirmation files, then run `mojave genesis`.", json);
+        }
+        let listed_paths = paths[..paths.len().min(MAX_LISTED_FILES)].join("\n  ");
+        let text =
+            format!("Waiting for {} files of other operators, such as:\n  {listed_paths}", paths.len());
+        if !arguments.wait {
+            return arguments.format.print(text + "\nExchange the files, then run this command again.", json);
         }
         if missing_files != reported_files {
-            print_result(format!("Waiting for {} files of other operators, such as:", missing_files.len()))?;
-            for path in missing_files.iter().take(MAX_LISTED_FILES) {
-                print_result(format!("  {}", path.display()))?;
-            }
+            arguments.format.print_progress(text);
             reported_files = missing_files;
-        }
-        if !arguments.wait {
-            print_result("Exchange the files, then run this command again.")?;
-            return Ok(());
         }
         std::thread::sleep(POLL_INTERVAL);
     }

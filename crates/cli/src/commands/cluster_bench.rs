@@ -6,9 +6,10 @@ use anyhow::{Result, ensure};
 use mojave_network::LinkEmulation;
 use mojave_node::deployment::HostsFile;
 use mojave_testbed::{CheckPeers, ClusterBench, LoadPart, Progress};
+use serde_json::json;
 
 use super::bench::{ReportArguments, WorkloadArguments};
-use crate::standard_output::print_result;
+use crate::standard_output::FormatArguments;
 use crate::terminal::Terminal;
 
 /// Run a workload on several machines: prepare each, generate load from some, then check on one or several
@@ -39,6 +40,8 @@ enum Step {
         /// This machine's entry in the hosts file. Omit it on a machine without validators
         #[arg(long, value_name = "NAME")]
         host: Option<String>,
+        #[command(flatten)]
+        format: FormatArguments,
     },
     /// Generate one part of the load against the running network
     Load {
@@ -131,12 +134,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (common.workload.load()?, common.directory.clone(), Terminal::open()?);
     let bench = ClusterBench { workload: &workload, directory: &directory, console: terminal.get_console() };
     match arguments.step {
-        Step::Prepare { hosts, host, .. } => {
+        Step::Prepare { hosts, host, format, .. } => {
             let (network_id, validators) = bench.prepare(HostsFile::load(&hosts)?, host.as_deref())?;
             terminal.clear();
-            print_result(format!("prepared {} validators in {}", validators.len(), directory.display()))?;
-            print_result(format!("network id: {network_id}"))?;
-            Ok(())
+            let (count, path) = (validators.len(), directory.display());
+            let text = format!("prepared {count} validators in {path}\nnetwork id: {network_id}");
+            format.print(text, json!({ "validator_count": count, "network": network_id }))
         }
         Step::Load { part, .. } => {
             bench.generate_load(part.into(), &mut |second| terminal.show_detail(&second.to_string()))
@@ -149,7 +152,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             if peers.index == 0 {
                 return output.publish(&report);
             }
-            print_result(&report.check)?;
+            output.format.print(&report.check, json!({ "check": report.check }))?;
             ensure!(report.check.passed, "the history check failed");
             Ok(())
         }

@@ -9,7 +9,7 @@ use mojave_testbed::workload::Workload;
 use mojave_testbed::{Bench, BenchOptions, LiveSecond};
 
 use super::localnet::{ANY_LOOPBACK_PORT, start_local_gateway};
-use crate::standard_output::{print_progress, print_result};
+use crate::standard_output::FormatArguments;
 use crate::terminal::Terminal;
 
 const WORKLOAD: &str = include_str!("../../../../workloads/on-sale-small.toml");
@@ -22,6 +22,8 @@ pub struct Arguments {
     /// Multiply the rate of 2,000 requests/s by this factor
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, allow_negative_numbers = true)]
     rate_scale: f64,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 /// Redraws itself on a terminal, and prints a line per second elsewhere.
@@ -100,16 +102,18 @@ impl LiveView {
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut workload = Workload::parse(WORKLOAD)?;
     workload.scale_rates(arguments.rate_scale)?;
-    print_progress(format!(
+    arguments.format.print_progress(format!(
         "{} shards of {} validator processes, {} funded wallets, an emulated round trip of {} ms.",
         workload.network.shards,
         workload.network.validators_per_shard,
         HumanCount(workload.population.wallets.into()),
         workload.wan.unwrap_or_default().rtt_ms
     ));
-    print_progress("After 5 s a sale opens on one shard, and the planner moves its buckets to the others.\n");
+    arguments.format.print_progress(
+        "After 5 s a sale opens on one shard, and the planner moves its buckets to the others.\n",
+    );
     let mut view = LiveView {
-        output: Term::stdout(),
+        output: if arguments.format.json { Term::stderr() } else { Term::stdout() },
         duration_s: workload.get_duration_s(),
         drawn_line_count: 0,
         full_scale: 1,
@@ -124,7 +128,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut bench = Bench::start(workload, options, console)?;
     let gateway = start_local_gateway(&bench.local, ANY_LOOPBACK_PORT, None)?;
     terminal.clear();
-    print_progress(format!("The dashboard is at {} while the demo runs.\n", gateway.get_url()));
+    arguments
+        .format
+        .print_progress(format!("The dashboard is at {} while the demo runs.\n", gateway.get_url()));
     let recording = bench.run(console, &mut |second| {
         terminal.clear();
         // A closed output ends the command when it prints the results.
@@ -136,7 +142,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         console.run_interruptibly(move || mojave_client::audit(&client, &Default::default()), || ())??;
     let report = bench.finish(recording, console)?;
     terminal.clear();
-    print_result(format!("\n{audit}\n\n{report}"))?;
+    arguments
+        .format
+        .print(format!("\n{audit}\n\n{report}"), serde_json::json!({ "audit": audit, "report": report }))?;
     ensure!(audit.is_balanced(), "the audit does not balance");
     ensure!(report.check.passed, "the history check failed");
     Ok(())

@@ -9,9 +9,10 @@ use mojave_node::deployment::{
 };
 use mojave_node::{load_network, save_genesis};
 use mojave_types::Network;
+use serde_json::json;
 
 use crate::logging::print_notice;
-use crate::standard_output::print_result;
+use crate::standard_output::FormatArguments;
 
 /// Place validators on hosts and write genesis.json.
 ///
@@ -34,6 +35,8 @@ pub struct Arguments {
     /// With --test-network, writes the validator keys of this host only.
     #[arg(long, value_name = "NAME", conflicts_with = "exchange")]
     host: Option<String>,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -56,9 +59,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
              {max_faulty} faults; the loss of that site stops the shard"
         ));
     }
-    print_result(format!("wrote {}", directory.get_genesis_path().display()))?;
-    print_result(format!("network id: {}", network.id))?;
-    Ok(())
+    let path = directory.get_genesis_path();
+    let text = format!("wrote {}\nnetwork id: {}", path.display(), network.id);
+    arguments.format.print(text, json!({ "file": path.to_string_lossy(), "network": network.id }))
 }
 
 /// Returns `network` with the restores of the genesis in `directory`. Addresses may be replaced, since they are not part of

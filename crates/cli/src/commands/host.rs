@@ -14,10 +14,11 @@ use mojave_node::{
 use mojave_types::{Network, ValidatorId};
 
 use super::validator::{Settings, exit_if_halted, parse_behavior};
-use crate::standard_output::print_result;
+use crate::standard_output::{FormatArguments, print_result};
 
 /// Run all validators of this host, each as a process, and restart those that exit.
 #[derive(clap::Args)]
+#[command(mut_arg("json", |argument| argument.requires("initialize")))]
 pub struct Arguments {
     /// The directory with genesis.json and validators/SHARD-INDEX/validator.key.
     #[arg(long)]
@@ -26,6 +27,8 @@ pub struct Arguments {
     /// a lost disk: it tells each validator that it has not voted before.
     #[arg(long)]
     initialize: bool,
+    #[command(flatten)]
+    format: FormatArguments,
     /// Serves /metrics, /health and /ready for each validator, on consecutive ports from this one.
     #[arg(long, value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
@@ -57,7 +60,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         build_missing_genesis_store(&network, id.shard, &directory.get_genesis_store(id.shard))?;
     }
     if arguments.initialize {
-        return initialize_validators(&network, &directory, &validators);
+        return initialize_validators(&network, &directory, &validators, arguments.format);
     }
     ensure!(
         !Marker::for_initialization(&directory.0).exists()?,
@@ -77,6 +80,7 @@ fn initialize_validators(
     network: &Arc<Network>,
     directory: &HostDirectory,
     validators: &[ValidatorId],
+    format: FormatArguments,
 ) -> Result<()> {
     let marker = Marker::for_initialization(&directory.0);
     for path in validators.iter().map(|id| directory.get_data_directory(*id)) {
@@ -93,9 +97,15 @@ fn initialize_validators(
         let genesis_store = directory.get_genesis_store(id.shard);
         repair_genesis_store(network, id.shard, &genesis_store)?;
         initialize_missing_data_directory(network, *id, &directory.get_data_directory(*id), &genesis_store)?;
-        output_result = output_result.and(print_result(format!("initialized validator {id}")));
+        if !format.json {
+            output_result = output_result.and(print_result(format!("initialized validator {id}")));
+        }
     }
     marker.remove()?;
+    if format.json {
+        let ids: Vec<_> = validators.iter().map(ToString::to_string).collect();
+        return format.print("", serde_json::json!({ "validators": ids }));
+    }
     output_result
 }
 

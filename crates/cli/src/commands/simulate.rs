@@ -1,13 +1,14 @@
 //! `mojave simulate`.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, PoisonError};
 
 use indicatif::ProgressBar;
-use mojave_simulator::{RunSummary, Scenario, simulate_seed};
+use mojave_simulator::{Counter, RunSummary, Scenario, simulate_seed};
 use rayon::prelude::*;
+use serde_json::{Map, json};
 
-use crate::standard_output::{print_progress, print_result};
+use crate::standard_output::FormatArguments;
 
 /// Run whole networks with faults under a seeded scheduler. Exits 1 on a violation.
 ///
@@ -21,23 +22,25 @@ pub struct Arguments {
     /// Start no further seed after this many have failed.
     #[arg(long, default_value_t = 10)]
     max_failures: u64,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 thread_local! {
     static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
-fn print_failure(seed: u64, violation: &str) {
-    print_progress(format!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed)));
+fn print_failure(format: FormatArguments, seed: u64, violation: &str) {
+    format.print_progress(format!("seed {seed} failed: {violation}\n  {:?}", Scenario::generate(seed)));
 }
 
 /// A release build cannot catch a panic, so the first one ends the command.
-fn report_seed_on_panic() {
+fn report_seed_on_panic(format: FormatArguments) {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
         if let Some(seed) = RUNNING_SEED.take() {
-            print_failure(seed, "the protocol code panicked");
+            print_failure(format, seed, "the protocol code panicked");
         }
         std::process::exit(1);
     }));
@@ -48,11 +51,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .with_default_directive(tracing_subscriber::filter::LevelFilter::OFF.into());
     crate::logging::configure_logging().without_time().with_env_filter(filter.from_env_lossy()).init();
     let progress = ProgressBar::new(arguments.seed_count);
-    let failure_count = AtomicU64::new(0);
+    let failures = Mutex::new(Vec::new());
+    let lock_failures = || failures.lock().unwrap_or_else(PoisonError::into_inner);
     let seeds = arguments.seed_start..arguments.seed_start.saturating_add(arguments.seed_count);
-    report_seed_on_panic();
+    report_seed_on_panic(arguments.format);
     let summary = seeds
-        .take_while(|_| failure_count.load(Ordering::Relaxed) < arguments.max_failures)
+        .take_while(|_| (lock_failures().len() as u64) < arguments.max_failures)
         .par_bridge()
         .filter_map(|seed| {
             RUNNING_SEED.set(Some(seed));
@@ -60,17 +64,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             progress.inc(1);
             result
                 .inspect_err(|violation| {
-                    failure_count.fetch_add(1, Ordering::Relaxed);
-                    progress.suspend(|| print_failure(seed, violation));
+                    lock_failures().push(json!({ "seed": seed, "violation": violation }));
+                    progress.suspend(|| print_failure(arguments.format, seed, violation));
                 })
                 .ok()
         })
         .reduce(RunSummary::default, RunSummary::merge);
     progress.finish_and_clear();
 
-    let failure_count = failure_count.into_inner();
-    let text = format!("{} seeds passed, with\n{summary}", progress.position() - failure_count);
-    print_result(text.trim_end())?;
+    let failures = lock_failures();
+    let failure_count = failures.len() as u64;
+    let passed_count = progress.position() - failure_count;
+    let counts =
+        Counter::ALL.iter().map(|counter| (format!("{counter:?}"), json!(summary.get_count(*counter))));
+    let json =
+        json!({ "passed_count": passed_count, "failures": *failures, "counts": Map::from_iter(counts) });
+    arguments.format.print(format!("{passed_count} seeds passed, with\n{summary}"), json)?;
     anyhow::ensure!(failure_count == 0, "{failure_count} seeds failed");
     Ok(())
 }

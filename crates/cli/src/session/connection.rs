@@ -12,8 +12,7 @@ use mojave_types::{AccountId, Micros, Network};
 use super::names::Names;
 use super::reports;
 use crate::credential::CredentialArguments;
-use crate::escaping::escape_controls;
-use crate::standard_output::{ignore_closed_pipe, print_result};
+use crate::standard_output::{FormatArguments, ignore_closed_pipe};
 
 /// The timeout of a call without `--timeout`, at a round trip of up to 1 s.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,9 +32,8 @@ pub struct NetworkArguments {
     /// Stop waiting for an answer after this time [default: 30, or 30 round trips if that is longer]
     #[arg(long, global = true, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     timeout: Option<u64>,
-    /// Print the result as JSON
-    #[arg(long, global = true)]
-    json: bool,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 /// Returns the network directory and the genesis file. `--network` may name either.
@@ -71,18 +69,17 @@ impl NetworkArguments {
 
     /// Prints `json` with `--json`, and `text` without.
     pub fn print(&self, text: impl std::fmt::Display, json: impl serde::Serialize) -> Result<()> {
-        let output = if self.json { serde_json::to_string_pretty(&json)? } else { text.to_string() };
-        print_result(escape_controls(output.trim_end()))
+        self.format.print(text, json)
     }
 
     pub fn prints_json(&self) -> bool {
-        self.json
+        self.format.json
     }
 
     /// Like [`Self::print`], for output that is too large to hold in memory. `text` has no control characters.
     pub fn print_stream(&self, text: impl std::fmt::Display, json: impl serde::Serialize) -> Result<()> {
         let mut output = std::io::BufWriter::new(std::io::stdout().lock());
-        let result = if self.json {
+        let result = if self.format.json {
             serde_json::to_writer_pretty(&mut output, &json).map_err(Into::into)
         } else {
             write!(output, "{text}")

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::process::Stdio;
 
 use rustix::process::Signal;
@@ -16,17 +17,21 @@ fn open_closed_pipe() -> Stdio {
     std::io::pipe().unwrap().1.into()
 }
 
+fn write_hosts_file(directory: &Path) {
+    let hosts =
+        (1..=4).map(|host| format!("{{ name = 'h{host}', address = '127.0.0.{host}', site = 's{host}' }},"));
+    let text = format!(
+        "name = 'test'\nshards = 1\nvalidators_per_shard = 4\nhosts = [{}]",
+        hosts.collect::<String>()
+    );
+    Shell(directory).write("hosts.toml", &text);
+}
+
 #[test]
 fn command_exits_with_0_on_a_closed_pipe_and_with_74_on_a_full_disk() {
     for (open_output, expected_code) in [(open_closed_pipe as fn() -> Stdio, 0), (open_full_device, 74)] {
         let directory = tempfile::tempdir().unwrap();
-        let hosts = (1..=4)
-            .map(|host| format!("{{ name = 'h{host}', address = '127.0.0.{host}', site = 's{host}' }},"));
-        let text = format!(
-            "name = 'test'\nshards = 1\nvalidators_per_shard = 4\nhosts = [{}]",
-            hosts.collect::<String>()
-        );
-        Shell(directory.path()).write("hosts.toml", &text);
+        write_hosts_file(directory.path());
         for command in [
             "keygen account account.key",
             "keygen validators --hosts hosts.toml --host h2 --directory h2 --exchange exchange",
@@ -67,5 +72,43 @@ fn localnet_and_gateway_serve_without_a_standard_output() {
         send_signal(server.child.id(), Signal::INT);
         let (has_succeeded, log) = server.wait();
         assert!(has_succeeded, "{log}");
+    }
+}
+
+fn assert_json_option(directory: &Path, command: &[&str]) {
+    let output = create_command(directory, &[command, &["--help"]].concat()).output().expect("it starts");
+    let help = String::from_utf8_lossy(&output.stdout);
+    let Some((_, list)) = help.split_once("\nCommands:\n") else {
+        let is_service =
+            matches!(command, ["localnet" | "gateway" | "indexer" | "planner" | "archiver" | "validator"]);
+        let prints_nothing = command == ["cluster-bench", "load"];
+        return assert_eq!(help.contains(" --json"), !is_service && !prints_nothing, "{command:?}");
+    };
+    let lines = list.lines().take_while(|line| !line.is_empty());
+    for name in lines.filter_map(|line| line.split_whitespace().next()).filter(|name| *name != "help") {
+        assert_json_option(directory, &[command, &[name]].concat());
+    }
+}
+
+#[test]
+fn every_command_with_a_result_takes_json() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_json_option(directory.path(), &[]);
+    write_hosts_file(directory.path());
+    let host_options = "--hosts hosts.toml --host h2 --directory h2 --exchange exchange";
+    for (command, field) in [
+        ("keygen account account.key", "id"),
+        ("keygen role role.key", "key"),
+        (&format!("keygen validators {host_options}"), "validators"),
+        (&format!("ceremony {host_options}"), "missing_files"),
+        ("genesis --hosts hosts.toml --test-network --directory h1 --host h1", "network"),
+        ("host --directory h1 --initialize", "validators"),
+        ("simulate --seed-count 0", "passed_count"),
+    ] {
+        let output =
+            create_command(directory.path(), &split_words(&format!("{command} --json"))).output().unwrap();
+        assert!(output.status.success(), "{command}: {output:?}");
+        let document: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(!document[field].is_null(), "{command}: {document}");
     }
 }
