@@ -118,10 +118,17 @@ impl SqliteFile {
     fn write_record(&self, mut record: File) -> Result<(), IndexError> {
         let [_, log_id, log_index_id] = FILE_SUFFIXES.map(|suffix| read_file_id(&self.build_path(suffix)));
         let bytes = encode(&[self.id, log_id?, log_index_id?]);
-        let result = record.write_all(&bytes).and_then(|()| record.set_len(bytes.len() as u64));
-        result
-            .and_then(|()| record.sync_all())
-            .map_err(|source| IndexError::from_io(&self.build_path(RECORD_SUFFIX), source))
+        let mut write_bytes = || {
+            // As with the log, whoever may use the database may use the record.
+            let permissions = self.path.metadata()?.permissions();
+            if record.metadata()?.permissions() != permissions {
+                record.set_permissions(permissions)?;
+            }
+            record.write_all(&bytes)?;
+            record.set_len(bytes.len() as u64)?;
+            record.sync_all()
+        };
+        write_bytes().map_err(|source| IndexError::from_io(&self.build_path(RECORD_SUFFIX), source))
     }
 
     /// SQLite would go on using a deleted file, which no other process can open.
