@@ -16,13 +16,14 @@ use super::block_queue::{BlockQueue, QueuedBlock};
 use super::block_record::{self, PREFIX_BYTES};
 use super::error::{Context, OrStop, Result, StorageError, UNPOISONED, stop_process};
 use super::files;
-use super::records::{MAX_RECORD_BYTES, Profile, RecordLocation, RecordSequence};
+use super::records::{MAX_RECORD_BYTES, Profile, RecordLocation, RecordSequence, has_ample_space};
 
 const PROFILE: Profile = Profile {
     thread_name: "archive-writer",
     segment_bytes: 8 << 20,
     // A flush releases many segments at once, and a deletion costs the disk a discard and a new allocation.
     max_spare_count: 48,
+    has_room_for_spares: has_ample_space,
     prewrites_zeros: false,
     pads_syncs: false,
     rejects_damage: false,

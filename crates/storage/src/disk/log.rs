@@ -7,12 +7,13 @@ use mojave_types::storage::{Job, Log, LogPosition};
 
 use super::directory::DirectoryLock;
 use super::error::{OrStop, Result};
-use super::records::{Profile, RecordSequence};
+use super::records::{Profile, RecordSequence, has_ample_space};
 
 const PROFILE: Profile = Profile {
     thread_name: "log-writer",
     segment_bytes: 8 << 20,
     max_spare_count: 48,
+    has_room_for_spares: has_ample_space,
     prewrites_zeros: true,
     pads_syncs: true,
     rejects_damage: true,

@@ -19,6 +19,7 @@ const PROFILE: Profile = Profile {
     thread_name: "log",
     segment_bytes: 1 << 20,
     max_spare_count: 0,
+    has_room_for_spares: |_| true,
     prewrites_zeros: false,
     pads_syncs: false,
     rejects_damage: true,

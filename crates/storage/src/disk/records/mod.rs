@@ -15,6 +15,7 @@ use std::thread::{self, JoinHandle};
 pub use self::format::MAX_RECORD_BYTES;
 use self::format::{PAGE_BYTES, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt};
 pub use self::reads::RecordLocation;
+pub use self::writer::has_ample_space;
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
 use super::error::{Context, Result, StorageError};
 use super::files;
@@ -33,6 +34,8 @@ pub struct Profile {
     pub segment_bytes: u64,
     /// The most released segments that are kept for reuse.
     pub max_spare_count: usize,
+    /// Takes a segment. If it returns false at a release, all spare files are deleted.
+    pub has_room_for_spares: fn(&std::fs::File) -> bool,
     pub prewrites_zeros: bool,
     /// Whether a sync of more than a page ends at a page boundary, so that the next one does not write that page again.
     pub pads_syncs: bool,
@@ -233,5 +236,34 @@ impl Drop for RecordSequence {
             // The writer stops the process on an error, and has already reported a panic.
             let _ = writer.join();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_on_a_filling_disk_leaves_no_spare_file() {
+        const PROFILE: Profile = Profile {
+            thread_name: "writer",
+            segment_bytes: 1000,
+            max_spare_count: 48,
+            has_room_for_spares: |_| false,
+            prewrites_zeros: false,
+            pads_syncs: false,
+            rejects_damage: true,
+        };
+        let directory = tempfile::tempdir().unwrap();
+        RecordSequence::create(directory.path()).unwrap();
+        let mut records = RecordSequence::open(directory.path(), &PROFILE, Box::new(|| {})).unwrap();
+        records.preallocate(20_000).unwrap();
+        for _ in 0..10 {
+            records.append(&[&[0; 1000]]).unwrap();
+            records.prepare_sync()();
+        }
+        records.release_before(records.get_end());
+        drop(records);
+        assert_eq!(files::list_names(directory.path()).unwrap().len(), 1);
     }
 }

@@ -16,6 +16,7 @@ use crate::disk::{files, system};
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
 /// Above this size, the zeros would cost more bandwidth than the metadata write of 4 KiB that they save.
 const MAX_PREWRITING_APPEND_BYTES: usize = 4 << 10;
+const AMPLE_BYTES: u64 = 16 << 30;
 
 /// Whole records, from position `start`.
 pub struct Buffer {
@@ -121,6 +122,13 @@ pub fn create_spare(path: &Path, size_bytes: u64) -> Result<()> {
         .context("write", path)
 }
 
+/// Returns whether the file system of `file` has a third or `AMPLE_BYTES` free, where spare files cause no disk pressure.
+pub fn has_ample_space(file: &File) -> bool {
+    rustix::fs::fstatvfs(file).is_ok_and(|space| {
+        space.f_bavail >= space.f_blocks / 3 || space.f_bavail.saturating_mul(space.f_frsize) >= AMPLE_BYTES
+    })
+}
+
 pub struct Writer {
     pub shared: Arc<Shared>,
     pub directory: PathBuf,
@@ -214,6 +222,9 @@ impl Writer {
         if self.shared.get_durable_end() < self.written_end {
             self.sync_segment()?;
         }
+        // A writer that has fallen behind must not create a file while a released one waits.
+        let released_start = self.shared.lock().released_starts.pop_front();
+        released_start.map_or(Ok(()), |start| self.retire_segment(start))?;
         let spare_path = self.shared.lock().spare_paths.pop();
         self.segment = create_segment(&self.directory, self.written_end, self.salt, spare_path)?;
         self.shared.lock().segment_starts.push_back(self.written_end);
@@ -223,7 +234,10 @@ impl Writer {
     /// Durable one at a time, because a gap between segments means damage.
     fn retire_segment(&mut self, start: u64) -> Result<()> {
         let path = get_segment_path(&self.directory, start);
-        if self.shared.lock().spare_paths.len() < self.profile.max_spare_count {
+        if !(self.profile.has_room_for_spares)(&self.segment.file) {
+            let spare_paths = std::mem::take(&mut self.shared.lock().spare_paths);
+            spare_paths.iter().try_for_each(|path| files::remove_path(path))?;
+        } else if self.shared.lock().spare_paths.len() < self.profile.max_spare_count {
             let spare_path = path.with_extension(SPARE_EXTENSION);
             files::rename_durably(&path, &spare_path)?;
             self.shared.lock().spare_paths.push(spare_path);
