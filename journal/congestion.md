@@ -108,7 +108,7 @@ took 3.3 s in 9 of 12 seeds. A request now keeps the timer that it started with,
 
 ## Left as it is
 
-- A validator that is behind still receives all live traffic, and discards what is beyond its window. It needs more than
-  twice the shard's bandwidth to catch up.
+- A validator that is behind still receives all live traffic, and discards what is beyond its window. See
+  [catch-up-needed-twice-the-bandwidth.md](catch-up-needed-twice-the-bandwidth.md).
 - Delays above 16 s are not measured, so a fetch is repeated at least that often.
 - Votes have no priority over batches in a shared queue outside the machine.

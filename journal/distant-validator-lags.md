@@ -6,6 +6,11 @@
 
 **Cause.** It obtains at most 64 certificates and 128 rounds per round trip.
 
-**Not fixed.** No fix has been tried. Both requests need a window that grows with the round trip.
+**Fix.** Both are requested before earlier replies arrive: four rounds per round of the committee, in up to 16 requests, and a certificate of
+every 32nd waiting commit, in up to 128.
 
-**Test.** `distant_validator_catches_up_after_a_restart` is expected to fail.
+**Result.** Real processes, with 2 s of delay on what one sends, after its restart of 3 s: 4,881 blocks behind after 120 s before, and level after 31 s now.
+
+**Cost.** The limit is now about 2,000 rounds per round trip. A committee that makes more still leaves the validator behind while its load lasts.
+
+**Tests.** `distant_validator_catches_up_after_a_restart`, `backlog_has_a_bounded_number_of_open_certificate_requests`.

@@ -103,7 +103,10 @@ impl Consensus {
         if fetcher.rounds.poll_timers(view, &mut fetcher.requester, context) {
             repeat_ballots(store, context);
         }
-        fetcher.batches.request_committed_batches(&mut decider.commits, &store.batches, log, context);
+        // Until the DAG is level, the batches that peers push are dropped and must cross the link again.
+        if !view.is_catching_up() {
+            fetcher.batches.request_committed_batches(&mut decider.commits, &store.batches, log, context);
+        }
         fetcher.send_requests(store, inbox, &self.intake, claims, context);
         if self.server.has_requests() {
             let progress = create_view(store, decider, claims, proposer).build_progress();

@@ -75,6 +75,7 @@ impl Consensus {
             Message::Vertices(evidence) => self.receive_evidence(from, evidence, log),
             Message::Rounds { evidence, progress } => self.receive_rounds(from, evidence, progress, log),
             Message::Pong { sent_at } => {
+                fetcher.requester.queue_probe.handle_pong(from, sent_at, now);
                 self.delay_probe.handle_pong(from, sent_at, context);
                 cost::MESSAGE
             }
@@ -250,10 +251,12 @@ impl Consensus {
         let complete_round = self.store.dag.complete_round();
         let work = self.receive_evidence(from, evidence, log);
         if self.store.dag.complete_round() > complete_round {
-            self.fetcher.rounds.restart_request();
-            if progress.round > self.store.dag.complete_round() + 1 {
-                self.fetcher.rounds.mark_ahead(from);
-            }
+            self.fetcher.rounds.record_delivery(
+                from,
+                progress,
+                self.store.dag.complete_round(),
+                &self.context,
+            );
         }
         work
     }

@@ -2,7 +2,9 @@
 
 mod batches;
 mod holders;
+mod queue_probe;
 mod requester;
+mod round_stream;
 mod rounds;
 mod vertices;
 

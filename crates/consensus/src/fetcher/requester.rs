@@ -6,12 +6,15 @@ use mojave_crypto::Digest;
 use mojave_types::{Micros, RetryTimer, ValidatorIndex, ValidatorSet};
 use rand::RngExt;
 
+use super::queue_probe::QueueProbe;
 use crate::context::Context;
 
 /// Per peer. Evidence that was not requested is dropped without verification.
-const MAX_EXPECTED_REPLIES: u8 = 16;
+pub(super) const MAX_EXPECTED_REPLIES: u8 = 16;
 /// Per peer. Further requests are not timed.
 const MAX_TIMED_REQUESTS: usize = 256;
+/// How often an overdue bulk request checks the `QueueProbe`.
+const CHECKS_PER_TIMEOUT: u64 = 8;
 
 /// What a timed request asks for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +74,13 @@ impl Request {
         ValidatorSet(holders.0 & !self.repeated.0)
     }
 
+    /// Makes the current attempt wait for the reply to a further request of `sent_at`.
+    pub fn restart_timeout(&mut self, sent_at: Micros, context: &Context) {
+        let backoff = context.timeouts.get_backoff(self.is_bulk);
+        self.timer.deadline = Some(backoff.compute_expiry(self.timer.attempt_count, sent_at));
+        self.last_asked_at = sent_at;
+    }
+
     /// Keeps the timer from firing within `timeout` of the last attempt.
     pub fn extend_timeout(&mut self, timeout: Micros) {
         let deadline = self.last_asked.map(|_| self.last_asked_at.saturating_add(timeout));
@@ -84,6 +94,7 @@ pub(crate) struct Requester {
     expected_reply_counts: Vec<u8>,
     /// Per peer.
     request_times: Vec<BTreeMap<Subject, Micros>>,
+    pub queue_probe: QueueProbe,
 }
 
 impl Requester {
@@ -92,6 +103,7 @@ impl Requester {
             unresponsive: ValidatorSet::default(),
             expected_reply_counts: vec![0; context.size.0],
             request_times: vec![BTreeMap::new(); context.size.0],
+            queue_probe: QueueProbe::new(context.size),
         }
     }
 
@@ -138,6 +150,14 @@ impl Requester {
         allowed: ValidatorSet,
         context: &mut Context,
     ) -> Option<ValidatorIndex> {
+        if request.is_bulk
+            && request.last_asked.is_some()
+            && request.is_due(context.now)
+            && !self.queue_probe.poll_drained(request.last_asked_at, context)
+        {
+            request.timer.deadline =
+                Some(context.now.saturating_add(context.timeouts.get_retry_timeout(0) / CHECKS_PER_TIMEOUT));
+        }
         if !request.timer.poll_expiry(context.timeouts.get_backoff(request.is_bulk), context.now) {
             return None;
         }

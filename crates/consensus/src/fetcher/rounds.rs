@@ -3,6 +3,7 @@
 use mojave_types::{RetryTimer, Round, ValidatorIndex, ValidatorSet};
 
 use super::requester::{Request, Requester, Subject};
+use super::round_stream::RoundStream;
 use crate::api::Output;
 use crate::claims::Claims;
 use crate::context::{Context, IMMEDIATELY};
@@ -45,6 +46,8 @@ pub(crate) struct RoundFetcher {
     /// Peers that claimed to be ahead, and were not asked since.
     peers_ahead: ValidatorSet,
     request: Request,
+    /// The requests that follow `request` while this validator catches up.
+    stream: Option<RoundStream>,
     /// Runs while the newest quorum, stored with it, does not change.
     stall_timer: (Round, RetryTimer),
     /// Runs while a peer has deleted what this validator needs. It is stored with whether f+1 have.
@@ -56,6 +59,7 @@ impl RoundFetcher {
         Self {
             peers_ahead: ValidatorSet::default(),
             request: Request::start_at(0),
+            stream: None,
             stall_timer: Default::default(),
             retention_timer: (false, RetryTimer::fire_at(0)),
         }
@@ -67,7 +71,25 @@ impl RoundFetcher {
 
     /// Lets the next `FetchRounds` go out at once.
     pub fn restart_request(&mut self) {
-        self.request = Request::start_at(0);
+        (self.request, self.stream) = (Request::start_at(0), None);
+    }
+
+    /// Notes that a reply of `from`, which is at `progress`, has completed further rounds.
+    pub fn record_delivery(
+        &mut self,
+        from: ValidatorIndex,
+        progress: Progress,
+        complete_round: Round,
+        context: &Context,
+    ) {
+        if progress.round <= complete_round + 1 {
+            return self.restart_request();
+        }
+        self.mark_ahead(from);
+        match self.stream.as_mut().and_then(|stream| stream.record_delivery(complete_round)) {
+            Some(sent_at) => self.request.restart_timeout(sent_at, context),
+            None => self.restart_request(),
+        }
     }
 
     /// Returns whether this validator needs more rounds and a timeout has passed without one.
@@ -75,6 +97,13 @@ impl RoundFetcher {
         let is_stalled = self.poll_stall_timer(view, context);
         if view.is_catching_up() || is_stalled || !self.peers_ahead.is_empty() {
             self.request_rounds(view, requester, context);
+        }
+        self.stream.take_if(|_| !view.is_catching_up());
+        if let Some(stream) = &mut self.stream
+            && let Some(first_round) = stream.poll_request(view.claims.get_committee_round(), context.now)
+        {
+            requester.expect_evidence(stream.peer);
+            context.send_to(stream.peer, Message::FetchRounds { first_round }, IMMEDIATELY);
         }
         if view.is_catching_up() || !self.peers_ahead.is_empty() {
             context.schedule_poll(self.request.timer.deadline);
@@ -121,6 +150,12 @@ impl RoundFetcher {
         self.request.extend_timeout(context.timeouts.compute_fetch_timeout(context.now));
         if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context.peers, context) {
             self.peers_ahead = ValidatorSet::default();
+            self.stream = Some(RoundStream::new(
+                peer,
+                (first_round, context.now),
+                view.claims.get_committee_round(),
+                context.size,
+            ));
             requester.expect_evidence(peer);
             requester.record_request(peer, [Subject::Rounds].into_iter(), context);
             context.send_to(peer, Message::FetchRounds { first_round }, IMMEDIATELY);

@@ -1,9 +1,9 @@
 //! Saturated links. Retransmissions must not displace the traffic that would end the congestion.
 
 use mojave_simulator::{Direction, Fault, Scenario};
-use mojave_types::{ClientMessage, Height, ShardId};
+use mojave_types::{ClientMessage, Height, ShardId, encode};
 
-use crate::support::{MILLISECOND, Script, TestResult, get_validator_id};
+use crate::support::{MILLISECOND, Script, TestResult, get_validator_id, share};
 
 const SHARD_COUNT: usize = 3;
 const COMMITTEE_SIZE: usize = 10;
@@ -65,4 +65,39 @@ fn validator_catches_up_under_load_through_a_slow_downlink() -> TestResult {
     let lag = script.get_height(SLOW_SHARD) - height;
     assert!(lag <= 5, "the validator lags by {lag} blocks");
     script.finish()
+}
+
+/// Sends 500 transfers per second to validators 1 to 3 of a single shard.
+fn send_local_load(script: &mut Script, duration_s: usize) -> TestResult {
+    for number in 0..duration_s * 500 {
+        let request = ClientMessage::Submit(script.sign_transfer(number % 3, 5, 0));
+        script.send_raw(number % 7, get_validator_id(0, 1 + (number % 3) as u8), &request);
+        if number % 10 == 9 {
+            script.run_for(20 * MILLISECOND)?;
+        }
+    }
+    Ok(())
+}
+
+/// With 30% to spare, the traffic of 15 s takes 50 s.
+#[test]
+fn validator_catches_up_with_less_than_twice_the_bandwidth_of_its_shard() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let (counter, received_bytes) = share(0);
+    script.set_filter(move |_, to, message| {
+        *counter.borrow_mut() += if to.index.0 == 0 { encode(message).len() as u64 } else { 0 };
+        true
+    });
+    send_local_load(&mut script, 1)?;
+    received_bytes.take();
+    send_local_load(&mut script, 2)?;
+    script.limit_bandwidth(0, Direction::Received, received_bytes.take() / 2 * 130 / 100);
+    script.inject_fault(Fault::Crash(0))?;
+    send_local_load(&mut script, 15)?;
+    script.inject_fault(Fault::Start(0))?;
+    send_local_load(&mut script, 65)?;
+    let height = script.get_status(0).map_or(Height(0), |status| status.certified_height);
+    let lag = script.get_height(ShardId(0)) - height;
+    assert!(lag <= 5, "the validator lags by {lag} blocks");
+    Ok(())
 }

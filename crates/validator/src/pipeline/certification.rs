@@ -75,7 +75,7 @@ pub(crate) struct Certification {
     signatures: BTreeMap<Height, BlockSignatures>,
     /// Whether a signature or block was added since the last search for a quorum.
     has_changed: bool,
-    /// Runs while a pending block or the prefetcher waits, from the last new certificate on.
+    /// Runs while a pending block waits, from the last new certificate on.
     request_timer: RetryTimer,
     certified: Vec<(Certificate, PendingBlock)>,
     pub prefetcher: CertificatePrefetcher,
@@ -192,7 +192,6 @@ impl Certification {
         }
         if !is_pending {
             self.prefetcher.push_certificate(certificate);
-            self.restart_timer(now);
             return verification_cost;
         }
         // It also certifies the descendants that are executed.
@@ -343,23 +342,22 @@ impl Certification {
         if self.is_full() && self.request_timer.attempt_count == 1 {
             self.request_timer.deadline = Some(now);
         }
-        let has_timed_out = self.is_waiting() && self.request_timer.poll_expiry(self.get_backoff(), now);
-        if has_timed_out && !self.pending.is_empty() {
+        if !self.pending.is_empty() && self.request_timer.poll_expiry(self.get_backoff(), now) {
             self.request_certificate(outbox);
         }
-        self.prefetcher.poll(self.get_certifiable_height(), has_timed_out, outbox);
+        let backoff = self.get_backoff().with_attempts_per_doubling(1);
+        self.prefetcher.poll(self.get_certifiable_height(), backoff, outbox, now);
         std::mem::take(&mut self.certified)
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
-        if self.prefetcher.needs_first_request() {
-            return Some(0);
-        }
-        self.is_waiting().then(|| self.request_timer.deadline.unwrap_or(0))
+        let deadline = (!self.pending.is_empty()).then(|| self.request_timer.deadline.unwrap_or(0));
+        deadline.into_iter().chain(self.prefetcher.next_deadline()).min()
     }
 
-    fn is_waiting(&self) -> bool {
-        !self.pending.is_empty() || self.prefetcher.is_running()
+    /// Takes the number of decided commits that wait for execution.
+    pub fn observe_backlog(&mut self, commit_count: usize) {
+        self.prefetcher.request_backlog(self.get_certifiable_height(), commit_count, self.is_full());
     }
 
     fn get_backoff(&self) -> Backoff {

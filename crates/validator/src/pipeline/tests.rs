@@ -188,7 +188,7 @@ fn certificates_that_were_fetched_during_a_download_certify_the_replay() {
         test.execute_blocks(heights);
         assert_eq!(test.take_certificates().len(), expected_count);
     }
-    assert!(!test.certification.prefetcher.is_running());
+    assert_eq!(test.certification.prefetcher.next_deadline(), None);
 }
 
 #[test]
@@ -199,4 +199,31 @@ fn stored_certificate_after_a_gap_gives_no_ancestor_too_many_descendants() {
         test.certification.apply_certificate(certificate, &mut test.outbox, START);
         assert_eq!(test.take_certificates().len(), expected_count);
     }
+}
+
+#[test]
+fn backlog_has_a_bounded_number_of_open_certificate_requests() {
+    let mut test = Test::new(64);
+    test.certification.observe_backlog(1_000_000);
+    let (mut log, mut heights) = (MemoryDisk::new(Vec::new()).open().log, std::collections::BTreeSet::new());
+    for now in (START..START + 10_000_000).step_by(10_000) {
+        test.certification.poll(&mut log, &mut test.outbox, now);
+        test.certification.observe_backlog(1_000_000);
+        heights.extend(take_peer_messages(&mut test.outbox).into_iter().filter_map(
+            |message| match message {
+                PeerMessage::GetCertificate { executed, .. } => {
+                    Some(executed.0).filter(|height| *height > 64)
+                }
+                _ => None,
+            },
+        ));
+    }
+    assert!(heights.into_iter().eq((3..3 + 128).map(|index| index * 32)));
+    // The replies arrive in any order.
+    for height in [128, 96] {
+        test.send_certificate(test.create_certificate(height, height));
+    }
+    test.send_certificate(test.create_certificate(64, 64));
+    test.execute_blocks(65..=128);
+    assert_eq!(test.take_certificates().len(), 128);
 }

@@ -1,4 +1,4 @@
-//! The open bugs of README.md, Known issues. Each test is expected to fail with the message of its bug.
+//! A validator whose round trip is longer than hundreds of its committee's rounds.
 
 use mojave_simulator::{Fault, Scenario};
 use mojave_types::{ClientMessage, Micros, ShardId};
@@ -19,6 +19,10 @@ fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
             let request = ClientMessage::Submit(script.sign_transfer(0, 5, 0));
             script.send_raw(0, get_validator_id(0, (index % 3) as u8), &request);
             script.run_for(10 * MILLISECOND).expect("the simulation runs");
+            let status = script.get_status(3).filter(|status| status.is_ready);
+            let lag =
+                status.map_or(0, |status| script.get_height(ShardId(0)).count_since(status.certified_height));
+            assert!(lag < 200, "it is ready while {lag} blocks behind");
             for (from, to, message) in delayed.take() {
                 script.inject_peer_message(from, to, &message, 4 * SECOND);
             }
@@ -33,7 +37,6 @@ fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "blocks behind after the restart")]
 fn distant_validator_catches_up_after_a_restart() {
     assert!(measure_lag(0, 10 * SECOND) < 200, "it lags without a restart");
     let lag = measure_lag(15 * SECOND, 80 * SECOND);
