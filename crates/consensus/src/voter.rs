@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_types::storage::Log;
-use mojave_types::{Micros, Round, ValidatorSet};
+use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
 
 use crate::api::PayloadSource;
 use crate::batch_intake::BatchIntake;
@@ -15,7 +15,7 @@ use crate::message::Message;
 use crate::proposer::{Freshness, TimeRequirements};
 use crate::record::Record;
 use crate::store::Store;
-use crate::vertex::{MAX_VOTES_PER_BALLOT, Node, Signer, VertexId, Votes};
+use crate::vertex::{MAX_BATCHES_PER_VERTEX, MAX_VOTES_PER_BALLOT, Node, Signer, Vertex, VertexId, Votes};
 
 /// A certified vertex this close to the newest round still gets a vote, for peers that have lost another one.
 const REDUNDANT_VOTE_ROUNDS: u64 = 1;
@@ -41,23 +41,55 @@ pub(crate) struct TimeCheck<'a> {
     pub source: &'a dyn PayloadSource,
 }
 
+/// The batches of each author that the time check has decoded in one turn. An author can have a candidate in every
+/// round of the window, each with full batches.
+#[derive(Default)]
+struct DecodingBudget {
+    turn_time: Micros,
+    batch_counts: BTreeMap<ValidatorIndex, usize>,
+}
+
+impl DecodingBudget {
+    /// Charges the batches of `vertex`. If they exceed this turn's budget, it schedules another turn and returns false.
+    fn try_charge(&mut self, vertex: &Vertex, context: &mut Context) -> bool {
+        if std::mem::replace(&mut self.turn_time, context.now) != context.now {
+            self.batch_counts.clear();
+        }
+        let batch_count = self.batch_counts.entry(vertex.id.author).or_default();
+        if *batch_count + vertex.batches.len() > MAX_BATCHES_PER_VERTEX {
+            context.schedule_poll(Some(context.now + 1));
+            return false;
+        }
+        *batch_count += vertex.batches.len();
+        true
+    }
+}
+
 impl TimeCheck<'_> {
-    fn is_outdated(&self, candidate: &mut Candidate, store: &Store) -> bool {
+    /// Returns `None` if the batches of `candidate` must be decoded in a later turn.
+    fn is_outdated(
+        &self,
+        candidate: &mut Candidate,
+        store: &Store,
+        budget: &mut DecodingBudget,
+        context: &mut Context,
+    ) -> Option<bool> {
         let vertex = candidate.node.vertex();
         let round_time_ms = self.freshness.get_round_time_ms(vertex.id.round.max(self.undecided_round));
         if self.requirements.is_current(round_time_ms) {
-            return false;
+            return Some(false);
         }
         if round_time_ms >= candidate.required_time_ms {
             if !vertex.batches.iter().all(|digest| store.batches.poll_cached(digest)) {
-                return true;
+                return Some(true);
             }
+            budget.try_charge(vertex, context).then_some(())?;
             let batches = vertex.batches.iter().filter_map(|digest| store.batches.get_cached_batch(digest));
             let times = batches.flat_map(|batch| self.source.list_item_times(batch));
             candidate.required_time_ms =
                 times.map(|time| self.requirements.compute_required_time_ms(time)).max().unwrap_or(0);
         }
-        round_time_ms < candidate.required_time_ms
+        Some(round_time_ms < candidate.required_time_ms)
     }
 }
 
@@ -76,11 +108,18 @@ pub(crate) struct Voter {
     pub is_execution_behind: bool,
     /// The newest round whose eligible authors have had 2f+1 own votes, and since when.
     voted_round: (Round, Micros),
+    decoding_budget: DecodingBudget,
 }
 
 impl Voter {
     pub fn new(signer: Signer) -> Self {
-        Self { signer, candidates: BTreeMap::new(), is_execution_behind: false, voted_round: (Round(0), 0) }
+        Self {
+            signer,
+            candidates: BTreeMap::new(),
+            is_execution_behind: false,
+            voted_round: (Round(0), 0),
+            decoding_budget: DecodingBudget::default(),
+        }
     }
 
     pub fn insert_candidate(&mut self, node: Arc<Node>, now: Micros) {
@@ -130,7 +169,12 @@ impl Voter {
             {
                 continue;
             }
-            if has_payload && time_check.is_outdated(candidate, store) {
+            let is_outdated = match has_payload {
+                true => time_check.is_outdated(candidate, store, &mut self.decoding_budget, context),
+                false => Some(false),
+            };
+            let Some(is_outdated) = is_outdated else { continue };
+            if is_outdated {
                 selection.outdated_round = round;
                 let start = *candidate.outdated_since.get_or_insert(context.now);
                 // An honest vertex may just have been delayed, and then its round may depend on this vote.

@@ -1,8 +1,10 @@
 //! Block times when wall clocks jump, and after long stops.
 
-use mojave_types::Micros;
+use mojave_consensus::{Batch, MAX_BATCHES_PER_VERTEX, Message, Vertex};
+use mojave_types::{Micros, Round};
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
+use crate::faulty_authors::{HONEST, create_vertex, get_id, send_proposal, start_honest};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
 const HOUR: Micros = 3600 * SECOND;
@@ -74,4 +76,39 @@ fn wall_clock_that_nobody_contradicts_is_accepted_after_an_hour() {
     let start_ms = cluster.now / MILLISECOND;
     cluster.assert_progress(&[0], SECOND);
     assert!(cluster.commits[0].1 >= start_ms);
+}
+
+#[test]
+fn outdated_voter_decodes_few_batches_of_one_author_per_turn() {
+    const VERTEX_COUNT: usize = 40;
+    let (mut cluster, view, _) = start_honest(5, 8);
+    while view.borrow().get_newest_round() <= Round(VERTEX_COUNT as u64) {
+        cluster.assert_progress(&HONEST, 5 * SECOND);
+    }
+    cluster.run_for(60 * SECOND);
+    let voter = HONEST[0];
+    let count_decoded = |cluster: &Cluster| cluster.get_process(voter).mempool.decoded_batch_count.get();
+    let initial_count = count_decoded(&cluster);
+
+    let batches: Vec<_> = (0..MAX_BATCHES_PER_VERTEX).map(|index| Batch::new(vec![index as u8; 8])).collect();
+    let digests: Vec<_> = batches.iter().map(Batch::digest).collect();
+    let newest_round = view.borrow().get_newest_round();
+    for round in (0..VERTEX_COUNT as u64).map(|age| newest_round - age) {
+        let vertex = create_vertex(&cluster, get_id(round, 0), view.borrow().list_links(round - 1));
+        send_proposal(&mut cluster, &Vertex { batches: digests.clone(), ..vertex }, &[voter], 0);
+    }
+    // The vertices wait for their batches, so all become votable at once.
+    cluster.run_for(50 * MILLISECOND);
+    for batch in batches {
+        cluster.inject_message(0, voter, Message::Batch(batch), cluster.now);
+    }
+    let mut max_count_per_turn = 0;
+    for _ in 0..SECOND {
+        let previous_count = count_decoded(&cluster);
+        cluster.run_for(0);
+        max_count_per_turn = max_count_per_turn.max(count_decoded(&cluster) - previous_count);
+        cluster.now += 1;
+    }
+    assert_eq!(count_decoded(&cluster) - initial_count, VERTEX_COUNT * MAX_BATCHES_PER_VERTEX);
+    assert_eq!(max_count_per_turn, MAX_BATCHES_PER_VERTEX);
 }
