@@ -4,9 +4,6 @@
 //! after the deletion delay and finds the blocks as any reader does. Only that one permits their deletion. If the archive
 //! has lost them in between, the archived height falls back, and the archiver stores them again.
 //!
-//! A restart or a state sync may leave a gap on the disk. Until a search has found none, or has found its last block in the
-//! archive, the disks of the peers may have the only copies.
-//!
 //! Jobs do all reading and hashing, one at a time.
 
 use std::collections::VecDeque;
@@ -26,13 +23,12 @@ use crate::outbox::Outbox;
 use crate::stored_blocks::StoredBlocks;
 
 /// Without an announcement it lists after this time, which doubles with each miss. A listing is the costliest request.
-const LISTING_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), MAX_LISTING_DELAY);
+pub(crate) const LISTING_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), MAX_LISTING_DELAY);
 const MAX_LISTING_DELAY: Duration = Duration::from_secs(80);
 /// It limits a backlog of reads to 40 MB/s, since a validator's link also carries consensus.
-const READ_BYTES_PER_US: u64 = 40;
+pub(crate) const READ_BYTES_PER_US: u64 = 40;
 const MAX_ANNOUNCEMENTS: usize = 64;
 const MAX_SKIPPED_BLOCKS_PER_JOB: u64 = 4096;
-const MAX_SEARCHED_BLOCKS_PER_JOB: u64 = 256;
 
 /// Blocks that were read back once.
 #[derive(Clone, Copy)]
@@ -70,10 +66,6 @@ enum Outcome {
     Lost,
     /// A second read got no answer.
     Unreachable,
-    /// A search for gaps has ruled out all blocks above `missing_height`.
-    Searched {
-        missing_height: Height,
-    },
 }
 
 /// What a job needs to read the archive.
@@ -124,18 +116,6 @@ impl Reader {
         Outcome::Found { hashes, first_time_ms, stored_hash, was_announced: announced.is_some() }
     }
 
-    /// Returns the newest block up to `last_height` that may be neither in `stored` nor in the archive, or 0. An archiver
-    /// stores blocks in order, and skips only those that no validator has.
-    fn find_missing_height(&self, last_height: Height, mut stored: StoredBlocks) -> Height {
-        let offsets = 0..last_height.0.min(MAX_SEARCHED_BLOCKS_PER_JOB);
-        let blocks = offsets.map_while(|offset| stored.read_certificate(last_height - offset));
-        let height = last_height - blocks.count() as u64;
-        // A segment counts even if its archiver has been revoked since, as it does for readers.
-        let is_archived =
-            height > Height(0) && matches!(self.archive.read_blocks(self.shard, height), Ok(Some(_)));
-        if is_archived { Height(0) } else { height }
-    }
-
     fn read_again(&mut self, range: ConfirmedRange) -> Outcome {
         let mut height = range.first_height;
         loop {
@@ -161,8 +141,6 @@ pub(crate) struct Confirmations {
     announced: VecDeque<SegmentId>,
     /// It is stopped until a block waits for its announcement, and counts the first reads that have failed in a row.
     listing_timer: RetryTimer,
-    /// It counts the searches for gaps that have made no progress in a row.
-    search_timer: RetryTimer,
     /// In ascending order. It is as long as the deletion delay, plus an outage of the store.
     confirmed: VecDeque<ConfirmedRange>,
     /// Whether the archive has to be read from the oldest block again.
@@ -178,7 +156,6 @@ impl Confirmations {
             ready_at: Some(0),
             announced: VecDeque::new(),
             listing_timer: RetryTimer::fire_at(0),
-            search_timer: RetryTimer::default(),
             confirmed: VecDeque::new(),
             needs_restart: false,
         }
@@ -189,7 +166,6 @@ impl Confirmations {
             self.announced.pop_front();
         }
         self.announced.push_back(id);
-        self.search_timer.deadline = None;
     }
 
     /// Withdraws every confirmation of a block that is still here.
@@ -208,20 +184,10 @@ impl Confirmations {
         (archived_height < height).then(|| self.listing_timer.deadline.filter(|_| !is_announced).unwrap_or(0))
     }
 
-    /// Returns when the next search for gaps is due.
-    fn get_search_time(&self, chain: &Chain) -> Option<Micros> {
-        chain.blocks.lacks_unarchived_blocks().then(|| self.search_timer.deadline.unwrap_or(0))
-    }
-
     /// Returns when the next job is due, unless one is running.
     fn get_job_time(&self, chain: &Chain) -> Option<Micros> {
         let second_read_time = self.confirmed.front().map(|range| range.due_at);
-        let times = [
-            self.get_first_read_time(chain),
-            second_read_time,
-            self.get_search_time(chain),
-            self.needs_restart.then_some(0),
-        ];
+        let times = [self.get_first_read_time(chain), second_read_time, self.needs_restart.then_some(0)];
         Some(times.into_iter().flatten().min()?.max(self.ready_at?))
     }
 
@@ -239,12 +205,7 @@ impl Confirmations {
         if chain.blocks.get_archived_height() < chain.get_height() {
             self.listing_timer.deadline.get_or_insert(LISTING_BACKOFF.compute_expiry(0, now));
         }
-        if self.get_search_time(chain).is_some_and(|time| time <= now) {
-            let (last_height, stored) = (chain.blocks.missing_height, chain.get_stored_blocks());
-            self.start_job(last_height, executor, outbox, move |reader| Outcome::Searched {
-                missing_height: reader.find_missing_height(last_height, stored),
-            });
-        } else if self.get_first_read_time(chain).is_some_and(|time| time <= now) {
+        if self.get_first_read_time(chain).is_some_and(|time| time <= now) {
             self.start_first_read(chain, executor, outbox);
         } else if let Some(&range) = self.confirmed.front().filter(|range| range.due_at <= now) {
             self.start_job(range.first_height, executor, outbox, move |reader| reader.read_again(range));
@@ -313,9 +274,6 @@ impl Confirmations {
                 }
                 self.set_archived_height(last_height, chain);
                 chain.blocks.confirmed_height = last_height;
-                if chain.blocks.missing_height <= last_height {
-                    (chain.blocks.missing_height, self.search_timer) = Default::default();
-                }
                 let has_backlog = !was_announced && last_height < chain.get_height();
                 self.listing_timer = RetryTimer { deadline: has_backlog.then_some(now), attempt_count: 0 };
             }
@@ -324,14 +282,6 @@ impl Confirmations {
                 self.set_archived_height(first_height + (skipped_count - 1), chain);
                 chain.blocks.mark_unchecked(first_height + (skipped_count - 1));
                 self.listing_timer.deadline = Some(now);
-            }
-            // A state sync has left a newer gap since the search began.
-            Outcome::Searched { .. } if chain.blocks.missing_height != first_height => {}
-            Outcome::Searched { missing_height } if missing_height == first_height => {
-                self.search_timer.start_attempt(LISTING_BACKOFF, now)
-            }
-            Outcome::Searched { missing_height } => {
-                (chain.blocks.missing_height, self.search_timer) = (missing_height, RetryTimer::default())
             }
             Outcome::Retained => {
                 self.confirmed.pop_front();

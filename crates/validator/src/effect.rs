@@ -71,6 +71,7 @@ pub(crate) enum JobResult {
     Sync(mojave_sync::Completion),
     Volume(mojave_volume::Completion),
     ReadBack(crate::confirmations::ReadBack),
+    GapSearch(crate::gap_search::SearchResult),
     DiskReads(Vec<FinishedRead>),
     LoadedBatch(Option<Batch>),
     SnapshotChunk {

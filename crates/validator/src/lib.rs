@@ -14,6 +14,7 @@ mod confirmations;
 mod disk_reads;
 mod disk_space;
 mod effect;
+mod gap_search;
 mod local_blocks;
 mod mempool;
 mod message;

@@ -24,6 +24,8 @@ pub(crate) struct LocalBlocks {
     pub confirmed_height: Height,
     /// The newest block that may be neither on this disk nor in the archive, or 0.
     pub missing_height: Height,
+    /// The first of some blocks that only peers have, and that the archiver is asked to store again.
+    pub lost_height: Option<Height>,
     /// The ledger time of the oldest archived block that must not be deleted yet.
     retained_from_ms: Option<u64>,
     /// The ledger times of the last flushes, oldest first.
@@ -41,6 +43,7 @@ impl LocalBlocks {
             archived_height,
             confirmed_height,
             missing_height,
+            lost_height: None,
             retained_from_ms,
             flush_times_ms,
         }
@@ -83,7 +86,7 @@ impl LocalBlocks {
 
     /// Returns whether a block that this validator should store may exist only on the disks of its peers.
     pub fn lacks_unarchived_blocks(&self) -> bool {
-        self.has_archive && self.has_entries && self.missing_height > Height(0)
+        self.has_entries && self.missing_height > Height(0)
     }
 
     /// Returns the archived height without the skipped blocks that the archive may lack.

@@ -137,9 +137,11 @@ impl ArchiveQueries {
 
     pub(super) fn read_backlog(&self, client: ClientId, context: &mut ClientContext<'_>) {
         let (has_archive, roots) = (self.archive.is_some(), context.volumes.get_unarchived_roots().to_vec());
-        let find_first_height = context.chain.prepare_unarchived_search();
+        let (lost_height, find_first_height) =
+            (context.chain.blocks.lost_height, context.chain.prepare_unarchived_search());
         push_history_read(client, context, move || {
-            let backlog = Backlog { has_archive, first_height: find_first_height(), roots };
+            let backlog =
+                Backlog { has_archive, first_height: lost_height.or_else(find_first_height), roots };
             (FileResult::ClientReply(client, ServerMessage::Archive(ArchiveReply::Backlog(backlog))), 0)
         });
     }

@@ -30,6 +30,7 @@ use crate::confirmations::Confirmations;
 use crate::cost::{self, Cost};
 use crate::disk_space::{DiskGuard, DiskPressure};
 use crate::effect::{Completion, Effect, JobResult};
+use crate::gap_search::GapSearch;
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -58,6 +59,7 @@ pub struct Validator {
     sealed: SealedRecords,
     /// `None` without an archive.
     confirmations: Option<Confirmations>,
+    gap_search: GapSearch,
 
     peer_queue: PeerQueue,
     /// The configuration after the last decided block, and its epoch.
@@ -106,6 +108,7 @@ impl Validator {
             mempool: Mempool::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
+            gap_search: GapSearch::new(&config),
             peer_queue: PeerQueue::new(),
             system_config: (
                 pipeline.executor().get_header().epoch,
@@ -136,6 +139,7 @@ impl Validator {
         self.pipeline.chain.blocks.has_archive = true;
         self.sealed.volumes.attach_archive(archive.clone());
         self.clients.archive_queries.archive = Some(archive.clone());
+        self.gap_search.archive = Some(archive.clone());
         let Config { id, tuning, .. } = &*self.config;
         self.confirmations =
             Some(Confirmations::new(archive, id.shard, tuning.deletion_delay_ms.saturating_mul(1000)));
@@ -145,7 +149,10 @@ impl Validator {
     pub fn handle_announcement(&mut self, announcement: Announcement) {
         let Some(confirmations) = &mut self.confirmations else { return };
         match announcement {
-            Announcement::Segment(id) => confirmations.handle_announcement(id),
+            Announcement::Segment(id) => {
+                confirmations.handle_announcement(id);
+                self.gap_search.handle_announcement();
+            }
             Announcement::Volume(root) => self.sealed.volumes.set_archived(root),
             Announcement::NewArchive => confirmations.handle_new_archive(),
         }
@@ -305,6 +312,9 @@ impl Validator {
                     confirmations.handle_job_result(result, &mut self.pipeline.chain, now);
                 }
             }
+            JobResult::GapSearch(result) => {
+                self.gap_search.handle_job_result(result, &mut self.pipeline.chain, now)
+            }
             JobResult::DiskReads(results) => self.finish_disk_reads(results, now),
             JobResult::LoadedBatch(batch) => self.consensus.handle_loaded_batch(batch, &mut *self.log),
             JobResult::ArchiveQuery { client, reply } => {
@@ -411,7 +421,7 @@ impl Validator {
         }
     }
 
-    /// Returns whether it may lack blocks that the archive lacks too, so that its peers have the only copies.
+    /// Returns whether it may lack retained blocks that no archive has, so that its peers have the only copies.
     pub fn lacks_unarchived_blocks(&self) -> bool {
         self.pipeline.chain.blocks.lacks_unarchived_blocks()
     }

@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use mojave_crypto::Digest;
-use mojave_types::archive::{Announcement, ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
+use mojave_types::archive::{
+    Announcement, ArchiveError, ArchiveReader, ArchiveReply, ArchiveRequest, ConfirmedBlocks, SegmentId,
+};
 use mojave_types::storage::BlockArchive;
 use mojave_types::testing::derive_key;
 use mojave_types::volume::{ProvenPages, VolumeKey};
@@ -19,6 +21,8 @@ struct Contents {
     blocks: Vec<Vec<u8>>,
     archiver: AuthenticatedClient,
     is_down: bool,
+    /// The store has lost these heights, which divides the segment.
+    lost_heights: std::ops::Range<u64>,
     listing_count: usize,
 }
 
@@ -26,18 +30,21 @@ struct MockArchive(Mutex<Contents>);
 
 impl MockArchive {
     fn read_from(&self, first_height: Height) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        let Contents { blocks, archiver, is_down, .. } = &*self.0.lock().unwrap();
+        let Contents { blocks, archiver, is_down, lost_heights, .. } = &*self.0.lock().unwrap();
         if *is_down {
             return Err(ArchiveError::Unreachable("down".into()));
         }
-        let blocks = blocks.get(first_height.0 as usize - 1..).filter(|blocks| !blocks.is_empty());
+        let end =
+            if first_height.0 < lost_heights.end { lost_heights.start as usize - 1 } else { blocks.len() };
+        let blocks = blocks.get(first_height.0 as usize - 1..end).filter(|blocks| !blocks.is_empty());
         Ok(blocks.map(|blocks| ConfirmedBlocks { blocks: blocks.to_vec(), archiver: *archiver }))
     }
 }
 
 impl ArchiveReader for MockArchive {
     fn read_segment(&self, _: ShardId, id: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
-        self.read_from(id.first_height)
+        let lost_end = Height(self.0.lock().unwrap().lost_heights.end);
+        self.read_from(id.first_height.max(lost_end))
     }
 
     fn find_blocks(
@@ -50,8 +57,8 @@ impl ArchiveReader for MockArchive {
         Ok(self.read_from(first_height)?.filter(|segment| is_accepted(&segment.archiver)))
     }
 
-    fn find_next_segment(&self, _: ShardId, _: Height) -> Result<Option<Height>, ArchiveError> {
-        Ok(None)
+    fn find_next_segment(&self, _: ShardId, height: Height) -> Result<Option<Height>, ArchiveError> {
+        Ok(Some(Height(self.0.lock().unwrap().lost_heights.end)).filter(|start| *start > height))
     }
 
     fn read_nodes(&self, _: &Digest, _: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {
@@ -83,6 +90,7 @@ impl Fixture {
             blocks: Vec::new(),
             archiver,
             is_down: false,
+            lost_heights: 0..0,
             listing_count: 0,
         })));
         for member in &mut committee.members {
@@ -126,6 +134,12 @@ impl Fixture {
     fn restart_member(&mut self, index: usize) {
         self.committee.restart_member(index, ProtocolVersion::LATEST);
         self.committee.members[index].validator.as_mut().unwrap().attach_archive(self.archive.clone());
+    }
+
+    fn replace_disk(&mut self, index: usize) {
+        self.committee.members[index].validator = None;
+        self.committee.members[index].disk.wipe();
+        self.restart_member(index);
     }
 
     fn lacks_unarchived_blocks(&self, index: usize) -> bool {
@@ -343,4 +357,89 @@ fn validator_that_keeps_only_certificates_reports_no_block_and_stops_listing() {
         (status.archived_height, fixture.archive.0.lock().unwrap().listing_count),
         (status.certified_height, 0)
     );
+}
+
+/// Returns a fixture whose member 3 has a new disk, after the archive has lost two blocks that the others still have.
+fn replace_disk_after_lost_segment() -> Fixture {
+    let mut fixture = Fixture::start(u64::MAX, 300_000);
+    fixture.committee.tuning.deletion_delay_ms = 300_000;
+    (0..40).for_each(|_| fixture.extend_chain(store_all));
+    fixture.archive.0.lock().unwrap().lost_heights = 3..5;
+    fixture.replace_disk(3);
+    (0..10).for_each(|_| fixture.extend_chain(store_all));
+    assert!(fixture.committee.get_status(3).is_ready);
+    assert_eq!([2, 3].map(|index| fixture.lacks_unarchived_blocks(index)), [false, true]);
+    fixture
+}
+
+#[test]
+fn new_disk_is_not_intact_until_the_archive_has_a_lost_segment_of_its_gap_again() {
+    let mut fixture = replace_disk_after_lost_segment();
+    fixture.committee.replies.clear();
+    let (now, request) = (fixture.committee.now, ClientMessage::Archive(ArchiveRequest::GetBacklog));
+    fixture.committee.members[3].validator.as_mut().unwrap().handle_client_message(ClientId(1), request, now);
+    fixture.committee.run_for_ms(20);
+    let Some((_, ServerMessage::Archive(ArchiveReply::Backlog(backlog)))) = fixture.committee.replies.pop()
+    else {
+        panic!("expected a backlog")
+    };
+    assert_eq!(backlog.first_height, Some(Height(3)));
+    fixture.archive.0.lock().unwrap().lost_heights = 0..0;
+    fixture.extend_chain(store_all);
+    assert!(!fixture.lacks_unarchived_blocks(3));
+}
+
+#[test]
+fn segment_that_a_running_archiver_does_not_repair_ends_the_wait_after_the_deletion_delay() {
+    let mut fixture = replace_disk_after_lost_segment();
+    for _ in 0..10 {
+        fixture.committee.now += 100_000_000;
+        fixture.committee.run_for_ms(100);
+    }
+    assert!(fixture.lacks_unarchived_blocks(3), "no archiver has run");
+    for (wait_ms, expected) in [(0, true), (600_000, false)] {
+        fixture.committee.now += wait_ms * 1000;
+        (0..2).for_each(|_| fixture.extend_chain(store_all));
+        assert_eq!(fixture.lacks_unarchived_blocks(3), expected);
+    }
+}
+
+#[test]
+fn validator_with_only_the_certificates_of_unarchived_blocks_is_not_intact() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.committee.tuning.archives_entries = false;
+    fixture.restart_member(3);
+    (0..10).for_each(|_| fixture.extend_chain(|_, _| {}));
+    fixture.committee.tuning.archives_entries = true;
+    fixture.restart_member(3);
+    (0..5).for_each(|_| fixture.extend_chain(|_, _| {}));
+    assert!(fixture.lacks_unarchived_blocks(3));
+    assert_eq!(fixture.committee.get_status(3).archived_height, Height(0));
+    fixture.extend_chain(store_all);
+    assert!(!fixture.lacks_unarchived_blocks(3));
+}
+
+#[test]
+fn new_disk_without_an_archive_is_not_intact_until_the_blocks_that_it_lacks_have_expired() {
+    let tuning = Tuning { archive_retention_ms: 200_000, ..Tuning::default() };
+    let mut committee =
+        Committee::start_with_tuning(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4], tuning);
+    let mut numbers = 0..;
+    let mut extend_chain = |committee: &mut Committee, step_count| {
+        for number in numbers.by_ref().take(step_count) {
+            committee.open_accounts(number..number + 1);
+            committee.run_for_ms(3000);
+        }
+        [2, 3].map(|index| committee.members[index].validator.as_ref().unwrap().lacks_unarchived_blocks())
+    };
+    extend_chain(&mut committee, 40);
+    committee.members[3].validator = None;
+    committee.members[3].disk.wipe();
+    for index in [3, 3, 2] {
+        committee.restart_member(index, ProtocolVersion::LATEST);
+        assert_eq!(extend_chain(&mut committee, 5), [false, true]);
+    }
+    assert_eq!(extend_chain(&mut committee, 40), [false, false]);
+    committee.restart_member(2, ProtocolVersion::LATEST);
+    assert_eq!(extend_chain(&mut committee, 1), [false, false]);
 }
