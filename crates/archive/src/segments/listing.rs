@@ -131,29 +131,30 @@ impl Segments<'_> {
     pub fn find_last_named_height(&self) -> Result<Height> {
         let find_height =
             |listing: Listing| Ok(listing.iter().map(|name| self.get_last_kept_height(name)).max());
-        // A name of format 1 states only the first height.
-        let find_old_height = |listing: Listing| Ok(listing.last().map(|name| name.first_height));
+        // A name of format 1 states only the first height, which is all that is known of a damaged segment.
+        let find_old_height = |listing: Listing| {
+            Ok(listing.last().map(|name| name.first_height).max(self.find_last_intact_height(&listing)?))
+        };
         Ok(self
             .search_groups(Format::V2, None, find_height)?
             .max(self.search_groups(Format::V1, None, find_old_height)?)
-            .max(self.find_last_height()?)
             .unwrap_or_default())
+    }
+
+    fn find_last_intact_height(&self, listing: &[SegmentName]) -> Result<Option<Height>> {
+        let mut names = listing.to_vec();
+        names.sort_by_key(|name| (name.digest.map(|_| self.get_last_kept_height(name)), name.first_height));
+        for name in names.iter().rev() {
+            if let Some(segment) = ignore_damage(self.read_segment(name))? {
+                return Ok(Some(name.first_height + (segment.blocks.len() as u64 - 1)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the last height of the newest intact segment.
     pub fn find_last_height(&self) -> Result<Option<Height>> {
-        let find_height = |listing: Listing| {
-            let mut names = listing.to_vec();
-            names.sort_by_key(|name| {
-                (name.digest.map(|_| self.get_last_kept_height(name)), name.first_height)
-            });
-            for name in names.iter().rev() {
-                if let Some(segment) = ignore_damage(self.read_segment(name))? {
-                    return Ok(Some(name.first_height + (segment.blocks.len() as u64 - 1)));
-                }
-            }
-            Ok(None)
-        };
+        let find_height = |listing: Listing| self.find_last_intact_height(&listing);
         // Format 1 lists all its groups at once, so it is only searched if it continues after format 2.
         let last_height = self.search_groups(Format::V2, None, find_height)?;
         if let Some(next_height) = last_height.map(|height| height + 1) {

@@ -240,3 +240,12 @@ fn stored_fork_of_old_disks_hides_no_block_of_the_earlier_chain() {
         assert_eq!(Vec::from_iter(verified.iter().map(encode)), blocks[index..], "from index {index}");
     }
 }
+
+#[test]
+fn last_height_includes_the_end_of_format_1_after_a_repair_and_a_gap() {
+    let fixture = Fixture::new();
+    fixture.archive.create_marker().unwrap();
+    fixture.store_blocks(1, &fixture.build_blocks(1..6));
+    fixture.store_old_blocks(2001, &fixture.build_blocks(2001..2011));
+    assert_eq!(fixture.archive.find_last_height(SHARD).unwrap(), Height(2010));
+}
