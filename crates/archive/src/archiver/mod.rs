@@ -140,6 +140,10 @@ pub fn run_archiver(
     let has_recorded_restores = Arc::new(AtomicBool::new(false));
     let announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
     check_marker(&archive, &announcer, &has_recorded_restores)?;
+    // Validators that may not write to the archive retry until it has the record.
+    if network.genesis.restores.last().is_some_and(|restore| !restore.requires_start_record()) {
+        archive.record_start()?;
+    }
     let (sender, fatal_errors) = mpsc::channel();
     for shard in network.shards() {
         let context = Arc::new(ShardContext::new(

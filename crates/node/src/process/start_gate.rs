@@ -29,32 +29,29 @@ impl StartGate {
             awaits_first_block && network.genesis.restores.last().is_some_and(Restore::requires_start_record);
         let gate =
             Self { generation_id: network.compute_generation_id(), is_open: Arc::new((!is_closed).into()) };
+        let generation = network.get_generation();
         if is_closed {
-            let generation = network.get_generation();
             tracing::warn!(
                 "waiting until the archive records the start of restore {generation}; the archiver must run"
             );
-            if let Some(archive) = archive {
-                let (gate, span) = (gate.clone(), tracing::Span::current());
-                let record_start = move || span.in_scope(|| gate.record_start(&archive));
-                std::thread::Builder::new().name("start-record".into()).spawn(record_start)?;
-            }
+        }
+        // A restore of the release with protocol 3 has no record yet, although its validators do not wait for one.
+        if let Some(archive) = archive.filter(|_| generation > 0) {
+            let (gate, span) = (gate.clone(), tracing::Span::current());
+            let record_start = move || span.in_scope(|| gate.record_start(&archive));
+            std::thread::Builder::new().name("start-record".into()).spawn(record_start)?;
         }
         Ok(gate)
     }
 
     fn record_start(&self, archive: &Archive) {
         let mut delay = MIN_RETRY_DELAY;
-        while !self.is_open() {
-            match archive.record_start() {
-                Ok(()) => self.open(),
-                Err(error) => {
-                    tracing::info!("leaving the start record to the archiver: {error:#}");
-                    std::thread::sleep(delay);
-                    delay = (2 * delay).min(MAX_RETRY_DELAY);
-                }
-            }
+        while let Err(error) = archive.record_start() {
+            tracing::info!("leaving the start record to the archiver: {error:#}");
+            std::thread::sleep(delay);
+            delay = (2 * delay).min(MAX_RETRY_DELAY);
         }
+        self.open();
     }
 
     pub fn is_open(&self) -> bool {

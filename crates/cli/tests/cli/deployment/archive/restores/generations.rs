@@ -1,7 +1,7 @@
 //! No two restores share a generation, and no block of a discarded fork is accepted or archived.
 
-use mojave_types::Certificate;
 use mojave_types::archive::ArchiveReader;
+use mojave_types::{Certificate, Restore};
 
 use super::*;
 
@@ -219,4 +219,26 @@ fn restore_without_a_block_does_not_hide_the_blocks_after_its_cut() {
     assert_eq!(fixture.restore_hosts(1..=4, "")["generation"], 2);
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+fn generation_that_the_release_with_protocol_3_has_restored_is_not_repeated() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_stopped();
+    fixture.run_script("cp h1/genesis.json original.json");
+    // A validator writes the record at its start, so it needs no restored state for that.
+    let mut genesis = fixture.client.network().genesis.clone();
+    genesis.restores = vec![Restore { heights: vec![Height(1); 2], ..Restore::default() }];
+    mojave_node::save_genesis(fixture.get_path("h1/genesis.json"), &genesis).unwrap();
+    fixture.delete_data(1, "");
+    fixture.run_script("rm -r h1/genesis-stores");
+    fixture.reconnect_client();
+    let (mut host, archive) =
+        (fixture.deployment.start_host(1), fixture.open_archive(fixture.client.network().clone()));
+    wait_until("the start is recorded", || archive.has_start_record(1).unwrap());
+    send_signal(host.child.id(), Signal::TERM);
+    host.child.wait().unwrap();
+
+    fixture.run_script("cp original.json h1/genesis.json && rm -rf h1/validators/*/data");
+    assert_eq!(fixture.restore_hosts(1..=1, "")["generation"], 2);
 }
