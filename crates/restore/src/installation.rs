@@ -6,12 +6,15 @@ use std::io::ErrorKind;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use mojave_execution::{Replay, RestoredShard};
 use mojave_node::deployment::HostDirectory;
 use mojave_node::{remove_directory, rename_directory};
 use mojave_types::{Network, ShardId, ValidatorId};
+
+use crate::disk_reserve::DiskReserve;
 
 /// The start of the name of a replaced data directory.
 const BACKUP_PREFIX: &str = "before-restore-";
@@ -27,6 +30,8 @@ pub struct Workspace {
     /// A failed write ends this process without a destructor, and running validators may need the space. So another process
     /// deletes the directory, and holds the lock until then.
     cleanup_process: Child,
+    /// It is set while validators may run.
+    pub reserve: Option<Arc<DiskReserve>>,
 }
 
 impl Workspace {
@@ -42,7 +47,7 @@ impl Workspace {
         remove_directory(&path)?;
         let mut command = Command::new("/bin/sh");
         command.args(["-c", CLEANUP_SCRIPT]).arg(&path).stdin(Stdio::piped()).stdout(lock).process_group(0);
-        Ok(Self { path, cleanup_process: command.spawn().context("cannot start /bin/sh")? })
+        Ok(Self { path, cleanup_process: command.spawn().context("cannot start /bin/sh")?, reserve: None })
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

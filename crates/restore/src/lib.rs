@@ -4,6 +4,7 @@
 //! The result depends only on the archive, so the hosts need not talk to each other.
 
 mod blocks;
+mod disk_reserve;
 mod installation;
 mod replayed_store;
 mod report;

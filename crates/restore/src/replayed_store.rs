@@ -11,6 +11,7 @@ use mojave_storage::{DataDirectory, initialize, open, write_genesis_store};
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, Watermarks};
 use mojave_types::{CONTROL_SHARD, Certificate, CertifiedBlock, Network, ValidatorId, ValidatorIndex};
 
+use crate::disk_reserve::DiskReserve;
 use crate::installation::Workspace;
 
 const MAX_UNFLUSHED_BYTES: u64 = 128 << 20;
@@ -19,8 +20,27 @@ const ROWS_PER_PIECE: usize = 500_000;
 pub struct ReplayedStore {
     pub replay: Replay,
     watermarks: Watermarks,
+    disk: ReplayDisk,
+}
+
+struct ReplayDisk {
     /// Only its state store is used.
-    disk: DataDirectory,
+    directory: DataDirectory,
+    reserve: Option<Arc<DiskReserve>>,
+}
+
+impl ReplayDisk {
+    /// `size_bytes` is that of `rows` before compression.
+    fn ingest_rows(&self, rows: Vec<Box<dyn ChangeSet>>, size_bytes: u64) -> Result<()> {
+        self.reserve.iter().try_for_each(|reserve| reserve.require_space(size_bytes))?;
+        self.directory.store.ingest(rows);
+        Ok(())
+    }
+
+    fn ingest_piece(&self, piece: Piece) -> Result<()> {
+        let size_bytes = piece.0.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        self.ingest_rows(vec![Box::new(piece)], size_bytes)
+    }
 }
 
 /// Rows in ascending order. In a snapshot, such pieces follow the progress of the replay, and an empty one ends them.
@@ -33,18 +53,19 @@ impl ChangeSet for Piece {
     }
 }
 
-fn create_disk(network: &Network, workspace: &Workspace) -> Result<DataDirectory> {
+fn create_disk(network: &Network, workspace: &Workspace) -> Result<ReplayDisk> {
     let (path, empty_store) = (workspace.get_path("replay"), workspace.get_path("empty"));
     let id = ValidatorId { shard: CONTROL_SHARD, index: ValidatorIndex(0) };
     mojave_node::remove_directory(&path)?;
     write_genesis_store(&empty_store, network.id, id.shard, Vec::new())?;
     initialize(&path, &empty_store, network.id, id)?;
-    Ok(open(&path, &empty_store, network.id, id, Box::new(|| {}))?)
+    let directory = open(&path, &empty_store, network.id, id, Box::new(|| {}))?;
+    Ok(ReplayDisk { directory, reserve: workspace.reserve.clone() })
 }
 
 /// The store of a replay that starts from the validators' snapshots.
 pub struct ImportedRows {
-    disk: DataDirectory,
+    disk: ReplayDisk,
     unflushed: RowMap,
 }
 
@@ -54,17 +75,16 @@ impl ImportedRows {
     }
 
     /// It replaces an earlier row of `key`.
-    pub fn insert_row(&mut self, key: Vec<u8>, value: &[u8]) {
+    pub fn insert_row(&mut self, key: Vec<u8>, value: &[u8]) -> Result<()> {
         if self.unflushed.len() == ROWS_PER_PIECE {
-            self.flush_rows();
+            self.flush_rows()?;
         }
         self.unflushed.insert(key, value.to_vec());
+        Ok(())
     }
 
-    fn flush_rows(&mut self) {
-        self.disk
-            .store
-            .ingest(vec![Box::new(Piece(std::mem::take(&mut self.unflushed).into_iter().collect()))]);
+    fn flush_rows(&mut self) -> Result<()> {
+        self.disk.ingest_piece(Piece(std::mem::take(&mut self.unflushed).into_iter().collect()))
     }
 
     pub fn start_replay(
@@ -72,8 +92,8 @@ impl ImportedRows {
         import: StateImport,
         certificates: Vec<Certificate>,
     ) -> Result<ReplayedStore> {
-        self.flush_rows();
-        let replay = import.start_replay(self.disk.store.clone(), certificates)?;
+        self.flush_rows()?;
+        let replay = import.start_replay(self.disk.directory.store.clone(), certificates)?;
         Ok(ReplayedStore { replay, watermarks: Watermarks::default(), disk: self.disk })
     }
 }
@@ -82,9 +102,17 @@ impl ReplayedStore {
     /// Starts at genesis.
     pub fn create(network: &Arc<Network>, workspace: &Workspace) -> Result<Self> {
         let disk = create_disk(network, workspace)?;
-        network.shards().for_each(|shard| disk.store.ingest(plan_rows(network, shard)));
+        for shard in network.shards() {
+            let mut size_bytes = 0;
+            for mut rows in disk.reserve.iter().flat_map(|_| plan_rows(network, shard)) {
+                rows.visit_sorted(&mut |key, value| {
+                    size_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64
+                });
+            }
+            disk.ingest_rows(plan_rows(network, shard), size_bytes)?;
+        }
         Ok(Self {
-            replay: Replay::open(network.clone(), disk.store.clone()),
+            replay: Replay::open(network.clone(), disk.directory.store.clone()),
             watermarks: Watermarks::default(),
             disk,
         })
@@ -94,9 +122,9 @@ impl ReplayedStore {
     pub fn load(network: &Arc<Network>, workspace: &Workspace, reader: &mut impl Read) -> Result<Self> {
         let (progress, disk) = (Vec::<u8>::deserialize_reader(reader)?, create_disk(network, workspace)?);
         while let Some(piece) = Some(Piece::deserialize_reader(reader)?).filter(|piece| !piece.0.is_empty()) {
-            disk.store.ingest(vec![Box::new(piece)]);
+            disk.ingest_piece(piece)?;
         }
-        let replay = Replay::resume(network.clone(), disk.store.clone(), &progress)?;
+        let replay = Replay::resume(network.clone(), disk.directory.store.clone(), &progress)?;
         Ok(Self { replay, watermarks: Watermarks::default(), disk })
     }
 
@@ -104,13 +132,17 @@ impl ReplayedStore {
     pub fn save(&self, writer: &mut impl Write) -> Result<()> {
         self.replay.encode_progress().serialize(writer)?;
         let (mut piece, mut result) = (Piece::default(), Ok(()));
-        self.disk.store.scan(&Partition(0).prefix(), &Partition::SHARD.prefix(), &mut |key, value| {
-            if piece.0.len() == ROWS_PER_PIECE {
-                result = std::mem::take(&mut piece).serialize(writer);
-            }
-            piece.0.extend((!self.watermarks.is_expired(key)).then(|| (key.to_vec(), value.to_vec())));
-            result.is_ok()
-        });
+        self.disk.directory.store.scan(
+            &Partition(0).prefix(),
+            &Partition::SHARD.prefix(),
+            &mut |key, value| {
+                if piece.0.len() == ROWS_PER_PIECE {
+                    result = std::mem::take(&mut piece).serialize(writer);
+                }
+                piece.0.extend((!self.watermarks.is_expired(key)).then(|| (key.to_vec(), value.to_vec())));
+                result.is_ok()
+            },
+        );
         result?;
         Ok((piece, Piece::default()).serialize(writer)?)
     }
@@ -118,23 +150,25 @@ impl ReplayedStore {
     pub fn apply_block(&mut self, block: &CertifiedBlock) -> Result<()> {
         self.replay.apply_block(block)?;
         if self.replay.count_unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
-            self.flush_rows();
+            self.flush_rows()?;
         }
         Ok(())
     }
 
-    fn flush_rows(&mut self) {
+    fn flush_rows(&mut self) -> Result<()> {
+        let size_bytes = self.replay.count_unflushed_bytes();
         let StateChanges { rows, live_partitions, watermark_ms, record_watermarks_ms, .. } =
             self.replay.take_changes();
-        self.disk.store.ingest(vec![rows]);
+        self.disk.ingest_rows(vec![rows], size_bytes)?;
         self.watermarks = Watermarks { watermark_ms, record_watermarks_ms };
-        self.disk.store.allow_expiry(&live_partitions, &self.watermarks);
+        self.disk.directory.store.allow_expiry(&live_partitions, &self.watermarks);
+        Ok(())
     }
 
     /// Returns the checked replay, with all its rows in the store.
     pub fn finish(&mut self) -> Result<&Replay> {
         self.replay.verify_totals()?;
-        self.flush_rows();
+        self.flush_rows()?;
         Ok(&self.replay)
     }
 }

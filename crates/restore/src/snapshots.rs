@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::ProgressSink;
 use crate::blocks::{read_blocks, replay_blocks};
+use crate::disk_reserve::DiskReserve;
 use crate::installation::Workspace;
 use crate::replayed_store::ReplayedStore;
 use crate::stop_cause::{REPLAY_DEFECT, has_replay_defect};
@@ -147,7 +148,8 @@ pub fn store_snapshot(
     let archive = Archive::open(location, network.clone())?.with_retries();
     let signer = credential.secret_key.public_key();
     archive.probe_snapshot_writing(credential)?;
-    let workspace = Workspace::create(directory)?;
+    let mut workspace = Workspace::create(directory)?;
+    workspace.reserve = DiskReserve::find(directory)?.map(Arc::new);
     let resumed =
         (!is_from_validators).then(|| start_replay(&archive, network, &workspace, Some(signer), None));
     let (mut replayed, start) = match resumed.transpose()? {

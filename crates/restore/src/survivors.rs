@@ -164,6 +164,15 @@ impl Survivors {
         network: &Network,
         lost_generation: usize,
     ) -> Result<Self> {
+        for id in directory.list_validator_directories()? {
+            let path = directory.get_data_directory(id);
+            ensure!(
+                validators.contains(&id) || !path.try_exists()?,
+                "{} is missing; put it back, because {} may have blocks that the archive lacks",
+                directory.get_key_path(id).display(),
+                path.display()
+            );
+        }
         let mut survivors = Vec::new();
         for &id in validators {
             let path = directory.get_data_directory(id);

@@ -118,9 +118,16 @@ fn import_snapshots(
         for result in chunks {
             let (shard, chunk) = result?;
             show_progress(&format!("downloading the state of shard {shard}"))?;
+            let mut result = Ok(());
             visit_rows(&chunk, |key, value| {
-                import.convert_row(shard, key, value).into_iter().for_each(|key| rows.insert_row(key, value));
+                if result.is_ok() {
+                    result = import
+                        .convert_row(shard, key, value)
+                        .into_iter()
+                        .try_for_each(|key| rows.insert_row(key, value));
+                }
             });
+            result?;
         }
         Ok(())
     })
@@ -140,7 +147,7 @@ fn import_volumes(
                 for page in node.iter_from(next_key) {
                     for (key, value) in page.iter_rows() {
                         let key = import.convert_sealed_key((shard, root), key);
-                        key.into_iter().for_each(|key| rows.insert_row(key, value));
+                        key.into_iter().try_for_each(|key| rows.insert_row(key, value))?;
                     }
                     next_key = page.end;
                 }
@@ -185,7 +192,7 @@ pub fn download_state(
     let mut rows = ImportedRows::create(network, workspace)?;
     import_snapshots(&mut sources, &mut import, &mut rows, show_progress)?;
     import_volumes(&mut sources, &import, &mut rows, show_progress)?;
-    import.take_late_records().into_iter().for_each(|(key, value)| rows.insert_row(key, &value));
+    import.take_late_records().into_iter().try_for_each(|(key, value)| rows.insert_row(key, &value))?;
     let find_certificate =
         |shard| wait_for_certificate(archive, (shard, import.get_header(shard).height), show_progress);
     let certificates = network.shards().map(find_certificate).collect::<Result<_>>()?;

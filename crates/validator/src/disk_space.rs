@@ -15,7 +15,8 @@ pub struct DiskSpace {
 }
 
 impl DiskSpace {
-    fn compute_reserve_bytes(self, state_bytes: u64) -> u64 {
+    /// Returns the free space below which a validator with `state_bytes` refuses new requests.
+    pub fn compute_reserve_bytes(self, state_bytes: u64) -> u64 {
         compute_needed_bytes(state_bytes).min(self.capacity_bytes / 5)
     }
 

@@ -48,7 +48,6 @@ mod keygen;
 mod plan;
 mod planner;
 mod protocol;
-#[expect(clippy::print_stdout)]
 mod restore;
 mod status;
 mod validator;

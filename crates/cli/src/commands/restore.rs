@@ -13,6 +13,7 @@ use mojave_restore::{
 use mojave_testbed::Progress;
 
 use super::archiver::choose_location;
+use crate::standard_output::print_result;
 use crate::terminal::Terminal;
 
 /// Rebuild this host's validators from the archive, after more than f disks of a committee are lost
@@ -141,10 +142,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         max_discarded_block_count: arguments.max_discarded_blocks,
     };
     let report = run_replay(|show_progress| restore_host(&options, show_progress))?;
-    println!(
-        "{}",
-        if arguments.json { serde_json::to_string_pretty(&report)? } else { describe_report(&report) }
-    );
+    print_result(if arguments.json {
+        serde_json::to_string_pretty(&report)?
+    } else {
+        describe_report(&report)
+    })?;
     let block_count = report.discarded_block_count;
     ensure!(
         report.is_restored,

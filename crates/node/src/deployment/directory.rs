@@ -34,13 +34,19 @@ impl HostDirectory {
         self.0.join("validators").join(id.to_string())
     }
 
-    /// Returns the validators that have a key file here, in ascending order. It fails if there is none.
-    pub fn list_validators(&self) -> Result<Vec<ValidatorId>> {
+    /// Returns the validators that have a directory here, with or without a key file.
+    pub fn list_validator_directories(&self) -> Result<Vec<ValidatorId>> {
         let directory = self.0.join("validators");
         let entries = std::fs::read_dir(&directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+        Ok(entries.iter().filter_map(|entry| parse_validator_id(entry.file_name().to_str()?)).collect())
+    }
+
+    /// Returns the validators that have a key file here, in ascending order. It fails if there is none.
+    pub fn list_validators(&self) -> Result<Vec<ValidatorId>> {
+        let directory = self.0.join("validators");
         let mut validators = Vec::new();
-        for id in entries.iter().filter_map(|entry| parse_validator_id(entry.file_name().to_str()?)) {
+        for id in self.list_validator_directories()? {
             validators.extend(mojave_storage::is_present(&self.get_key_path(id))?.then_some(id));
         }
         ensure!(!validators.is_empty(), "{} has no SHARD-INDEX/validator.key", directory.display());

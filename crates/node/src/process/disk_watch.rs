@@ -10,6 +10,13 @@ use mojave_validator::DiskSpace;
 /// A busy validator writes at most a few megabytes in this time.
 const SAMPLE_INTERVAL: Micros = 100_000;
 
+pub fn measure_disk_space(directory: &File) -> std::io::Result<DiskSpace> {
+    let statistics = rustix::fs::fstatvfs(directory)?;
+    let [available_bytes, capacity_bytes] =
+        [statistics.f_bavail, statistics.f_blocks].map(|count| count.saturating_mul(statistics.f_frsize));
+    Ok(DiskSpace { available_bytes, capacity_bytes })
+}
+
 pub(super) struct DiskWatch {
     directory: File,
     pub space: DiskSpace,
@@ -28,10 +35,7 @@ impl DiskWatch {
             return None;
         }
         self.due_at = now.saturating_add(SAMPLE_INTERVAL);
-        let statistics = rustix::fs::fstatvfs(&self.directory).ok()?;
-        let [available_bytes, capacity_bytes] =
-            [statistics.f_bavail, statistics.f_blocks].map(|count| count.saturating_mul(statistics.f_frsize));
-        self.space = DiskSpace { available_bytes, capacity_bytes };
+        self.space = measure_disk_space(&self.directory).ok()?;
         Some(self.space)
     }
 }

@@ -29,6 +29,7 @@ use mojave_validator::{Config, Storage, Tuning, Validator};
 
 use self::copy_cleanup::{CopyCleanup, EarlyCleanup};
 use self::disk_watch::DiskWatch;
+pub use self::disk_watch::measure_disk_space;
 use self::event_loop::EventLoop;
 pub use self::event_loop::StopReason;
 use self::faults::FaultyValidator;

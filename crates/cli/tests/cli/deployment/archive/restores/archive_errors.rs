@@ -100,3 +100,24 @@ fn snapshot_that_dies_at_a_write_leaves_no_files() {
     assert_eq!(process.child.wait().unwrap().code(), None);
     wait_until("its files are deleted", || !fixture.get_path("h1/restore.partial").exists());
 }
+
+/// It needs user namespaces, in which it mounts a small file system.
+#[test]
+fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
+    let mut fixture = Fixture::create(false);
+    fixture.restart_archiver("");
+    wait_until("the archive has its marker", || {
+        list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
+    });
+    // The reserve is a fifth of that file system.
+    for (used_mib, expected) in [(160, false), (40, true)] {
+        let script = format!(
+            r#"mv h1 original && mkdir h1 && unshare --map-root-user --mount sh -ec '
+                mount -t tmpfs -o size=200m small h1; cp -r original/. h1; fallocate -l {used_mib}M h1/other
+                exec "$0" {SNAPSHOT}' "$0"; code=$?; rmdir h1; mv original h1; exit $code"#
+        );
+        let is_stored = fixture.start_script("snapshot", &script).child.wait().unwrap().success();
+        let log = fs::read_to_string(fixture.get_path("snapshot.log")).unwrap();
+        assert_eq!((is_stored, log.contains("the validators need")), (expected, !expected), "{log}");
+    }
+}

@@ -1,6 +1,11 @@
 //! Restores on hosts whose data directories are damaged, reset or on another disk.
 
+use mojave_node::deployment::HostDirectory;
+use mojave_types::storage::Log;
+
 use super::*;
+
+const NO_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 600000";
 
 impl Fixture {
     fn create_stopped_after_transfer() -> Self {
@@ -8,6 +13,25 @@ impl Fixture {
         fixture.settle_transfer(1, 0);
         fixture.stop_archived_network();
         fixture
+    }
+
+    fn wait_until_level(&self) {
+        wait_until("all validators are level and idle", || {
+            let statuses = self.list_statuses();
+            statuses.chunks(4).all(|shard| {
+                shard.iter().all(|status| {
+                    (status.certified_height, status.unacknowledged_segment_count)
+                        == (shard[0].executed_height, 0)
+                })
+            })
+        });
+    }
+
+    fn stop_archiver_after_marker(&mut self) {
+        wait_until("the archive has its marker", || {
+            list_files(&self.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
+        });
+        self.archiver = None;
     }
 
     fn get_data_path(&self, host: usize, shard: u16) -> PathBuf {
@@ -109,41 +133,64 @@ fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
     assert_eq!(warnings, [false, true], "{text}");
 }
 
+/// Each prefix of a log is what a kill at that moment leaves.
 #[test]
 fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_with_wallets();
-    fixture.settle_transfer(0, 1);
-    fixture.wait_until_archived();
-    fixture.archiver = None;
-    // The archive lacks these blocks, so each restore changes nothing.
-    (0..3).for_each(|_| fixture.settle_transfer(0, 1));
-    wait_until("all validators have decided those blocks", || {
-        let statuses = fixture.list_statuses();
-        statuses[..4].iter().all(|status| status.certified_height > status.archived_height + 1)
-    });
-    // Most kills under load find a validator between a proposal and the decision of its payload.
-    let has_excluded_directory = (0..30).any(|_| {
-        fixture.run_under_load(|fixture| {
-            (0..5).for_each(|_| _ = fixture.client.submit(fixture.sign_transfer(0, 1, 1)).wait().unwrap());
-            fixture.kill_hosts();
-        });
-        fixture.hosts = Vec::new();
-        let has_excluded_directory = (1..=4).any(|host| {
+    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
+    fixture.stop_archiver_after_marker();
+    // The archive lacks these blocks, and the directories of shard 1 name theirs, so each restore changes nothing.
+    [(0, 2), (1, 3)].into_iter().for_each(|(from, to)| fixture.settle_transfer(from, to));
+    fixture.wait_until_level();
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+
+    // A decision needs 2f+1 proposals of the next round, so the first author of one cannot have made it.
+    let has_excluded_prefix = (1..=4).any(|host| {
+        let (directory, network) =
+            (HostDirectory(fixture.get_path(&format!("h{host}"))), fixture.client.network());
+        let id = directory.list_validators().unwrap()[0];
+        let (path, genesis_store) = (directory.get_data_directory(id), directory.get_genesis_store(id.shard));
+        let open_disk =
+            || mojave_storage::open(&path, &genesis_store, network.id, id, Box::new(|| {})).unwrap();
+        let mut records = Vec::new();
+        open_disk().log.replay(&mut |_, record| records.push(record.to_vec()));
+        let is_intact = |record_count: usize| {
+            fs::remove_dir_all(&path).unwrap();
+            mojave_node::initialize_data_directory(network, id, &path, &genesis_store).unwrap();
+            let mut disk = open_disk();
+            records[..record_count].iter().for_each(|record| _ = disk.log.append(&[record]));
+            disk.log.request_sync();
+            wait_until("the log is durable", || disk.log.get_durable_end() == disk.log.get_end());
+            drop(disk);
             let line = format!("{RESTORE} h{host} --json");
-            let arguments: Vec<_> = line.split(' ').collect();
-            let output = create_command(&fixture.get_path(""), &arguments).output().unwrap();
+            let output = create_command(&fixture.get_path(""), &split_words(&line)).output().unwrap();
             let report: serde_json::Value = serde_json::from_slice(&output.stdout)
                 .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
             assert_eq!(report["is_restored"], false);
-            (0..2).any(|shard| report["shards"][shard]["intact_validators"] == serde_json::json!([]))
-        });
-        if !has_excluded_directory {
-            fixture.restart_hosts(true);
-        }
-        has_excluded_directory
+            report["shards"][0]["intact_validators"] != serde_json::json!([])
+        };
+        assert!(is_intact(0), "a directory without a proposal is not intact");
+        (1..=records.len()).any(|record_count| !is_intact(record_count))
     });
-    assert!(has_excluded_directory, "all directories count as intact after each kill");
+    assert!(has_excluded_prefix, "all directories count as intact after each record");
+}
+
+#[test]
+fn data_directory_without_its_key_file_is_not_skipped() {
+    let _lock = lock_machine();
+    let fixture = Fixture::create_stopped_after_transfer();
+    fs::remove_file(fixture.get_data_path(1, 0).with_file_name("validator.key")).unwrap();
+    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "validator.key is missing");
+}
+
+#[test]
+fn restore_with_an_unwritable_standard_output_exits_with_74() {
+    let _lock = lock_machine();
+    let fixture = Fixture::create_stopped_after_transfer();
+    let mut command = create_command(&fixture.get_path(""), &split_words(&format!("{RESTORE} h1")));
+    let output = command.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(74), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Restore 1 has the id"), "{output:?}");
 }
 
 /// Without their stored blocks, the survivors are in the state of validators that no third signature has reached.
@@ -151,21 +198,12 @@ fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
 fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
     let _lock = lock_machine();
     // A snapshot has a certificate, so none may follow the archived blocks.
-    let mut fixture =
-        Fixture::create_with_wallets_and_settings("[parameters]\nsnapshot_interval_ms = 600000");
+    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
     fixture.settle_transfer(0, 1);
     fixture.wait_until_archived();
     fixture.archiver = None;
     (0..4).for_each(|index| fixture.settle_transfer(index, index + 1));
-    wait_until("all validators are level and idle", || {
-        let statuses = fixture.list_statuses();
-        statuses.chunks(4).all(|shard| {
-            shard.iter().all(|status| {
-                (status.certified_height, status.unacknowledged_segment_count)
-                    == (shard[0].executed_height, 0)
-            })
-        })
-    });
+    fixture.wait_until_level();
     let heights = [0, 4].map(|index| fixture.list_statuses()[index].certified_height);
     fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
     for (host, shard) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
