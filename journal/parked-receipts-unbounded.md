@@ -1,11 +1,14 @@
-# Parked payments ignore the backlog limit
+# Parked payments ignored the backlog limit
 
 **Found by** the tester of moves, channels and sealed records.
 
-**Symptom.** While the source of a switched move is down, all payments to its bucket are saved.
+**Symptom.** While the source of a switched move was down, all payments to its bucket were saved.
 
-**Cause.** The destination acknowledges what it parks, so no sender's channel fills.
+**Cause.** The destination acknowledged what it parked, so no sender's channel filled.
 
-**Not fixed.** No fix has been tried. Withholding the acknowledgement would block unrelated receipts, so the destination must tell the senders which bucket is full.
+**Fix.** From protocol 4 the destination counts the parked bytes of each move. Past the backlog limit it tells all shards, which refuse requests for that bucket until the handoff. Withholding
+the acknowledgement would have blocked unrelated receipts.
 
-**Test.** `payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit` is expected to fail.
+**Cost.** The limit applies per move, and what is sent during one round trip passes it.
+
+**Test.** `payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit`

@@ -22,10 +22,11 @@ pub fn check_route(buckets: &BucketTable, ownership: &Ownership, bucket: BucketI
     }
 }
 
-/// Returns whether a receipt for `account` needs a channel that is over its backlog limit.
+/// Returns whether a receipt for `account` needs a channel or a handoff that is over its backlog limit.
 #[inline]
 pub fn is_congested(channels: &Channels, ownership: &Ownership, account: AccountId) -> bool {
-    channels.is_congested(ownership.get_owner(account.bucket()))
+    let bucket = account.bucket();
+    channels.is_congested(ownership.get_owner(bucket)) || channels.is_bucket_congested(bucket)
 }
 
 #[inline]

@@ -1,7 +1,7 @@
 //! The replicated state outside buckets that release 0.1.0 did not have. Its row exists once it differs from genesis.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_control::{SaleForecast, SystemControl};
+use mojave_control::SystemControl;
 use mojave_state::State;
 use mojave_state::keys::{RowKey, decode_row};
 use mojave_types::storage::StateReader;
@@ -47,13 +47,14 @@ impl SystemRow {
     }
 }
 
-pub fn load_sale_forecast(store: &dyn StateReader) -> SaleForecast {
-    store.get(RowKey::for_sale_forecast().as_bytes()).map(|row| decode_row(&row)).unwrap_or_default()
+/// Returns the value that `write_optional_row` has stored.
+pub fn load_optional_row<T: BorshDeserialize + Default>(store: &dyn StateReader, key: RowKey) -> T {
+    store.get(key.as_bytes()).map(|row| decode_row(&row)).unwrap_or_default()
 }
 
-/// Adds `sales` to the snapshot being taken.
-pub fn write_sale_forecast(state: &mut State, sales: &SaleForecast) {
-    write_changed_row(state, RowKey::for_sale_forecast(), sales, &SaleForecast::default());
+/// Adds `value` to the snapshot being taken. The row exists once it has differed from the default.
+pub fn write_optional_row<T: BorshSerialize + Default>(state: &mut State, key: RowKey, value: &T) {
+    write_changed_row(state, key, value, &T::default());
 }
 
 /// A missing row stands for `initial_value`.

@@ -44,6 +44,8 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::SupportedVersions(_)
         | ChannelMessage::EventCancelled(_)
         | ChannelMessage::Outcome { .. }
+        | ChannelMessage::MoveCongested { .. }
+        | ChannelMessage::MoveDecongested { .. }
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

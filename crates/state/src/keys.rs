@@ -245,6 +245,10 @@ impl RowKey {
         Self::for_system_state().get_successor()
     }
 
+    pub fn for_parked_backlogs() -> Self {
+        Self::for_sale_forecast().get_successor()
+    }
+
     pub fn for_shard_timer() -> Self {
         Self::for_expiry_ticks().get_successor()
     }

@@ -130,6 +130,8 @@ pub struct ProtocolConfig {
     pub omits_implied_digests: bool,
     /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
+    /// Whether all shards refuse requests for a bucket whose parked receipts are over the backlog limit.
+    pub bounds_parked_receipts: bool,
     /// Whether the limit on future ids follows the ledger time of a bucket's previous owners too.
     pub accepts_inherited_id_times: bool,
     /// Whether a last hop whose id is pruned on the counterparty's bucket sends its outcome to the sender's record.
@@ -185,6 +187,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    bounds_parked_receipts: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
@@ -226,6 +229,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    bounds_parked_receipts: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
@@ -261,6 +265,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
     min_forecast_base_cost: 0,
     has_shard_timer: true,
+    bounds_parked_receipts: true,
     accepts_inherited_id_times: true,
     returns_pruned_outcomes: true,
     bounds_load_reports: true,

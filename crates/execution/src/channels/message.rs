@@ -104,6 +104,15 @@ pub enum Message {
         key: RequestKey,
         record: Record,
     },
+    /// From the destination to every other shard: the messages parked for `bucket` are over the backlog limit.
+    MoveCongested {
+        id: MoveId,
+        bucket: BucketId,
+    },
+    /// It follows each `MoveCongested`, at the handoff.
+    MoveDecongested {
+        id: MoveId,
+    },
 }
 
 impl Message {

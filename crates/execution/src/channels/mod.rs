@@ -2,6 +2,7 @@
 
 mod channel;
 mod message;
+mod parked_backlogs;
 
 use std::collections::VecDeque;
 use std::ops::Index;
@@ -11,6 +12,7 @@ use mojave_types::{Bundle, ChannelState, Epoch, SegmentRun, ShardId};
 
 pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT};
 pub use self::message::{Message, parse_segment};
+use self::parked_backlogs::ParkedBacklogs;
 
 /// A commit takes segments from the early windows until they reach this size.
 const MAX_EARLY_BYTES_PER_COMMIT: usize = 4 << 20;
@@ -25,6 +27,7 @@ pub struct Channels {
     pub segment_limit_bytes: usize,
     /// Indexed by shard.
     peers: Vec<Channel>,
+    pub parked_backlogs: ParkedBacklogs,
     /// Control messages from this shard to itself. It is empty between commits.
     local_messages: VecDeque<Message>,
     /// The size of the segments that this commit took from the early windows.
@@ -48,6 +51,7 @@ impl Channels {
             max_backlog_bytes,
             segment_limit_bytes: usize::MAX,
             peers,
+            parked_backlogs: ParkedBacklogs::default(),
             local_messages: VecDeque::new(),
             early_segment_bytes: 0,
         }

@@ -141,7 +141,12 @@ impl Executor {
             Message::Handoff { id, summary } => {
                 let parameters = &self.network.genesis.parameters;
                 destination.apply_handoff(state, &mut self.block, parameters, id, summary);
+                self.channels.release_parked_backlog(state, id);
             }
+            Message::MoveCongested { id, bucket } => {
+                self.channels.parked_backlogs.congested_moves.insert(id, bucket);
+            }
+            Message::MoveDecongested { id } => _ = self.channels.parked_backlogs.congested_moves.remove(&id),
             Message::Activated { id } => {
                 source.finish_move(state, id);
                 self.update_control(|control, time_ms| control.apply_activated(id, time_ms));

@@ -32,7 +32,7 @@ use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
 use crate::shard_timer::ShardTimer;
 use crate::snapshot::{SnapshotSchedule, get_interval_index};
-use crate::system_row::{SystemRow, load_sale_forecast, write_sale_forecast};
+use crate::system_row::{SystemRow, load_optional_row, write_optional_row};
 use crate::version_reports::VersionReports;
 
 /// The most parked receipts that one commit applies.
@@ -87,9 +87,11 @@ impl Executor {
         let system = SystemRow::load(&network, shard, &*store);
         if let Some((control, system)) = control.as_mut().zip(system.control) {
             Arc::make_mut(control).system = system;
-            Arc::make_mut(control).sales = Arc::new(load_sale_forecast(&*store));
+            Arc::make_mut(control).sales = Arc::new(load_optional_row(&*store, RowKey::for_sale_forecast()));
         }
         let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
+        let mut channels = Channels::new(shard, ownership.epoch, max_backlog_bytes, channels);
+        channels.parked_backlogs = load_optional_row(&*store, RowKey::for_parked_backlogs());
         let seals = Seals::load(&network, shard, &*store);
         let expiry_ticks = ExpiryTicks::load(&*store);
         let mut executor = Self {
@@ -103,7 +105,7 @@ impl Executor {
             cancellations: system.cancellations,
             proven_records: BTreeSet::new(),
             state: State::open(store, config, BucketTable::new(buckets), seals, header.height),
-            channels: Channels::new(shard, ownership.epoch, max_backlog_bytes, channels),
+            channels,
             block: BlockBuilder::new(network.id, header, expiry_ticks),
             snapshots: SnapshotSchedule::default(),
             history: VersionHistory::default(),
@@ -393,7 +395,10 @@ impl Executor {
             cancellations: self.cancellations.clone(),
         };
         system.write_row(&self.network, self.shard, &mut self.state);
-        self.control.iter().for_each(|control| write_sale_forecast(&mut self.state, &control.sales));
+        if let Some(control) = &self.control {
+            write_optional_row(&mut self.state, RowKey::for_sale_forecast(), &*control.sales);
+        }
+        write_optional_row(&mut self.state, RowKey::for_parked_backlogs(), &self.channels.parked_backlogs);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

@@ -8,8 +8,9 @@ use mojave_crypto::Digest;
 use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
-    AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, Operation, RECEIPT_COST, REQUEST_COST,
-    Receipt, ReceiptBody, Record, Refusal, Request, RequestKey, SeatRange, SignedRequest, Status, Step,
+    AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, MoveId, Operation, RECEIPT_COST,
+    REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, Request, RequestKey, SeatRange, SignedRequest,
+    Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
@@ -153,7 +154,7 @@ impl HopExecutor<'_> {
             BucketStatus::Active => self.apply_receipt(bucket, receipt, request),
             BucketStatus::AwaitingHandoff(id) => {
                 totals.parked = totals.parked.wrapping_add(receipt.body.get_value());
-                self.destination.park_message(state, id, &ParkedMessage::Receipt(receipt));
+                self.park_message(id, bucket, &ParkedMessage::Receipt(receipt));
             }
             BucketStatus::Absent => {
                 totals.sent = totals.sent.wrapping_add(receipt.body.get_value());
@@ -168,6 +169,13 @@ impl HopExecutor<'_> {
                 };
                 channels.send_message(state, ownership.get_owner(bucket), message);
             }
+        }
+    }
+
+    fn park_message(&mut self, id: MoveId, bucket: BucketId, message: &ParkedMessage) {
+        let size_bytes = self.destination.park_message(self.ledger.state, id, message);
+        if self.environment.protocol.bounds_parked_receipts {
+            self.ledger.channels.add_parked_bytes(self.ledger.state, id, bucket, size_bytes);
         }
     }
 
@@ -208,7 +216,7 @@ impl HopExecutor<'_> {
                 }
             }
             BucketStatus::AwaitingHandoff(id) => {
-                self.destination.park_message(state, id, &ParkedMessage::Outcome(key, record));
+                self.park_message(id, bucket, &ParkedMessage::Outcome(key, record));
             }
             BucketStatus::Absent => {
                 channels.send_message(state, ownership.get_owner(bucket), Message::Outcome { key, record });

@@ -231,8 +231,8 @@ impl MigrationDestination {
         block.events.push(ShardEvent::BucketActivated { id, bucket, size_bytes });
     }
 
-    /// Keeps `message` until the handoff of move `id`.
-    pub fn park_message(&mut self, state: &mut State, id: MoveId, message: &ParkedMessage) {
+    /// Keeps `message` until the handoff of move `id`. Returns its size.
+    pub fn park_message(&mut self, state: &mut State, id: MoveId, message: &ParkedMessage) -> usize {
         let incoming = self.moves.get_mut(&id).expect("a switched move is never aborted");
         let index = incoming.parked_count;
         incoming.parked_count += 1;
@@ -242,7 +242,9 @@ impl MigrationDestination {
                 (RowKey::for_parked_outcome(id, index), encode(&(key, record)))
             }
         };
+        let size_bytes = value.len();
         state.write_unversioned_row(key, Some(value));
+        size_bytes
     }
 
     /// Returns the next message that waited for the handoff of move `id`, once that is executed.

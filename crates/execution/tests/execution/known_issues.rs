@@ -8,27 +8,6 @@ use crate::harness::*;
 const DAY_MS: u64 = 86_400_000;
 
 #[test]
-#[should_panic(expected = "200 of 200 payments are parked")]
-fn payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit() {
-    let mut test = TestNetwork::with_parameters(
-        3,
-        Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() },
-    );
-    let [sender, to] = test.get_wallets();
-    test.start_move(to.bucket(), 2);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2) && test.attest(2));
-    test.now_ms += 1000;
-    for _ in 0..200 {
-        test.drain_shards(&[0, 2]);
-        let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
-        _ = test.submit(&signed);
-    }
-    test.drain_shards(&[0, 2]);
-    let parked_count = test.get_executor(2).get_header().totals.parked.money;
-    assert!((1..100).contains(&parked_count), "{parked_count} of 200 payments are parked");
-}
-
-#[test]
 #[should_panic(expected = "the backlog keeps 100 expired records")]
 fn backlog_of_a_stalled_move_drops_expired_records() {
     let mut test = TestNetwork::new(3);

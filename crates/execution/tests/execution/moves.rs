@@ -460,3 +460,47 @@ fn restore_at_any_cut_of_a_move_after_a_restored_one_activates_each_switch_once(
         assert_eq!(test.get_balance(test.get_wallet(1)), INITIAL_BALANCE);
     }
 }
+
+#[test]
+fn payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit() {
+    let mut test = TestNetwork::with_parameters(
+        3,
+        Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() },
+    );
+    let [sender, to] = test.get_wallets();
+    test.start_move(to.bucket(), 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2) && test.attest(2));
+    test.now_ms += 1000;
+    for _ in 0..200 {
+        test.drain_shards(&[0, 2]);
+        let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
+        _ = test.submit(&signed);
+    }
+    test.drain_shards(&[0, 2]);
+    let parked_count = test.get_executor(2).get_header().totals.parked.money;
+    assert!((1..100).contains(&parked_count), "{parked_count} of 200 payments are parked");
+
+    for shard in [0, 2] {
+        for _ in 0..2 {
+            test.now_ms += test.network.genesis.parameters.snapshot_interval_ms;
+            test.commit(shard, vec![Item::Tick]);
+        }
+        test.sync_secondary(shard);
+    }
+    let neighbor = test.get_wallet(2);
+    for payer in [sender, neighbor] {
+        let signed = test.sign(payer, Operation::Transfer { to, amount: 1 });
+        assert_eq!(test.submit(&signed), Err(OverloadCause::ChannelBacklog.into()));
+    }
+    let unrelated = test.sign(sender, Operation::Transfer { to: neighbor, amount: 1 });
+    test.submit(&unrelated).unwrap();
+    test.drain_shards(&[0, 2]);
+    assert_eq!(test.get_final_entry(unrelated.request.key).status, Settled);
+
+    test.drain();
+    for payer in [sender, neighbor] {
+        assert_eq!(test.run(payer, Operation::Transfer { to, amount: 1 }), Settled);
+    }
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + parked_count + 2);
+    test.verify_history();
+}
