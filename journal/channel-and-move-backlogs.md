@@ -29,8 +29,8 @@ it is one range deletion. A row that changes during the scan is sent at once if 
 backlog row otherwise, so an old value never follows a new one. Each commit sends what it added plus a fixed part, so the
 scan ends under any traffic.
 
-Its table must not be an expiring one, although it holds request records. The store prunes those at times that differ
-between validators, and their deltas would then differ too.
+The store prunes expired records at times that differ between validators, so the scan
+[skips them](stalled-move-backlog.md) by ledger time.
 
 `CaughtUp` waits for the acknowledgement of a backlog that took several blocks, or the handoff would queue behind it and
 lengthen the unavailability. A backlog that fits in one block skips that round trip, which keeps small moves short.

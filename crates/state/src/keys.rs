@@ -23,6 +23,7 @@ pub const BALANCE_TABLE: u8 = 6;
 pub const RECORD_TABLE: u8 = FIRST_EXPIRING_TABLE;
 const LATE_RECORD_TABLE: u8 = FIRST_EXPIRING_TABLE + 1;
 const LATE_COUNT_TABLE: u8 = FIRST_EXPIRING_TABLE + 2;
+/// The last table, as `RowKey::list_backlog_ranges` assumes.
 const SEALED_RANGE_TABLE: u8 = FIRST_EXPIRING_TABLE + 3;
 
 // The tables of `Partition::SHARD`.
@@ -37,8 +38,15 @@ const SEALS_TABLE: u8 = 0x18;
 const EXPIRY_TICKS_TABLE: u8 = 0x1e;
 const RESTORE_TABLE: u8 = 0x1f;
 
-/// The only table of a backlog partition. It does not expire, so the store prunes no record in it.
+/// The first table of a backlog partition. Under `BacklogLayout::Permanent` it is the only one.
 const BACKLOG_TABLE: u8 = 0x20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BacklogLayout {
+    Permanent,
+    /// A row of an expiring table keeps that table, so the store prunes it.
+    Expiring,
+}
 
 /// Returns the partition that holds the rows changed during the copy of move `id`.
 pub fn get_backlog_partition(id: MoveId) -> Partition {
@@ -249,6 +257,10 @@ impl RowKey {
         Self::for_sale_forecast().get_successor()
     }
 
+    pub fn for_first_expiring_backlog() -> Self {
+        Self::for_parked_backlogs().get_successor()
+    }
+
     pub fn for_shard_timer() -> Self {
         Self::for_expiry_ticks().get_successor()
     }
@@ -286,9 +298,32 @@ impl RowKey {
         Self::for_table(Partition::SHARD, table).append(&queue.to_be_bytes()).append(&index.to_be_bytes())
     }
 
-    /// `suffix` identifies the changed row of the bucket. With an empty one, this is the prefix of the backlog.
-    pub fn for_backlog(id: MoveId, suffix: &[u8]) -> Self {
-        Self::for_table(get_backlog_partition(id), BACKLOG_TABLE).append(suffix)
+    /// `suffix` identifies the changed row of the bucket. The keys have the order of their suffixes.
+    pub fn for_backlog(id: MoveId, layout: BacklogLayout, suffix: &[u8]) -> Self {
+        let partition = get_backlog_partition(id);
+        if layout == BacklogLayout::Expiring
+            && suffix.first().is_some_and(|table| *table >= FIRST_EXPIRING_TABLE)
+        {
+            Self::from_suffix(partition, suffix)
+        } else {
+            Self::for_table(partition, BACKLOG_TABLE).append(suffix)
+        }
+    }
+
+    /// Returns the ascending ranges with the rows of a backlog that have not expired at `watermark_ms`.
+    pub fn list_backlog_ranges(id: MoveId, watermark_ms: u64) -> impl Iterator<Item = (Self, Self)> {
+        [BACKLOG_TABLE].into_iter().chain(FIRST_EXPIRING_TABLE..=SEALED_RANGE_TABLE).map(move |table| {
+            let prefix = Self::for_table(get_backlog_partition(id), table);
+            (
+                if table == BACKLOG_TABLE { prefix } else { prefix.append_time(watermark_ms) },
+                prefix.get_prefix_end(),
+            )
+        })
+    }
+
+    /// Returns the `suffix` of a result of [`Self::for_backlog`].
+    pub fn parse_backlog_suffix(&self) -> &[u8] {
+        if self.get_table() == BACKLOG_TABLE { self.get_fields() } else { self.get_suffix() }
     }
 
     #[inline]

@@ -130,6 +130,8 @@ pub struct ProtocolConfig {
     pub omits_implied_digests: bool,
     /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
+    /// Whether the records in the backlog of a move expire. Otherwise they stay until they are sent.
+    pub expires_backlog_records: bool,
     /// Whether all shards refuse requests for a bucket whose parked receipts are over the backlog limit.
     pub bounds_parked_receipts: bool,
     /// Whether the limit on future ids follows the ledger time of a bucket's previous owners too.
@@ -187,6 +189,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    expires_backlog_records: false,
     bounds_parked_receipts: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
@@ -229,6 +232,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    expires_backlog_records: false,
     bounds_parked_receipts: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
@@ -265,6 +269,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
     min_forecast_base_cost: 0,
     has_shard_timer: true,
+    expires_backlog_records: true,
     bounds_parked_receipts: true,
     accepts_inherited_id_times: true,
     returns_pruned_outcomes: true,

@@ -118,7 +118,7 @@ impl Executor {
                     self.create_hop_executor().route_receipt(receipt, None);
                 }
             }
-            Message::Prepare { id, route } => source.prepare_move(state, id, route),
+            Message::Prepare { id, route } => source.prepare_move(state, self.protocol, id, route),
             Message::Abort { id, route } if route.source == self.shard => source.abort_move(state, id),
             Message::Abort { id, route } => destination.discard_moves(state, route.bucket, MoveId(id.0 + 1)),
             Message::Manifest { id, route, manifest, exporters } => {

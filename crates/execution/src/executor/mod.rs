@@ -83,7 +83,9 @@ impl Executor {
     /// Resumes from the snapshot in `store`, or from genesis if it has only the rows of `genesis::plan_rows`.
     pub fn open(network: Arc<Network>, shard: ShardId, store: SharedReader, config: CacheConfig) -> Self {
         let (row, buckets) = ShardRow::load(&network, shard, &*store);
-        let ShardRow { header, position, ownership, mut control, channels, source, destination, load } = row;
+        let ShardRow { header, position, ownership, mut control, channels, mut source, destination, load } =
+            row;
+        source.first_expiring_id = load_optional_row(&*store, RowKey::for_first_expiring_backlog());
         let system = SystemRow::load(&network, shard, &*store);
         if let Some((control, system)) = control.as_mut().zip(system.control) {
             Arc::make_mut(control).system = system;
@@ -328,7 +330,9 @@ impl Executor {
             let timer_ms = self.get_timer_ms();
             self.destination.advance_move(&mut self.state, &mut self.channels, self.protocol, timer_ms, id);
         }
-        self.source.advance_moves(&mut self.state, &mut self.channels, &self.network.genesis.parameters);
+        let (parameters, ledger_time_ms) =
+            (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
+        self.source.advance_moves(&mut self.state, &mut self.channels, parameters, ledger_time_ms);
     }
 
     fn send_reports(&mut self) {
@@ -399,6 +403,11 @@ impl Executor {
             write_optional_row(&mut self.state, RowKey::for_sale_forecast(), &*control.sales);
         }
         write_optional_row(&mut self.state, RowKey::for_parked_backlogs(), &self.channels.parked_backlogs);
+        write_optional_row(
+            &mut self.state,
+            RowKey::for_first_expiring_backlog(),
+            &self.source.first_expiring_id,
+        );
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

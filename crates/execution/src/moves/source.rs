@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_state::keys::{BALANCE_TABLE, RowKey, get_backlog_partition, parse_partition};
+use mojave_state::keys::{BALANCE_TABLE, BacklogLayout, RowKey, get_backlog_partition, parse_partition};
 use mojave_state::planted_bugs::{self, PlantedBug};
 use mojave_state::{BucketSummary, BucketTable, Seals, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BlockHeader, BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, Height, ManifestId, MoveId, MoveTask,
-    Parameters, ValidatorIndex, ValidatorSet, decode, encode,
+    Parameters, ProtocolConfig, ValidatorIndex, ValidatorSet, decode, encode,
 };
 
 use crate::channels::{Channels, Message};
@@ -106,6 +106,9 @@ impl OutgoingMove {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct MigrationSource {
     moves: BTreeMap<MoveId, OutgoingMove>,
+    /// The first move with `BacklogLayout::Expiring`. It is stored separately, because the encoding of `moves` is released.
+    #[borsh(skip)]
+    pub first_expiring_id: Option<MoveId>,
 }
 
 impl MigrationSource {
@@ -123,7 +126,12 @@ impl MigrationSource {
         self.moves.values().any(|outgoing| outgoing.can_send_backlog(channels, parameters))
     }
 
-    pub fn prepare_move(&mut self, state: &State, id: MoveId, route: BucketMove) {
+    fn get_backlog_layout(&self, id: MoveId) -> BacklogLayout {
+        let is_expiring = self.first_expiring_id.is_some_and(|first_id| first_id <= id);
+        if is_expiring { BacklogLayout::Expiring } else { BacklogLayout::Permanent }
+    }
+
+    pub fn prepare_move(&mut self, state: &State, protocol: &ProtocolConfig, id: MoveId, route: BucketMove) {
         // The control state starts a move only after the previous one's activation.
         if !state.buckets.is_active(route.bucket) {
             return;
@@ -139,6 +147,9 @@ impl MigrationSource {
             new_backlog_bytes: 0,
         };
         self.moves.insert(id, outgoing);
+        if protocol.expires_backlog_records {
+            self.first_expiring_id.get_or_insert(id);
+        }
     }
 
     /// Binds the moves that this commit prepared to its last block, at `height`. Returns their buckets.
@@ -226,12 +237,13 @@ impl MigrationSource {
             changed_rows.insert(key, (id, Some(value)));
         }
         for (key, (id, value)) in changed_rows {
+            let layout = self.get_backlog_layout(id);
             let outgoing = self.moves.get_mut(&id).expect("the move was listed above");
             let suffix = key.get_suffix();
             if outgoing.belongs_in_backlog(suffix) {
                 let row = encode(&value);
                 outgoing.new_backlog_bytes += suffix.len() + row.len();
-                state.write_unversioned_row(RowKey::for_backlog(id, suffix), Some(row));
+                state.write_unversioned_row(RowKey::for_backlog(id, layout, suffix), Some(row));
             } else {
                 let destination = outgoing.route.destination;
                 channels.send_message(
@@ -244,8 +256,15 @@ impl MigrationSource {
     }
 
     /// Runs after the last write to a bucket in each commit.
-    pub fn advance_moves(&mut self, state: &mut State, channels: &mut Channels, parameters: &Parameters) {
+    pub fn advance_moves(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        parameters: &Parameters,
+        ledger_time_ms: u64,
+    ) {
         self.capture_changed_rows(state, channels);
+        let watermark_ms = ledger_time_ms.saturating_sub(parameters.record_retention_ms);
         let mut budget_bytes = MAX_BACKLOG_BYTES_PER_COMMIT;
         for id in self.moves.keys().copied().collect::<Vec<_>>() {
             let mut outgoing = self.moves.remove(&id).expect("the move was listed above");
@@ -255,8 +274,14 @@ impl MigrationSource {
                     if outgoing.can_send_backlog(channels, parameters) { budget_bytes } else { 0 };
                 let max_bytes = new_bytes + share_bytes.max(MIN_BACKLOG_BYTES_PER_COMMIT);
                 let sent_bytes;
-                (outgoing.phase, sent_bytes) =
-                    Self::send_backlog(state, channels, id, outgoing.route, cursor.as_deref(), max_bytes);
+                (outgoing.phase, sent_bytes) = self.send_backlog(
+                    state,
+                    channels,
+                    (id, outgoing.route),
+                    cursor.as_deref(),
+                    watermark_ms,
+                    max_bytes,
+                );
                 budget_bytes = budget_bytes.saturating_sub(sent_bytes.saturating_sub(new_bytes));
             }
             let channel = &channels[outgoing.route.destination];
@@ -273,23 +298,31 @@ impl MigrationSource {
         }
     }
 
-    /// Sends about `max_bytes` of the backlog after `cursor`. Returns the next phase and the size sent.
+    /// Sends about `max_bytes` of the backlog after `cursor`. Returns the next phase and the size sent. It skips the rows
+    /// below `watermark_ms`, which each validator's store prunes at another time.
     fn send_backlog(
+        &self,
         state: &mut State,
         channels: &mut Channels,
-        id: MoveId,
-        route: BucketMove,
+        (id, route): (MoveId, BucketMove),
         cursor: Option<&[u8]>,
+        watermark_ms: u64,
         max_bytes: usize,
     ) -> (Phase, usize) {
-        let prefix = RowKey::for_backlog(id, &[]);
-        let start = cursor.map_or(prefix, |cursor| RowKey::for_backlog(id, cursor).get_successor());
+        let next_key =
+            cursor.map(|cursor| RowKey::for_backlog(id, self.get_backlog_layout(id), cursor).get_successor());
         let (mut rows, mut sent_bytes) = (Vec::new(), 0);
-        state.rows.scan(start, prefix.get_prefix_end(), |key, row| {
-            sent_bytes += key.get_fields().len() + row.len();
-            rows.push((key.get_fields().to_vec(), decode(row).expect("a backlog row is an optional value")));
-            sent_bytes < max_bytes
-        });
+        for (start, end) in RowKey::list_backlog_ranges(id, watermark_ms) {
+            if sent_bytes >= max_bytes {
+                break;
+            }
+            state.rows.scan(next_key.map_or(start, |key| key.max(start)), end, |key, row| {
+                let suffix = key.parse_backlog_suffix();
+                sent_bytes += suffix.len() + row.len();
+                rows.push((suffix.to_vec(), decode(row).expect("a backlog row is an optional value")));
+                sent_bytes < max_bytes
+            });
+        }
         let phase = if sent_bytes >= max_bytes {
             Phase::CatchingUp { cursor: rows.last().map(|(suffix, _)| suffix.clone()) }
         } else {
@@ -314,14 +347,16 @@ impl MigrationSource {
         id: MoveId,
     ) {
         let outgoing = self.moves.get_mut(&id).expect("only an exported move is switched");
-        let route = outgoing.route;
+        let (route, partition) = (outgoing.route, outgoing.partition);
         // A move that was switched on `Message::Staged` may still have a backlog.
-        match std::mem::replace(&mut outgoing.phase, Phase::HandedOff) {
-            Phase::Copying => _ = Self::send_backlog(state, channels, id, route, None, usize::MAX),
-            Phase::CatchingUp { cursor } => {
-                _ = Self::send_backlog(state, channels, id, route, cursor.as_deref(), usize::MAX)
-            }
-            Phase::Prepared | Phase::Draining { .. } | Phase::CaughtUp | Phase::HandedOff => {}
+        let remainder = match std::mem::replace(&mut outgoing.phase, Phase::HandedOff) {
+            Phase::Copying => Some(None),
+            Phase::CatchingUp { cursor } => Some(cursor),
+            Phase::Prepared | Phase::Draining { .. } | Phase::CaughtUp | Phase::HandedOff => None,
+        };
+        if let Some(cursor) = remainder {
+            let watermark_ms = header.ledger_time_ms.saturating_sub(parameters.record_retention_ms);
+            self.send_backlog(state, channels, (id, route), cursor.as_deref(), watermark_ms, usize::MAX);
         }
         let mut summary = BucketSummary {
             watermark_ms: state.buckets.get_watermark_ms(
@@ -331,7 +366,7 @@ impl MigrationSource {
             ),
             ..state.buckets[route.bucket].summary
         };
-        let bounds = state.seals.hand_off_records(outgoing.partition, &mut summary);
+        let bounds = state.seals.hand_off_records(partition, &mut summary);
         if bounds.frozen_before_ms > 0 {
             channels.send_message(state, route.destination, Message::SealBounds { id, bounds });
         }

@@ -1,6 +1,7 @@
 //! The move protocol, step by step. Wallet i starts in bucket i on shard i modulo the shard count.
 
 use mojave_crypto::Digest;
+use mojave_state::keys::get_backlog_partition;
 use mojave_types::Status::{Saved, Settled};
 use mojave_types::storage::Partition;
 use mojave_types::*;
@@ -503,4 +504,60 @@ fn payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit(
     }
     assert_eq!(test.get_balance(to), INITIAL_BALANCE + parked_count + 2);
     test.verify_history();
+}
+
+#[test]
+fn backlog_of_a_stalled_move_drops_expired_records() {
+    let mut test = TestNetwork::new(3);
+    let [_, sender] = test.get_wallets();
+    let id = test.start_move(sender.bucket(), 2);
+    assert!(test.relay(0, 1) && test.attest(1));
+    for _ in 0..100 {
+        let signed = test.sign(sender, Operation::Transfer { to: sender, amount: 1 });
+        test.submit(&signed).unwrap();
+    }
+    for _ in 0..4 {
+        test.now_ms += test.network.genesis.parameters.record_retention_ms;
+        test.commit(1, vec![Item::Tick]);
+    }
+    // The store in memory deletes only half of the rows below its watermark, as a compaction may.
+    let replica = &test.shards[1].primary;
+    let rows = replica.read_partitions(&[get_backlog_partition(id)]).0;
+    // One row is that of the account.
+    let record_count = rows.iter().filter(|(key, _)| !replica.watermarks.is_expired(key)).count() - 1;
+    assert!(record_count == 0, "the backlog keeps {record_count} expired records");
+}
+
+#[test]
+fn stalled_move_delivers_exactly_the_unexpired_records_across_an_activation() {
+    for is_activated_first in [true, false] {
+        let mut test = TestNetwork::with_protocol(3, ProtocolVersion::V3);
+        let [_, sender] = test.get_wallets();
+        let version = ProtocolVersion::V4;
+        (0..3).for_each(|shard| test.report_version(shard, 0..4, version));
+        test.drain();
+        for is_activation in [is_activated_first, !is_activated_first] {
+            if is_activation {
+                let action = PlanAction::ActivateProtocol { version, ignored_validators: Vec::new() };
+                assert_eq!(test.decide_plan(action), None);
+            } else {
+                test.start_move(BUCKET, 2);
+            }
+            assert!(test.relay(0, 1));
+        }
+        let batches = [(); 3].map(|()| {
+            test.now_ms += test.network.genesis.parameters.record_retention_ms * 2 / 3;
+            let operation = Operation::Transfer { to: sender, amount: 1 };
+            let batch: Vec<_> = (0..6000).map(|_| test.sign(sender, operation.clone())).collect();
+            test.commit(1, batch.iter().cloned().map(Item::Request).collect());
+            test.restart_secondary(1);
+            batch
+        });
+        test.drain();
+        assert_eq!(test.find_active_shard(BUCKET), Some(2));
+        assert_eq!(test.submit(&batches[0][0]), Err(Refusal::OutcomeUnknown));
+        let resends = batches[1..].iter().flatten().cloned().map(Item::Request).collect();
+        let entries = &test.commit(2, resends)[0].entries;
+        assert_eq!(entries.iter().filter(|entry| entry.step == Step::Replay).count(), 12_000);
+    }
 }
