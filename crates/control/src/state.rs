@@ -79,6 +79,9 @@ pub struct ControlState {
     /// It is stored separately too.
     #[borsh(skip)]
     pub sales: Arc<SaleForecast>,
+    /// The time of the validators' clocks, while ledger time stands still ahead of it. Sales open by that time.
+    #[borsh(skip)]
+    clock_time_ms: Option<u64>,
 }
 
 impl ControlState {
@@ -99,7 +102,17 @@ impl ControlState {
             verdicts: VerdictHistory::default(),
             system: SystemControl::new(network),
             sales: Arc::default(),
+            clock_time_ms: None,
         }
+    }
+
+    /// Lets `standstill_ms` pass without ledger time, by dating the reports and the moves earlier.
+    pub fn observe_standstill(&mut self, standstill_ms: u64, clock_time_ms: Option<u64>) {
+        self.clock_time_ms = clock_time_ms;
+        let times_ms = (self.reported_at_ms.iter_mut())
+            .chain(self.moves.iter_mut().map(|status| &mut status.started_at_ms))
+            .chain(self.move_ended_at_ms.values_mut());
+        times_ms.for_each(|time_ms| *time_ms = time_ms.saturating_sub(standstill_ms));
     }
 
     /// Decides a plan whose signature is valid. A plan from a key that is not in genesis or is revoked, and a plan
@@ -213,7 +226,7 @@ impl ControlState {
     }
 
     pub fn apply_upcoming_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
-        Arc::make_mut(&mut self.sales).add_sale(sale, ledger_time_ms);
+        Arc::make_mut(&mut self.sales).add_sale(sale, self.clock_time_ms.unwrap_or(ledger_time_ms));
     }
 
     /// Marks a move whose destination has its copy for the next switch, if its backlog is small.
@@ -270,7 +283,8 @@ impl ControlState {
         let mut loads: Vec<_> = loads.collect();
         let protocol = self.system.config.protocol_version.find_config();
         let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);
-        self.sales.add_costs(&mut loads, min_base_cost, self.reported_at_ms.len(), ledger_time_ms);
+        let sale_time_ms = self.clock_time_ms.unwrap_or(ledger_time_ms);
+        self.sales.add_costs(&mut loads, min_base_cost, self.reported_at_ms.len(), sale_time_ms);
         let cooling_down = (self.move_ended_at_ms.iter())
             .map(|(bucket, ended_at_ms)| (*bucket, ended_at_ms.saturating_add(self.cooldown_ms)))
             .filter(|(_, until_ms)| ledger_time_ms < *until_ms);

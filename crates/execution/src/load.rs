@@ -12,9 +12,19 @@ use crate::moves::estimate_copied_bytes;
 pub struct LoadMeter {
     /// The start of the interval that the next report covers. It is `None` while there is no cost to report.
     interval_start_ms: Option<u64>,
+    /// The time since the previous commit that ledger time does not show.
+    #[borsh(skip)]
+    standstill_ms: u64,
 }
 
 impl LoadMeter {
+    /// Starts a commit, before which `standstill_ms` have passed without ledger time. The interval includes them.
+    pub fn observe_standstill(&mut self, standstill_ms: u64) {
+        self.standstill_ms = standstill_ms;
+        self.interval_start_ms =
+            self.interval_start_ms.map(|start_ms| start_ms.saturating_sub(standstill_ms));
+    }
+
     /// Notes that the open block has a cost.
     #[inline]
     pub fn start_interval(&mut self, parameters: &Parameters, block: &BlockBuilder) {
@@ -22,7 +32,8 @@ impl LoadMeter {
             // The work of a commit arrived since the previous one, unless the shard was idle.
             let min_start_ms =
                 block.header.ledger_time_ms.saturating_sub(parameters.load_report_interval_ms / 2);
-            self.interval_start_ms = Some(block.get_finished_header().ledger_time_ms.max(min_start_ms));
+            let previous_ms = block.get_finished_header().ledger_time_ms.saturating_sub(self.standstill_ms);
+            self.interval_start_ms = Some(previous_ms.max(min_start_ms));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The replicated time by which a shard paces its own work: grace periods, snapshots and seals.
+//! The replicated time by which a shard paces its own work: grace periods, snapshots, seals, load reports and cooldowns.
 //!
 //! It equals ledger time until clocks that were fast are corrected. Ledger time then stands still, and this goes on.
 
@@ -32,14 +32,22 @@ impl ShardTimer {
         }
     }
 
-    /// Counts a commit. One of the first round has the timestamp 0.
-    pub fn observe_commit(&mut self, timestamp_ms: u64, ledger_time_ms: u64) {
+    /// Counts a commit. One of the first round has the timestamp 0. Returns how far the timer has advanced without
+    /// ledger time.
+    pub fn observe_commit(&mut self, timestamp_ms: u64, ledger_time_ms: u64) -> u64 {
         let is_far_behind = |time_ms: u64| timestamp_ms.saturating_add(MAX_LAG_MS) < time_ms;
         let is_standing_still = timestamp_ms > 0 && is_far_behind(ledger_time_ms);
         let previous_ms = self.timestamp_ms.filter(|time_ms| is_standing_still && !is_far_behind(*time_ms));
         let previous_ms = previous_ms.unwrap_or(timestamp_ms);
-        self.lead_ms = self.lead_ms.saturating_add(timestamp_ms.saturating_sub(previous_ms));
+        let standstill_ms = timestamp_ms.saturating_sub(previous_ms);
+        self.lead_ms = self.lead_ms.saturating_add(standstill_ms);
         self.timestamp_ms = is_standing_still.then_some(previous_ms.max(timestamp_ms));
+        standstill_ms
+    }
+
+    /// Returns the time of the validators' clocks, if ledger time stands still ahead of it.
+    pub fn get_clock_time_ms(&self) -> Option<u64> {
+        self.timestamp_ms
     }
 
     pub fn get_time_ms(&self, ledger_time_ms: u64) -> u64 {

@@ -11,6 +11,7 @@ mod spread;
 mod stalls;
 mod submission;
 mod trend;
+mod view_timer;
 
 pub use config::PlannerConfig;
 pub use planner::Planner;

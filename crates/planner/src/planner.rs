@@ -13,6 +13,7 @@ use crate::settled_costs::SettledCosts;
 use crate::stalls::StallDetector;
 use crate::submission::build_plan;
 use crate::trend::{LoadSample, LoadTrend, Urgency};
+use crate::view_timer::ViewTimer;
 
 /// A shard that reports again after an outage is ignored this long, while it works off its backlog.
 const RECOVERY_MS: u64 = 5000;
@@ -24,7 +25,7 @@ struct ShardHistory {
     has_reported: bool,
     /// The load in the previous view. A change means that a new report has arrived.
     load: u64,
-    /// The ledger time of the view in which `load` changed.
+    /// The time of the `ViewTimer` at which `load` changed.
     changed_at_ms: u64,
     trend: LoadTrend,
     ignored_until_ms: u64,
@@ -33,7 +34,7 @@ struct ShardHistory {
 /// Everything that it remembers can be rebuilt from a few views, so it needs no storage.
 pub struct Planner {
     config: PlannerConfig,
-    ledger_time_ms: u64,
+    timer: ViewTimer,
     smoothed_costs: BucketCosts,
     settled_costs: SettledCosts,
     stalls: StallDetector,
@@ -44,7 +45,7 @@ impl Planner {
     pub fn new(config: PlannerConfig) -> Self {
         Self {
             config,
-            ledger_time_ms: 0,
+            timer: ViewTimer::default(),
             smoothed_costs: BucketCosts::default(),
             settled_costs: SettledCosts::default(),
             stalls: StallDetector::default(),
@@ -100,14 +101,12 @@ impl Planner {
         network.shards().filter(is_available).collect()
     }
 
-    /// A view whose ledger time has not advanced yields no moves.
+    /// A view with the previous ledger time and loads yields no moves.
     fn plan_moves(&mut self, network: &Network, view: &ControlView, now_ms: u64) -> Option<PlanAction> {
-        let elapsed_ms =
-            view.ledger_time_ms.checked_sub(self.ledger_time_ms).filter(|elapsed| *elapsed > 0)?;
-        self.ledger_time_ms = view.ledger_time_ms;
+        let elapsed_ms = self.timer.observe_view(view, now_ms)?;
         let earlier_costs = self.smoothed_costs.clone();
         self.smoothed_costs.add_view(view, elapsed_ms);
-        self.settled_costs.follow_averages(&self.smoothed_costs, view.ledger_time_ms);
+        self.settled_costs.follow_averages(&self.smoothed_costs, self.timer.time_ms);
         let mut available = self.list_available_shards(network, view, now_ms);
         let mut loads = project_shard_loads(network, view, &[]);
         let smoothed_loads = self.smoothed_costs.sum_by_owner(&project_owners(view), loads.len());
@@ -134,8 +133,8 @@ impl Planner {
                 continue;
             }
             // A report ends with a commit, so it covers more than its nominal interval.
-            let previous_ms = std::mem::replace(&mut history.changed_at_ms, view.ledger_time_ms);
-            let interval_ms = (view.ledger_time_ms - previous_ms).min(report_interval_ms.saturating_mul(2));
+            let previous_ms = std::mem::replace(&mut history.changed_at_ms, self.timer.time_ms);
+            let interval_ms = (self.timer.time_ms - previous_ms).min(report_interval_ms.saturating_mul(2));
             let buckets =
                 if history.load as f64 > hot_load { list_movable_buckets(view, shard) } else { Vec::new() };
             let is_concentrated = earlier_costs.has_distribution_changed(parameters, view, &buckets);

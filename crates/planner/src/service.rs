@@ -12,10 +12,11 @@ use mojave_types::{ControlView, PlanAction, ValidatorId, ValidatorStatus};
 use crate::config::PlannerConfig;
 use crate::planner::Planner;
 use crate::submission::PlanSubmitter;
+use crate::view_timer::ViewTimer;
 
-/// The least time from one view to the next while ledger time advances.
+/// The least time from one view to the next while ledger time or the loads change.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The same once ledger time has stood still for `IDLE_VIEW_COUNT` views. Reads cause no rounds or writes.
+/// The same once neither has changed for `IDLE_VIEW_COUNT` views. Reads cause no rounds or writes.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_VIEW_COUNT: u32 = 20;
 /// The planner is not ready once its newest view is this old.
@@ -60,7 +61,7 @@ pub fn run_planner(
 ) {
     let read_task = status.add_task("read_control_state", VIEW_TIMEOUT);
     let (mut planner, mut submitter) = (Planner::new(config), PlanSubmitter::new(client, secret_key));
-    let (started_at, mut ledger_time_ms, mut unchanged_count) = (Instant::now(), 0, 0_u32);
+    let (started_at, mut timer, mut unchanged_count) = (Instant::now(), ViewTimer::default(), 0_u32);
     let mut progress = ProgressPoller::default();
     while !should_stop.load(Ordering::Relaxed) {
         unchanged_count = unchanged_count.saturating_add(1);
@@ -76,10 +77,10 @@ pub fn run_planner(
                     view.is_planner_paused,
                 );
                 status.set_gauge("moves", "Moves in progress.", vec![], view.moves.len() as f64);
-                if std::mem::replace(&mut ledger_time_ms, view.ledger_time_ms) != view.ledger_time_ms {
+                let now_ms = started_at.elapsed().as_millis() as u64;
+                if timer.observe_view(&view, now_ms).is_some() {
                     unchanged_count = 0;
                 }
-                let now_ms = started_at.elapsed().as_millis() as u64;
                 // A read takes two round trips.
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
                 progress.poll_validators(client, &view, now_ms, &mut planner);

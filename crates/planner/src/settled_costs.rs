@@ -19,10 +19,10 @@ pub struct SettledCosts {
 }
 
 impl SettledCosts {
-    pub fn follow_averages(&mut self, averages: &BucketCosts, ledger_time_ms: u64) {
-        if ledger_time_ms >= self.copied_at_ms + PERIOD_MS {
+    pub fn follow_averages(&mut self, averages: &BucketCosts, time_ms: u64) {
+        if time_ms >= self.copied_at_ms + PERIOD_MS {
             let previous = self.copies.take().map_or_else(|| averages.clone(), |[_, newer]| newer);
-            (self.copies, self.copied_at_ms) = (Some([previous, averages.clone()]), ledger_time_ms);
+            (self.copies, self.copied_at_ms) = (Some([previous, averages.clone()]), time_ms);
         }
     }
 

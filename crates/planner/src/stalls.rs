@@ -74,7 +74,7 @@ impl StallDetector {
             }
             let shards = [route.source, route.destination];
             let reported = shards.iter().filter_map(|shard| shard_progress.get(shard).copied()).max();
-            let has_new_status = status != Some(&tracked.status);
+            let has_new_status = status.map(|status| status.phase) != Some(tracked.status.phase);
             if let Some(progress) = has_new_status.then_some(Progress::Confirmed).or(reported) {
                 shard_progress.extend(shards.map(|shard| (shard, progress)));
                 tracked.progressed_at_ms = now_ms;

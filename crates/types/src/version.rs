@@ -128,7 +128,7 @@ pub struct ProtocolConfig {
     pub has_tentative_blocks: bool,
     /// Whether first receipts and the records of transfers leave out a digest that follows from their other fields.
     pub omits_implied_digests: bool,
-    /// Whether grace periods, snapshots and seals go on while ledger time is ahead of the clocks and stands still.
+    /// Whether grace periods, snapshots, seals and load control go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
     /// Whether the records in the backlog of a move expire. Otherwise they stay until they are sent.
     pub expires_backlog_records: bool,

@@ -87,7 +87,9 @@ impl Executor {
             row;
         source.first_expiring_id = load_optional_row(&*store, RowKey::for_first_expiring_backlog());
         let system = SystemRow::load(&network, shard, &*store);
+        let timer = ShardTimer::load(&*store);
         if let Some((control, system)) = control.as_mut().zip(system.control) {
+            Arc::make_mut(control).observe_standstill(0, timer.get_clock_time_ms());
             Arc::make_mut(control).system = system;
             Arc::make_mut(control).sales = Arc::new(load_optional_row(&*store, RowKey::for_sale_forecast()));
         }
@@ -97,7 +99,7 @@ impl Executor {
         let seals = Seals::load(&network, shard, &*store);
         let expiry_ticks = ExpiryTicks::load(&*store);
         let mut executor = Self {
-            timer: ShardTimer::load(&*store),
+            timer,
             entry_time_ms: header.ledger_time_ms,
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
@@ -194,7 +196,13 @@ impl Executor {
         let ledger_time_ms = previous_ms.max(timestamp_ms);
         self.block.header.ledger_time_ms = ledger_time_ms;
         if self.protocol.has_shard_timer {
-            self.timer.observe_commit(timestamp_ms, ledger_time_ms);
+            let previous_clock_ms = self.timer.get_clock_time_ms();
+            let standstill_ms = self.timer.observe_commit(timestamp_ms, ledger_time_ms);
+            self.load.observe_standstill(standstill_ms);
+            let clock_time_ms = self.timer.get_clock_time_ms();
+            if let Some(control) = self.control.as_mut().filter(|_| clock_time_ms != previous_clock_ms) {
+                Arc::make_mut(control).observe_standstill(standstill_ms, clock_time_ms);
+            }
         }
         let period_ms = self.network.genesis.parameters.record_retention_ms.max(1);
         let period_count = ledger_time_ms / period_ms - previous_ms / period_ms;

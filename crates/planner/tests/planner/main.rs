@@ -224,3 +224,25 @@ fn spread_evens_out_counts_and_leaves_pinned_buckets() {
     }
     assert_eq!(spread_buckets(&model.network, &view, &buckets, &shards), []);
 }
+
+#[test]
+fn step_is_spread_while_ledger_time_stands_still() {
+    let mut model = Model::new(4, 6900.0);
+    model.frozen_time_ms = Some(model.build_view().ledger_time_ms);
+    model.run(10_000);
+    model.add_promoter_cost(32, 1800.0);
+    model.run(5000);
+    assert!(model.compute_peak_ratio() < 1.25, "peak ratio {}", model.compute_peak_ratio());
+}
+
+#[test]
+fn stuck_move_is_aborted_while_ledger_time_stands_still() {
+    let mut model = Model::new(4, 6900.0);
+    model.stuck_shard = Some(ShardId(2));
+    model.run(10_000);
+    model.add_promoter_cost(32, 1800.0);
+    model.run(5000);
+    model.frozen_time_ms = Some(model.build_view().ledger_time_ms);
+    model.run(45_000);
+    assert!(model.abort_count > 0 && model.build_view().moves.is_empty());
+}

@@ -26,6 +26,8 @@ pub struct Model {
     pub down_shard: Option<ShardId>,
     /// A shard that reports but never completes a move to it.
     pub stuck_shard: Option<ShardId>,
+    /// The ledger time of every view that the planner gets.
+    pub frozen_time_ms: Option<u64>,
     pub started: Vec<BucketMove>,
     pub abort_count: usize,
     pub plan_count: usize,
@@ -50,6 +52,7 @@ impl Model {
             move_ms: 1500,
             down_shard: None,
             stuck_shard: None,
+            frozen_time_ms: None,
             started: Vec::new(),
             abort_count: 0,
             plan_count: 0,
@@ -156,7 +159,15 @@ impl Model {
             self.state.end_block(self.now_ms, &mut effects);
             let view = self.build_view();
             self.max_concurrent_count = self.max_concurrent_count.max(view.moves.len());
-            if let Some(action) = self.planner.propose_action(&self.network, &view, self.now_ms, 50) {
+            let mut planner_view = view.clone();
+            if let Some(time_ms) = self.frozen_time_ms {
+                planner_view.ledger_time_ms = time_ms;
+                planner_view
+                    .moves
+                    .iter_mut()
+                    .for_each(|status| status.started_at_ms = time_ms - (self.now_ms - status.started_at_ms));
+            }
+            if let Some(action) = self.planner.propose_action(&self.network, &planner_view, self.now_ms, 50) {
                 let signed = build_plan(&view, action).sign(&self.network, &derive_key("planner"));
                 self.state.apply_plan(&self.network, &signed, self.now_ms, &mut effects);
             }
