@@ -130,6 +130,8 @@ pub struct ProtocolConfig {
     pub omits_implied_digests: bool,
     /// Whether grace periods, snapshots, seals and load control go on while ledger time is ahead of the clocks and stands still.
     pub has_shard_timer: bool,
+    /// Whether the time of a copy counts for the grace period only as far as its size explains it.
+    pub bounds_staging_grace: bool,
     /// Whether the records in the backlog of a move expire. Otherwise they stay until they are sent.
     pub expires_backlog_records: bool,
     /// Whether all shards refuse requests for a bucket whose parked receipts are over the backlog limit.
@@ -189,6 +191,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    bounds_staging_grace: false,
     expires_backlog_records: false,
     bounds_parked_receipts: false,
     accepts_inherited_id_times: false,
@@ -232,6 +235,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_tentative_blocks: false,
     omits_implied_digests: false,
     has_shard_timer: false,
+    bounds_staging_grace: false,
     expires_backlog_records: false,
     bounds_parked_receipts: false,
     accepts_inherited_id_times: false,
@@ -269,6 +273,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V4,
     min_forecast_base_cost: 0,
     has_shard_timer: true,
+    bounds_staging_grace: true,
     expires_backlog_records: true,
     bounds_parked_receipts: true,
     accepts_inherited_id_times: true,

@@ -298,7 +298,14 @@ impl Executor {
                 self.source.count_export(state, channels, network.committee_size, author, id, manifest);
             }
             Attestation::Staged { id } => {
-                self.destination.count_staged_copy(network, self.block.header.eligible, timer_ms, author, id);
+                self.destination.count_staged_copy(
+                    network,
+                    self.protocol,
+                    self.block.header.eligible,
+                    timer_ms,
+                    author,
+                    id,
+                );
             }
             Attestation::Sealed { height, root } => {
                 if state.seals.count_attestation(author, height, root) >= network.committee_size.quorum() {

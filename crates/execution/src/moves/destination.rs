@@ -14,6 +14,10 @@ use mojave_types::{
 use crate::block_builder::BlockBuilder;
 use crate::channels::{Channels, Message};
 
+/// A copy that takes longer than this, plus its size at `MIN_COPY_BYTES_PER_MS`, has probably included an outage.
+const MAX_COPY_OVERHEAD_MS: u64 = 10_000;
+const MIN_COPY_BYTES_PER_MS: u64 = 1000;
+
 /// What waits for the handoff of its bucket.
 pub enum ParkedMessage {
     Receipt(Receipt),
@@ -159,6 +163,7 @@ impl MigrationDestination {
     pub fn count_staged_copy(
         &mut self,
         network: &Network,
+        protocol: &ProtocolConfig,
         eligible: ValidatorSet,
         now_ms: u64,
         author: ValidatorIndex,
@@ -166,8 +171,12 @@ impl MigrationDestination {
     ) {
         let size = network.committee_size;
         let Some(incoming) = self.moves.get_mut(&id) else { return };
+        let max_copy_ms = match protocol.bounds_staging_grace {
+            true => MAX_COPY_OVERHEAD_MS + incoming.manifest.size_bytes / MIN_COPY_BYTES_PER_MS,
+            false => u64::MAX,
+        };
         let (copy_ms, previous_deadline_ms) = match incoming.phase {
-            Phase::Downloading { started_at_ms } => (now_ms - started_at_ms, None),
+            Phase::Downloading { started_at_ms } => (max_copy_ms.min(now_ms - started_at_ms), None),
             Phase::Staging { deadline_ms } => (0, deadline_ms),
             Phase::Ready | Phase::Live | Phase::Activated => return,
         };

@@ -265,6 +265,20 @@ fn grace_period_grows_with_the_time_of_the_copy() {
 }
 
 #[test]
+fn outage_during_a_small_copy_lengthens_the_grace_period_by_at_most_five_seconds() {
+    for (version, expected_s) in [(ProtocolVersion::V3, 1800), (ProtocolVersion::V4, 5)] {
+        let mut test = TestNetwork::with_protocol(3, version);
+        let id = test.start_move(BUCKET, 2);
+        assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+        test.now_ms += 3_600_000;
+        test.commit_from(2, [0, 1, 2].map(attest).to_vec());
+        let deadline_ms = test.get_executor(2).get_tick_deadline_ms().unwrap();
+        assert_eq!((deadline_ms - test.now_ms) / 1000, expected_s);
+    }
+}
+
+#[test]
 fn late_ready_of_an_aborted_move_does_not_advance_the_next() {
     let mut test = TestNetwork::new(3);
     let [_, wallet, _, _, to] = test.get_wallets();

@@ -56,8 +56,9 @@ impl MoveLog {
                 let status = in_progress.remove(&route.bucket);
                 let owner =
                     owners.get_mut(route.bucket.index()).and_then(|owner| owner.replace(route.source));
+                // A move is dated earlier while ledger time stands still.
                 *outcome =
-                    match (status.filter(|status| status.started_at_ms == verdict.ledger_time_ms), owner) {
+                    match (status.filter(|status| status.started_at_ms <= verdict.ledger_time_ms), owner) {
                         (Some(status), _) => {
                             plan.first_id = status.id.0.checked_sub(offset);
                             MoveOutcome::InProgress
