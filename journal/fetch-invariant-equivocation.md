@@ -1,6 +1,6 @@
 # The invariant on fetches confused two vertices of one author
 
-**Found by** simulator seed 1179.
+**Found by** simulator seeds 1179 and 7308584 of the release with protocol 3. The second passes on that release with only this correction.
 
 **Symptom.** The simulator reported that a correct validator had left a fetch unanswered.
 
