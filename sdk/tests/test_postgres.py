@@ -107,6 +107,16 @@ def test_listings_are_cheapest_first_and_follow_a_resale(localnet: Localnet, pos
         assert ledger.read_changes(about=event).items[0].kind == "issue_tickets"
     assert listings == [mojave.Listing(seat, seller.account, 90 - seat) for seat in (3, 1, 0)]
 
+    # As the release with protocol 3 leaves the database after a purchase from oneself.
+    purchase = mojave.Purchase(buyer.account, event, mojave.NamedSeats([2]), 99)
+    localnet.settle_operations(buyer, [mojave.ListTicket(mojave.TicketId(event, 2), 99)])
+    localnet.settle_operations(buyer, [purchase])
+    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
+        wait_until(lambda: any(entry.kind == "order" for entry in ledger.list_statement(buyer.account)))
+    run_query(postgres.url, "UPDATE tickets SET resale_price = 99; DELETE FROM books_progress WHERE id > 0")
+    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
+        wait_until(lambda: mojave.Holding(2, buyer.account, "held", 10, 88) in ledger.list_holdings(event))
+
 
 def list_server_options(localnet: Localnet, url: str) -> list[object]:
     return ["--network", localnet.directory, "--database", url, "--listen", "127.0.0.1:0"]

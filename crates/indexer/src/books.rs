@@ -7,7 +7,7 @@ use mojave_types::{Entry, EventId, Operation, ReceiptBody, Step};
 use crate::database::{Connection, Parameter};
 use crate::postings::{Posting, PostingKey};
 use crate::progress::Progress;
-use crate::{IndexError, holdings, sale_amounts};
+use crate::{IndexError, holdings, resale_prices, sale_amounts};
 
 /// Returns the event that `entry` names or carries seats of.
 fn find_event(entry: &Entry) -> Option<EventId> {
@@ -95,6 +95,7 @@ pub(crate) fn apply_entries<'a>(
     let entry_count = first_sequence + entries.clone().count() as u64;
     let sql = "INSERT INTO books_progress VALUES (0, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1";
     connection.execute_statement(sql, &[Parameter::from_unsigned(entry_count)])?;
+    resale_prices::mark_corrected(connection, first_sequence..entry_count)?;
     let build_posting =
         |(sequence, entry)| Some(PostingKey::for_event(find_event(entry)?).build_posting(sequence));
     Ok((first_sequence..).zip(entries).filter_map(build_posting).collect())

@@ -114,6 +114,7 @@ fn follow_logs(
         if result? < MAX_ENTRIES_PER_COMMIT
             && !writer.backfill_returns()?
             && !writer.backfill_books()?
+            && !writer.backfill_resale_prices()?
             && !writer.backfill_shard_changes()?
         {
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));

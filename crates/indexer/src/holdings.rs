@@ -118,6 +118,11 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
 }
 
 impl Holding {
+    fn create_unsold(TicketId { event, seat }: TicketId) -> Self {
+        let state = HoldingState::InFlight;
+        Self { seat, holder: event.issuer, state, face_price: 0, listed_price: 0, resale_price: 0 }
+    }
+
     fn apply_entry(&mut self, entry: &Entry, state: HoldingState) {
         (self.holder, self.state) = (entry.account, state);
         match &entry.step {
@@ -156,6 +161,23 @@ pub(crate) fn apply_entries<'a>(
     if changes.is_empty() { Ok(()) } else { rewrite_rows(connection, &changes) }
 }
 
+/// `history` has all entries about `ticket`, oldest first.
+pub(crate) fn recompute_resale_price<'a>(
+    connection: &mut Connection,
+    ticket: TicketId,
+    history: impl Iterator<Item = &'a Entry>,
+) -> Result<(), IndexError> {
+    let mut holding = Holding::create_unsold(ticket);
+    for (entry, state) in history.filter_map(|entry| Some((entry, find_new_state(entry)?))) {
+        holding.apply_entry(entry, state);
+    }
+    let parameters =
+        [Parameter::from_unsigned(holding.resale_price), Parameter::Bytes(&encode_ticket_key(ticket))];
+    connection
+        .execute_statement("UPDATE tickets SET resale_price = $1 WHERE ticket = $2", &parameters)
+        .map(drop)
+}
+
 fn rewrite_rows(
     connection: &mut Connection,
     changes: &BTreeMap<TicketId, Vec<(&Entry, HoldingState)>>,
@@ -175,10 +197,8 @@ fn rewrite_rows(
         Ok(())
     })?;
     let build_row = |((ticket, entries), key): ((&TicketId, &Vec<_>), &Vec<u8>)| {
-        let (TicketId { event, seat }, state) = (*ticket, HoldingState::InFlight);
-        let unsold =
-            Holding { seat, holder: event.issuer, state, face_price: 0, listed_price: 0, resale_price: 0 };
-        let mut holding = old_rows.get(key).copied().unwrap_or(unsold);
+        let TicketId { event, seat } = *ticket;
+        let mut holding = old_rows.get(key).copied().unwrap_or(Holding::create_unsold(*ticket));
         entries.iter().for_each(|&(entry, state)| holding.apply_entry(entry, state));
         let is_listed = holding.state == HoldingState::Listed;
         (holding, if is_listed { encode_listing_key(event, holding.listed_price, seat) } else { Vec::new() })
@@ -231,6 +251,25 @@ pub(crate) fn read_holdings(
         after_seat.map(|seat| encode_ticket_key(TicketId { event, seat })),
         limit,
     )
+}
+
+/// Returns the events of `issuer` that have ever sold a ticket, in ascending order.
+pub(crate) fn read_sold_events(
+    connection: &mut Connection,
+    issuer: AccountId,
+) -> Result<Vec<EventId>, IndexError> {
+    let sql = "SELECT event_number FROM tickets WHERE ticket > $1 AND ticket <= $2 ORDER BY ticket LIMIT 1";
+    let encode_last_key =
+        |number| encode_ticket_key(TicketId { event: EventId { issuer, number }, seat: u32::MAX });
+    let (mut events, mut start, end) = (Vec::new(), issuer.0.to_vec(), encode_last_key(u32::MAX));
+    loop {
+        let parameters = [Parameter::Bytes(&start), Parameter::Bytes(&end)];
+        let Some(number) = connection.query_rows(sql, &parameters, |row| row.get_unsigned(0))?.pop() else {
+            return Ok(events);
+        };
+        events.push(EventId { issuer, number: number as u32 });
+        start = encode_last_key(number as u32);
+    }
 }
 
 pub(crate) fn read_listings(

@@ -16,6 +16,7 @@ mod key_search;
 mod postings;
 mod progress;
 mod reader;
+mod resale_prices;
 mod returns;
 mod sale_amounts;
 mod sequencer;

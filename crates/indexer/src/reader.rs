@@ -9,10 +9,11 @@ use crate::books::require_current_books;
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entry_range};
-use crate::holdings::{Holding, read_holdings, read_listings};
+use crate::holdings::{Holding, read_holdings, read_listings, read_sold_events};
 use crate::key_search::KeySearch;
 use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
+use crate::resale_prices::require_correct_prices;
 use crate::returns::attach_return_codes;
 use crate::sale_amounts::attach_sale_amounts;
 use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
@@ -248,7 +249,18 @@ impl IndexReader {
         after_seat: Option<u32>,
         limit: usize,
     ) -> Result<HoldingPage, IndexError> {
-        self.read_holding_page(limit, |connection, limit| read_holdings(connection, event, after_seat, limit))
+        self.read_holding_page(limit, |connection, progress, limit| {
+            require_correct_prices(connection, progress)?;
+            read_holdings(connection, event, after_seat, limit)
+        })
+    }
+
+    /// Lists the events of `issuer` that have ever sold a ticket, in ascending order.
+    pub fn list_sold_events(&self, issuer: AccountId) -> Result<Vec<EventId>, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            require_current_books(connection, &progress)?;
+            read_sold_events(connection, issuer)
+        })
     }
 
     /// Lists the listed tickets of `event` in ascending order of price and seat, after the pair `after`.
@@ -258,17 +270,17 @@ impl IndexReader {
         after: Option<(Amount, u32)>,
         limit: usize,
     ) -> Result<HoldingPage, IndexError> {
-        self.read_holding_page(limit, |connection, limit| read_listings(connection, event, after, limit))
+        self.read_holding_page(limit, |connection, _, limit| read_listings(connection, event, after, limit))
     }
 
     fn read_holding_page(
         &self,
         limit: usize,
-        read: impl FnOnce(&mut Connection, usize) -> Result<Vec<Holding>, IndexError>,
+        read: impl FnOnce(&mut Connection, &Progress, usize) -> Result<Vec<Holding>, IndexError>,
     ) -> Result<HoldingPage, IndexError> {
         self.read_snapshot(|connection, progress| {
             require_current_books(connection, &progress)?;
-            let mut holdings = read(connection, limit.saturating_add(1))?;
+            let mut holdings = read(connection, &progress, limit.saturating_add(1))?;
             let has_more = holdings.len() > limit;
             holdings.truncate(limit);
             Ok(HoldingPage { holdings, has_more, shards: progress.cut.shards })

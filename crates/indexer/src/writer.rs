@@ -10,6 +10,7 @@ use crate::entries::{insert_entries, read_entry_range};
 use crate::fetcher::ChainTip;
 use crate::postings::list_posting_keys;
 use crate::progress::{LogCut, Progress};
+use crate::resale_prices::{correct_prices, load_corrected_count};
 use crate::returns::insert_returns;
 use crate::sequencer::Sequencer;
 use crate::shard_changes::ShardChanges;
@@ -28,6 +29,7 @@ pub struct IndexWriter {
     progress: Progress,
     /// The number of entries that the books reflect.
     applied_count: u64,
+    has_correct_prices: bool,
     shard_changes: ShardChanges,
     max_id_lead_ms: u64,
     _lock: WriterLock,
@@ -47,6 +49,7 @@ impl IndexWriter {
             revision,
             progress,
             applied_count,
+            has_correct_prices: false,
             max_id_lead_ms: network.genesis.parameters.max_id_lead_ms,
         })
     }
@@ -154,6 +157,22 @@ impl IndexWriter {
             self.applied_count = end_sequence;
         }
         Ok(end_sequence < self.progress.cut.entry_count)
+    }
+
+    /// Corrects the resale prices of one page of the entries that an older indexer applied. Returns whether more remain.
+    /// The books must be current.
+    pub(crate) fn backfill_resale_prices(&mut self) -> Result<bool, IndexError> {
+        if !self.has_correct_prices {
+            let first_sequence = self.connection.read_snapshot(load_corrected_count)?;
+            let end_sequence = self.applied_count.min(first_sequence + BOOKS_BACKFILL_PAGE_SIZE);
+            if first_sequence < end_sequence {
+                self.commit_change(|connection, progress, _| {
+                    correct_prices(connection, progress, first_sequence..end_sequence)
+                })?;
+            }
+            self.has_correct_prices = end_sequence == self.applied_count;
+        }
+        Ok(!self.has_correct_prices)
     }
 
     /// Finds the changes of shard in one page of the entries that an older indexer wrote. Returns whether more remain.

@@ -185,6 +185,32 @@ fn refund_that_two_accounts_have_inflated_needs_a_limit_and_funds_for_all() {
     assert_eq!(get_refunds(), [650, 100]);
 }
 
+#[test]
+fn premiums_leave_the_face_prices_of_another_cancelled_event() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner"]);
+    for (name, amount) in [("promoter", 0), ("alice", 1000), ("bob", 1000), ("carol", 1000)] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
+    }
+    for (event, buyer, count) in [(0, "carol", 3), (1, "alice", 1), (2, "carol", 3), (3, "carol", 2)] {
+        shell.run(&format!("ticket issue --from promoter --event {event} --count {count} --price 100"));
+        shell.run(&format!("ticket set-rules --from promoter --event {event} --refund-policy resale-price"));
+        shell.run(&format!("ticket buy promoter/{event} --from {buyer} --count {count} --max-total 300"));
+    }
+    shell.run("ticket list promoter/1/1 --from alice --price 400");
+    shell.run("ticket buy promoter/1 --from bob --seller alice --seats 1 --max-total 400");
+    (0..3).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from promoter --event {event}")));
+    let refund = "ticket refund-event --from promoter --event";
+    shell.expect_error(&format!("{refund} 1"), "needed an available balance of 1000");
+    shell.run(&format!("{refund} 0"));
+    let shortfall = 700 - shell.get_balance("promoter");
+    shell.run(&format!("transfer --from treasury --to promoter --amount {shortfall}"));
+    (1..3).for_each(|event| _ = shell.run(&format!("{refund} {event}")));
+    assert_eq!(["bob", "carol", "promoter"].map(|name| shell.get_balance(name)), [1000, 800, 0]);
+}
+
 /// A source whose validators have deleted the blocks at `missing_heights`.
 struct PrunedSource {
     client: Client,

@@ -94,7 +94,7 @@ fn listings_are_cheapest_first_and_holdings_have_their_resale_price() {
 }
 
 #[test]
-fn purchase_from_oneself_keeps_the_resale_price() {
+fn purchase_from_oneself_keeps_the_resale_price_also_in_the_database_of_an_older_indexer() {
     let (harness, ticket) = (Harness::new(1), build_ticket(1, 0));
     let mut entries = build_sale(0, ticket, ISSUER, 1);
     for (number, seller, price) in [(10, 1, 300), (20, 2, 9000)] {
@@ -105,12 +105,22 @@ fn purchase_from_oneself_keeps_the_resale_price() {
         );
     }
     harness.append_block(0, vec![], entries);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let indexer = harness.start_indexer(FollowerOptions::default());
     harness.wait_for_heights(&[1]);
-    assert_eq!(
-        harness.open_reader().list_holdings(ticket.event, None, 9).unwrap().holdings[0].resale_price,
-        300
-    );
+    let reader = harness.open_reader();
+    let read_price = || reader.list_holdings(ticket.event, None, 9).map(|page| page.holdings[0].resale_price);
+    assert_eq!(read_price().unwrap(), 300);
+    drop(indexer);
+
+    // The release with protocol 3 stored the price of the purchase from oneself.
+    let sql = "UPDATE tickets SET resale_price = 9000; DELETE FROM books_progress WHERE id > 0";
+    harness.open_sqlite().execute_batch(sql).unwrap();
+    assert!(matches!(read_price(), Err(IndexError::BooksBehind { .. })));
+    harness.append_freezes(0, 50..51);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    wait_until(|| read_price().is_ok());
+    assert_eq!(read_price().unwrap(), 300);
 }
 
 #[test]

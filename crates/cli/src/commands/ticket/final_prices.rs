@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use mojave_client::Client;
-use mojave_indexer::{FeedFilter, IndexReader};
+use mojave_indexer::{FeedFilter, IndexError, IndexReader};
 use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, Query, ReceiptBody, SeatRange, Status, Step};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,6 +19,14 @@ fn poll_until(timeout: Duration, mut is_done: impl FnMut() -> Result<bool>) -> R
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(true)
+}
+
+/// Waits while the indexer migrates the holdings of an older release.
+pub fn wait_for_holdings(client: &Client, index: &IndexReader, event: EventId) -> Result<()> {
+    poll_until(Duration::from_micros(client.get_timeout()), || {
+        Ok(!matches!(index.list_holdings(event, None, 1), Err(IndexError::BooksBehind { .. })))
+    })?;
+    index.list_holdings(event, None, 1).map(drop).context("nothing was refunded")
 }
 
 /// `ranges` are those of the cancelled `event` in the ledger.

@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
-use mojave_types::{Amount, EventId, MAX_PAGE_SIZE, SeatRange};
+use mojave_types::{AccountId, Amount, Answer, EventId, MAX_PAGE_SIZE, Query, SeatRange};
 
 use super::sale::read_sale;
 use crate::commands::funds::read_available_balance;
@@ -25,6 +25,35 @@ pub struct Premiums {
     pub problems: Vec<String>,
 }
 
+/// Calls `visit` for each ticket of `event` that is sold and not refunded.
+fn visit_outstanding_tickets(
+    index: &IndexReader,
+    event: EventId,
+    mut visit: impl FnMut(&Holding),
+) -> Result<()> {
+    let (mut after_seat, mut has_more) = (None, true);
+    while has_more {
+        let page = index.list_holdings(event, after_seat, MAX_PAGE_SIZE.into())?;
+        (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
+        page.holdings.iter().filter(|holding| holding.state != HoldingState::Returned).for_each(&mut visit);
+    }
+    Ok(())
+}
+
+/// Returns the face prices that `issuer` owes for all its cancelled events, without those that their escrows pay.
+fn sum_owed_face_prices(session: &Session, index: &IndexReader, issuer: AccountId) -> Result<u128> {
+    let mut owed_total = 0;
+    for event in index.list_sold_events(issuer)? {
+        let select = |answer| if let Answer::Event(state) = answer { state } else { None };
+        if session.client.read_with(Query::Event(event), select).wait()?.is_cancelled {
+            let mut face_total = 0_u128;
+            visit_outstanding_tickets(index, event, |holding| face_total += u128::from(holding.face_price))?;
+            owed_total += face_total.saturating_sub(read_sale(session, event)?.escrow.into());
+        }
+    }
+    Ok(owed_total)
+}
+
 impl Premiums {
     /// `index` has the final prices.
     pub fn read(
@@ -36,22 +65,16 @@ impl Premiums {
     ) -> Result<Self> {
         let mut premiums =
             Self { ranges, max_refund, has_funds: true, withheld_count: 0, problems: Vec::new() };
-        let (mut face_total, mut premium_total, mut premium_count) = (0_u128, 0_u128, 0);
-        let (mut after_seat, mut has_more, mut first_unconfirmed) = (None, true, None);
-        while has_more {
-            let page = index.list_holdings(event, after_seat, MAX_PAGE_SIZE.into())?;
-            (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
-            for holding in page.holdings.iter().filter(|holding| holding.state != HoldingState::Returned) {
-                face_total += u128::from(holding.face_price);
-                if let Some(premium) = premiums.find_premium(holding) {
-                    premium_total += u128::from(premium);
-                    premium_count += u64::from(premium > 0);
-                } else {
-                    premiums.withheld_count += 1;
-                    first_unconfirmed.get_or_insert(*holding);
-                }
+        let (mut premium_total, mut premium_count, mut first_unconfirmed) = (0_u128, 0, None);
+        visit_outstanding_tickets(index, event, |holding| {
+            if let Some(premium) = premiums.find_premium(holding) {
+                premium_total += u128::from(premium);
+                premium_count += u64::from(premium > 0);
+            } else {
+                premiums.withheld_count += 1;
+                first_unconfirmed.get_or_insert(*holding);
             }
-        }
+        })?;
         if let Some(Holding { seat, resale_price, face_price, .. }) = first_unconfirmed {
             premiums.problems.push(format!(
                 "{} tickets without a resale cap were resold for over {MAX_UNCONFIRMED_MULTIPLE} times their face price: \
@@ -60,16 +83,17 @@ impl Premiums {
                 premiums.withheld_count
             ));
         }
-        // An escrow pays only face prices.
-        let needed_amount =
-            face_total.saturating_sub(read_sale(session, event)?.escrow.into()) + premium_total;
+        if premium_count == 0 {
+            return Ok(premiums);
+        }
+        let needed_amount = sum_owed_face_prices(session, index, event.issuer)? + premium_total;
         let available_balance = read_available_balance(&session.client, event.issuer)?;
-        if premium_count > 0 && needed_amount > available_balance.into() {
+        if needed_amount > available_balance.into() {
             premiums.has_funds = false;
             premiums.withheld_count += premium_count;
             premiums.problems.push(format!(
-                "The refunds needed an available balance of {needed_amount}, but it was {available_balance}, so no \
-                 premium was paid. Fund the issuer, or lower the refunds with --max-refund."
+                "These premiums and the face prices of all cancelled events of the issuer needed an available balance of \
+                 {needed_amount}, but it was {available_balance}, so no premium was paid. Fund the issuer, or lower the refunds with --max-refund."
             ));
         }
         Ok(premiums)

@@ -16,7 +16,7 @@ use mojave_types::{
 use serde_json::json;
 
 use super::EventNumberArgument;
-use super::final_prices::wait_for_final_prices;
+use super::final_prices::{wait_for_final_prices, wait_for_holdings};
 use super::premiums::Premiums;
 use super::sale::read_sale;
 use crate::commands::indexer::DatabaseArgument;
@@ -155,6 +155,9 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     };
     let timeout = Duration::from_micros(session.client.get_timeout());
     let mut unpaid_count = refund.count_unpaid_tickets()?;
+    if unpaid_count > 0 {
+        wait_for_holdings(&session.client, &index, event)?;
+    }
     // The event is cancelled now, so its policy is final.
     if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
         let (ranges, _) = refund.read_cancelled_event()?;

@@ -1,0 +1,69 @@
+//! Corrects `tickets.resale_price` where an older indexer stored the price of a purchase from oneself.
+//!
+//! Row 1 of table `books_progress` has the number of entries whose purchases the table reflects correctly.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use mojave_types::{ReceiptBody, Step};
+
+use crate::IndexError;
+use crate::database::{Connection, Parameter};
+use crate::entries::read_entry_range;
+use crate::holdings::recompute_resale_price;
+use crate::key_search::KeySearch;
+use crate::postings::{PostingKey, list_entry_tickets};
+use crate::progress::Progress;
+
+pub(crate) fn load_corrected_count(connection: &mut Connection) -> Result<u64, IndexError> {
+    let sql = "SELECT entry_count FROM books_progress WHERE id = 1";
+    Ok(connection.query_rows(sql, &[], |row| row.get_unsigned(0))?.pop().unwrap_or(0))
+}
+
+/// Counts the entries of `sequences` as correct, if all earlier ones are.
+pub(crate) fn mark_corrected(connection: &mut Connection, sequences: Range<u64>) -> Result<(), IndexError> {
+    // SQLite binds parameters in the order of their first occurrence.
+    let sql = if sequences.start == 0 {
+        "INSERT INTO books_progress VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1 \
+         WHERE books_progress.entry_count = $2"
+    } else {
+        "UPDATE books_progress SET entry_count = $1 WHERE id = 1 AND entry_count = $2"
+    };
+    connection
+        .execute_statement(sql, &[sequences.end, sequences.start].map(Parameter::from_unsigned))
+        .map(drop)
+}
+
+pub(crate) fn require_correct_prices(
+    connection: &mut Connection,
+    progress: &Progress,
+) -> Result<(), IndexError> {
+    match (load_corrected_count(connection)?, progress.cut.entry_count) {
+        (applied_count, entry_count) if applied_count < entry_count => {
+            Err(IndexError::BooksBehind { applied_count, entry_count })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Recomputes the price of each ticket that its holder has bought in `sequences`. The books must be current.
+pub(crate) fn correct_prices(
+    connection: &mut Connection,
+    progress: &Progress,
+    sequences: Range<u64>,
+) -> Result<(), IndexError> {
+    let mut tickets = BTreeSet::new();
+    for entry in read_entry_range(connection, sequences.clone())?.into_iter().map(|indexed| indexed.entry) {
+        if matches!(entry.step, Step::Receipt(ReceiptBody::Order { .. }))
+            && entry.account == entry.key.account
+        {
+            tickets.extend(list_entry_tickets(&entry));
+        }
+    }
+    for ticket in tickets {
+        let mut search = KeySearch { connection, progress, key: PostingKey::for_ticket(ticket) };
+        let history = search.read_selected(0..progress.cut.entry_count, usize::MAX, |_| true)?;
+        recompute_resale_price(connection, ticket, history.iter().rev().map(|indexed| &indexed.entry))?;
+    }
+    mark_corrected(connection, sequences)
+}
