@@ -5,6 +5,8 @@ use mojave_types::Amount;
 
 /// Separators of digit groups that are never a decimal mark.
 pub const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’', '_'];
+/// A longer fraction before an exponent counts as the output of a program.
+const MAX_TYPED_FRACTION_DIGITS: usize = 3;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Rounding {
@@ -72,15 +74,20 @@ impl AmountFormat {
         .with_context(|| {
             format!("the amount {text:?} is not a number; remove any currency symbol or unit")
         })?;
-        // A spreadsheet saves a long number as it shows it, such as 1.23457E+11.
+        // Spreadsheets and `printf("%g")` shorten a number, as in 1.23457e+06. Neither writes a form such as 1.5e6.
+        let is_typed = fraction.len() <= MAX_TYPED_FRACTION_DIGITS
+            && matches!(text.as_bytes().get(mantissa.len() + 1), Some(b'1'..=b'9'));
+        let omits_digits = scientific.is_some()
+            && exponent >= 0
+            && fraction.len() < exponent as usize + usize::from(self.decimals)
+            && digits.contains(|digit| digit != '0');
         ensure!(
-            !text.contains("E+") || fraction.len() >= exponent as usize || self.rounding.is_some(),
-            "the amount {text:?} is in a spreadsheet's scientific notation and may be rounded; format the column as a number"
+            !omits_digits || is_typed || self.rounding.is_some(),
+            "the amount {text:?} is in scientific notation and may be rounded; write all its digits, for example by \
+             formatting the column as a number"
         );
-        let could_be_grouped = scientific.is_none()
-            && fraction.len() == 3
-            && (1..=3).contains(&whole.len())
-            && !whole.starts_with('0');
+        let could_be_grouped =
+            scientific.is_none() && fraction.len() == 3 && (1..=3).contains(&whole.len()) && whole != "0";
         let has_decimal_point = (self.has_decimal_point && self.decimals >= 3) || self.rounding.is_some();
         ensure!(
             !could_be_grouped || (text.contains('.') && has_decimal_point),
@@ -166,7 +173,11 @@ mod tests {
             (".5", 1, 5),
             ("2e-10", 10, 2),
             ("1.250E-05", 8, 1250),
-            ("1.5e+18", 0, 1_500_000_000_000_000_000),
+            ("1.234567e+06", 0, 1_234_567),
+            ("1.2345E+02", 2, 12_345),
+            ("0.250", 2, 25),
+            ("0012.50", 2, 1250),
+            ("1.5e18", 0, 1_500_000_000_000_000_000),
             ("0E-18", 0, 0),
             ("18446744073709551615", 0, u64::MAX),
         ];
@@ -194,6 +205,26 @@ mod tests {
         ];
         for (text, expected) in cases {
             let message = parse_amount(text, 0).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn shortened_or_zero_padded_amount_is_refused() {
+        let cases = [
+            ("1.23457e+06", 0, "scientific"),
+            ("1.5e+18", 0, "scientific"),
+            ("1e+06", 0, "scientific"),
+            ("1.23E06", 0, "scientific"),
+            ("1.23457e6", 0, "scientific"),
+            ("1.23E+02", 2, "scientific"),
+            ("1.234568E+06", 2, "scientific"),
+            ("01.250", 2, "ambiguous"),
+            ("001,250", 3, "ambiguous"),
+            ("000.250", 2, "ambiguous"),
+        ];
+        for (text, decimals, expected) in cases {
+            let message = AmountFormat::exact(decimals).parse(text).expect_err(text).to_string();
             assert!(message.contains(expected), "{message}");
         }
     }

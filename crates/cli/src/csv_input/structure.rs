@@ -1,4 +1,4 @@
-//! Detects values that an unquoted comma has split into several cells.
+//! Detects records that are misaligned with the header, mostly because an unquoted delimiter has split a value.
 //!
 //! Such a record has too many cells, unless its author also left out the last ones. Then it is valid CSV with two
 //! readings, and it is refused if they pay differently. The other records cannot prove which one is meant.
@@ -58,6 +58,12 @@ pub fn starts_with_amount(cell: &str) -> bool {
     LeadingNumber::parse(cell).is_some_and(LeadingNumber::is_money)
 }
 
+/// Also accepts a sign or a currency before the number, as in `-5`, `$5` or `EUR 5`.
+fn resembles_amount(cell: &str) -> bool {
+    let start = cell.find(|character: char| character.is_ascii_digit()).unwrap_or(0);
+    is_money_unit(cell[..start].trim_end()) && !cell.starts_with('#') && starts_with_amount(&cell[start..])
+}
+
 /// Returns the digit groups of the integer at the end of a cell such as `2`, `$1.200` or `seats 1`.
 fn find_trailing_integer(cell: &str) -> Option<Vec<&str>> {
     let word = cell.rsplit(' ').next()?;
@@ -77,13 +83,16 @@ pub struct StructureCheck<'a> {
     pub record_count: usize,
     /// Whether all records have the same number of cells.
     is_rectangular: bool,
+    /// For each column up to the last named one, whether it follows the amount and has a number in some record.
+    numeric_columns: Vec<bool>,
 }
 
 impl<'a> StructureCheck<'a> {
     /// Reads all records, and fails if there are more than `max_record_count`.
     pub fn new(table: &'a Table<'a>, columns: Columns<'a>, max_record_count: usize) -> Result<Self> {
+        let numeric_columns = vec![false; table.header.count_used_cells()];
         let (mut check, mut first_cell_count) =
-            (Self { table, columns, record_count: 0, is_rectangular: true }, None);
+            (Self { table, columns, record_count: 0, is_rectangular: true, numeric_columns }, None);
         table.visit_records(|record| {
             check.record_count += 1;
             ensure!(
@@ -92,12 +101,16 @@ impl<'a> StructureCheck<'a> {
             );
             check.is_rectangular &=
                 *first_cell_count.get_or_insert(record.count_cells()) == record.count_cells();
+            let columns = check.numeric_columns.iter_mut().zip(record.list_cells());
+            for (is_numeric, cell) in columns.skip(table.split_indexes().1 + 1) {
+                *is_numeric = *is_numeric || resembles_amount(cell);
+            }
             Ok(())
         })?;
         Ok(check)
     }
 
-    /// Returns whether the comma after `cells[index]` may be part of a value. A quoted cell is `None`.
+    /// Returns whether the delimiter after `cells[index]` may be part of a value. A quoted cell is `None`.
     fn can_join(&self, cells: &[Option<&str>], index: usize, has_padded_cells: bool) -> bool {
         let (account_indexes, amount_index) = self.table.split_indexes();
         let (Some(left), Some(right)) = (cells[index], cells[index + 1]) else { return false };
@@ -106,10 +119,19 @@ impl<'a> StructureCheck<'a> {
         }
         // The number must be money if it is the amount, or if the right cell could be an account with a numeric name.
         let is_money = index == amount_index || account_indexes.contains(&(index + 1));
-        if right.starts_with(' ') && (is_money || !has_padded_cells) {
+        // With other delimiters, a space before a number is only its alignment.
+        let can_continue_text =
+            self.table.delimiter == ',' || right.trim_start().starts_with(char::is_alphabetic);
+        if right.starts_with(' ') && can_continue_text && (is_money || !has_padded_cells) {
             return !is_money;
         }
         let right = right.trim_start();
+        if left.ends_with(char::is_alphabetic) && right.starts_with(char::is_alphabetic) {
+            return !is_money && cells.len() > self.table.header.count_cells();
+        }
+        if self.table.delimiter != ',' {
+            return false;
+        }
         let (Some(groups), Some(number)) = (find_trailing_integer(left), LeadingNumber::parse(right)) else {
             return false;
         };
@@ -117,7 +139,7 @@ impl<'a> StructureCheck<'a> {
         let following = cells[index + 1..].iter().take(10).map_while(|cell| LeadingNumber::parse((*cell)?));
         let mut last_groups = following
             .skip_while(|group| group.digits.len() == 2 && !group.has_fraction && group.unit.is_empty());
-        let is_thousands = matches!(groups[..], [first] if first.len() <= 3 && !first.starts_with('0'))
+        let is_thousands = matches!(groups[..], [first] if first.len() <= 3 && first != "0")
             && last_groups.next().is_some_and(|group| group.digits.len() == 3);
         if !is_money {
             // It may also be a rate, a date or a list.
@@ -137,7 +159,7 @@ impl<'a> StructureCheck<'a> {
         self.table.indexes.iter().filter(|column| **column > index).all(|&column| {
             let cell = record.get_cell(column + shift);
             if column == amount_index {
-                starts_with_amount(cell) || self.columns.format.parse(cell).is_ok()
+                resembles_amount(cell) || self.columns.format.parse(cell).is_ok()
             } else {
                 self.columns.is_account(cell)
             }
@@ -147,7 +169,7 @@ impl<'a> StructureCheck<'a> {
     /// Returns the index of a cell that gives another payment if it is joined to the next one.
     fn find_split(&self, record: &Record) -> Option<usize> {
         let last_column = *self.table.indexes.iter().max()?;
-        if self.table.delimiter != ',' || record.count_cells() <= last_column + 1 {
+        if record.count_cells() <= last_column + 1 {
             return None;
         }
         let cells = record.list_unquoted_cells();
@@ -170,6 +192,39 @@ impl<'a> StructureCheck<'a> {
         None
     }
 
+    /// Fails if `record` ends before or after the last named column, and the amount may have shifted accordingly.
+    fn check_alignment(&self, record: &Record) -> Result<()> {
+        let (account_indexes, amount_index) = self.table.split_indexes();
+        let (cell_count, used_count) = (record.count_cells(), record.count_used_cells());
+        let column_count = self.numeric_columns.len();
+        let is_number =
+            |index: &usize| !account_indexes.contains(index) && resembles_amount(record.get_cell(*index));
+        // A spreadsheet that has opened a file with a split value pads the header, and may change the delimiter.
+        let excess_count = used_count.saturating_sub(column_count);
+        if let Some(index) = (amount_index + 1..=amount_index + excess_count).find(is_number) {
+            bail!(
+                "it has a value in column {used_count}, which has no name, so {:?} may be the amount or a part of it; \
+                 correct the row, or name the column",
+                record.get_cell(index)
+            );
+        }
+        for shift in 1..=column_count.saturating_sub(cell_count).min(amount_index) {
+            ensure!(
+                !is_number(&amount_index)
+                    || !is_number(&(amount_index - shift))
+                    || !(amount_index..cell_count)
+                        .filter(is_number)
+                        .all(|index| self.numeric_columns[index + shift]),
+                "it has {cell_count} fields, but the header has {column_count}, so the amount may be {:?} or {:?}; \
+                 write a {:?} for each empty cell",
+                record.get_cell(amount_index - shift),
+                record.get_cell(amount_index),
+                self.table.delimiter
+            );
+        }
+        Ok(())
+    }
+
     pub fn check_record(&self, record: &Record) -> Result<()> {
         let (cell_count, column_count) = (record.count_cells(), self.table.header.count_cells());
         let split = self.find_split(record);
@@ -182,9 +237,14 @@ impl<'a> StructureCheck<'a> {
             "it has {cell_count} fields, but the header has {column_count}; quote values that contain {:?}",
             self.table.delimiter
         );
-        let Some(index) = split else { return Ok(()) };
+        let Some(index) = split else { return self.check_alignment(record) };
         let [left, right] = [index, index + 1].map(|index| record.get_cell(index));
         let noun = if index == self.table.split_indexes().1 { "amount" } else { "value" };
+        let delimiter = self.table.delimiter;
+        ensure!(
+            delimiter == ',',
+            "{left}{delimiter}{right} may be one value or two cells; put the value, or each cell, in quotes"
+        );
         bail!(
             "{left},{right} may be one {noun} or two cells; if it is one, write it without the comma; if they are two, \
              put each in quotes, make the amount the last column, or separate the columns with tabs or semicolons"

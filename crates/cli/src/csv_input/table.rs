@@ -27,6 +27,11 @@ impl Record<'_> {
         self.cells.len()
     }
 
+    /// Returns the number of cells without the empty ones at the end.
+    pub fn count_used_cells(&self) -> usize {
+        (0..self.count_cells()).rfind(|index| !self.get_cell(*index).is_empty()).map_or(0, |index| index + 1)
+    }
+
     /// Returns the trimmed cell, which is empty if the record ends before it.
     pub fn get_cell(&self, index: usize) -> &str {
         self.cells.get(index).unwrap_or_default().trim()

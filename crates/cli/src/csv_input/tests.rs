@@ -209,6 +209,40 @@ fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
 }
 
 #[test]
+fn misaligned_row_is_refused_if_another_cell_may_be_its_amount() {
+    let cases = [
+        ("to,amount,note\na,01,255", "01,255 may be one amount"),
+        ("to,gross,amount,note\na,01,250.00,900.00", "may be one value"),
+        ("to,gross,amount,note\na,$1,250.00,$900.00", "may be one value"),
+        ("to,gross,amount,note\na,EUR 1,250.00,EUR 900.00", "may be one value"),
+        ("to,gross,amount,note\na,1,250.00,-900.00", "may be one value"),
+        ("to;name;hours;amount;note\na;Smith; John;40;900", "Smith;John may be one value"),
+        ("to,name,gross,amount,note\na,Smith,John,40.00,30.00,", "it has 6 fields"),
+        ("to;amount;\na;2;500\nb;7;", "column 3, which has no name"),
+        ("\"to\",\"amount\",\"\"\n\"a\",\"2\",\"500\"", "column 3, which has no name"),
+        ("to\tgross\tamount\tnote\t\na\t1\t250\t900\trent", "column 5, which has no name"),
+        ("to;gross;amount;invoice\na;900;1001\nb;80;70;1002", "it has 3 fields, but the header has 4"),
+    ];
+    for (text, expected) in cases {
+        let message = parse_payouts(text.as_bytes()).expect_err(text).to_string();
+        assert!(message.contains(expected), "expected {expected:?}, got {message:?}");
+        assert_eq!(list_refused_lines(text, 2), [2], "{text}");
+    }
+    let valid_files = [
+        "to;amount;\na;2;checked",
+        ",to,amount\n0,a,2",
+        "to;gross;amount;invoice\na;3;2;1001;",
+        "to; name; amount; invoice\na; Smith; 2; 1001",
+        "to;first;last;amount;invoice\na;John;Smith;2;1001",
+        "to;gross;amount;fee;note\na;3;2;1\nb;9;8;1;rent",
+        "to;amount;invoice\na;2\nb;3;1001",
+    ];
+    for text in valid_files {
+        assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
+    }
+}
+
+#[test]
 fn point_that_may_mark_thousands_is_refused_with_any_decimals() {
     for (delimiter, decimals) in
         [',', ';'].into_iter().flat_map(|delimiter| [3, 8].map(|count| (delimiter, count)))
