@@ -107,7 +107,7 @@ pub enum Operation {
     },
     FreezeAccount,
     UnfreezeAccount,
-    /// A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot.
+    /// A transfer that is made at most once per slot. A return frees the slot, but not under protocol 3.
     Payout {
         to: AccountId,
         amount: Amount,

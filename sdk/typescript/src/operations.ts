@@ -134,7 +134,7 @@ export type Operation =
   | { type: "rotate_key"; key: PublicKey; recovery_key?: PublicKey | null }
   | { type: "freeze_account" }
   | { type: "unfreeze_account" }
-  /** A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot. */
+  /** A transfer that is made at most once per slot. A return frees the slot, but not under protocol 3. */
   | { type: "payout"; to: AccountId; amount: Amount; slot: PayoutSlot }
   /** Redeems the ticket of `token`. The sender is the token's scanner. */
   | { type: "scan_ticket"; token: ScanToken; gate: number }

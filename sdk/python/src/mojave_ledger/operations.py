@@ -248,7 +248,7 @@ class UnfreezeAccount:
 
 @dataclass(frozen=True, slots=True)
 class Payout:
-    """A transfer that is made at most once per slot. Check first that `to` exists: a return frees no slot."""
+    """A transfer that is made at most once per slot. A return frees the slot, but not under protocol 3."""
     to: AccountId
     amount: Amount
     slot: PayoutSlot
