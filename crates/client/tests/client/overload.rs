@@ -131,3 +131,17 @@ fn backlog_that_stays_is_not_slowed_by_calls_that_moved() {
     let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..2);
     assert!(max_latency < 35 * SECOND, "{max_latency} us");
 }
+
+#[test]
+fn cancelled_calls_do_not_delay_the_rest_of_the_backlog() {
+    let (mut world, mut load) = (create_world(600 * SECOND), Load::default());
+    world.ledgers[0].block_capacity = 0;
+    load.run_phase(&mut world, 30_000, SECOND);
+    world.run_for(2 * SECOND);
+    let (last_call, _) = load.start_times.pop_last().unwrap();
+    load.start_times.keys().for_each(|call| world.core.cancel(*call));
+    world.ledgers[0].block_capacity = BLOCK_CAPACITY;
+    let cancelled_at = world.now;
+    world.wait_for_outcome(last_call).unwrap();
+    assert!(world.now - cancelled_at < 2 * SECOND, "{} us", world.now - cancelled_at);
+}

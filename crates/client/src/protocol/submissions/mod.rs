@@ -76,10 +76,12 @@ impl Submissions {
 
     /// Ends `call`, and sends a deferred call of its key instead.
     pub fn cancel(&mut self, call: CallId, context: &mut Context) {
-        let Some(key) = self.calls.get(call).map(|submission| submission.key) else {
+        let Some(submission) = self.calls.get(call) else {
             self.deferred.remove(call);
             return;
         };
+        let key = submission.key;
+        submission.leave_send_queue(context);
         self.remove(call);
         if let Some(next) = self.deferred.pop_with_key(key) {
             self.insert(Submission::submit(next.call, next.request, next.started_at, context));

@@ -180,6 +180,7 @@ impl Submission {
         if is_first {
             (self.saved_at, self.last_refusal) = (context.now, None);
             self.watch_seller(context);
+            self.leave_send_queue(context);
             let [sender, recipient] = &mut self.legs;
             if self.has_recipient || !sender.is_waiting() {
                 sender.stop();

@@ -163,6 +163,14 @@ impl Submission {
         context.shards[shard.index()].send_queues.push(self.class, self.call, self.started_at, context.now);
     }
 
+    /// Removes a queued `Submit` from its queue, where its release would cost credit that no answer repays.
+    pub(super) fn leave_send_queue(&self, context: &mut Context) {
+        if self.legs[Role::Sender as usize].state == LegState::Queued {
+            let shard = self.get_sender_validator().shard;
+            context.shards[shard.index()].send_queues.remove_call(self.class, self.call);
+        }
+    }
+
     /// Sends the `Submit` if it is still queued.
     pub fn release(&mut self, context: &mut Context) {
         if self.legs[Role::Sender as usize].state == LegState::Queued {
@@ -333,9 +341,7 @@ impl Submission {
         let leg = &mut self.legs[Role::Sender as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
         if leg.state == LegState::Queued && (shard, class) != (leg.current.validator.shard, self.class) {
-            // Its release from the old queue would cost credit that no answer repays.
-            let old_queues = &mut context.shards[leg.current.validator.shard.index()].send_queues;
-            old_queues.remove_call(self.class, self.call);
+            self.leave_send_queue(context);
             self.class = class;
             self.enqueue(shard, context);
         }
