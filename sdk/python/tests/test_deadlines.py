@@ -21,7 +21,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from mock_gateway import build_account, build_error, build_subject
-from test_submission import SETTLED, TRANSFER
+from test_submission import OTHER_REQUEST, SETTLED, TRANSFER
 from test_transport import answer_read
 from vectors import NETWORK, OTHER, SIGNER, VECTORS
 
@@ -162,6 +162,30 @@ def test_reads_of_a_stopped_shard_block_no_other_call(
     # No attempt times out, which would release its connection.
     monkeypatch.setattr("mojave_ledger._retry.FIRST_ATTEMPT_TIMEOUT_S", 600)
     asyncio.run(call_beside_stopped_shard())
+
+
+def test_resends_for_a_stopped_shard_block_no_new_submission(
+    gateway: Any, may_answer: threading.Event, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The first attempt for the stopped shard times out, and its resend ends only after the other submission has."""
+    is_resent = threading.Event()
+
+    def hold_resend(_requests: list[str]) -> Iterator[dict[int, Any]]:
+        is_resent.set()
+        may_answer.wait()
+        yield {0: build_error("timeout")}
+
+    async def submit_beside_stopped_shard() -> None:
+        async with await mojave.AsyncLedger.connect(gateway.url, NETWORK, 600) as ledger:
+            stopped_submission = asyncio.create_task(ledger.submit(OTHER_REQUEST))
+            assert await asyncio.to_thread(is_resent.wait, HANG_TIMEOUT_S)
+            assert (await asyncio.wait_for(ledger.submit(TRANSFER), HANG_TIMEOUT_S)).status == "settled"
+            assert stopped_submission.cancel()
+
+    gateway.script = [[build_error("timeout")], hold_resend, [SETTLED]]
+    monkeypatch.setattr("mojave_ledger._transport._MAX_SUBMISSION_CONNECTIONS", 1)
+    monkeypatch.setattr("mojave_ledger._retry.FIRST_ATTEMPT_TIMEOUT_S", 600)
+    asyncio.run(submit_beside_stopped_shard())
 
 
 def test_asyncio_client_works_on_later_event_loops_until_it_is_closed(gateway: Any) -> None:

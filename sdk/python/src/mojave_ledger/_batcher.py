@@ -42,8 +42,13 @@ def _split_group(group: list[Submission]) -> Iterator[list[Submission]]:
 class Batcher:
     """`add_submission` may be called on any thread. Everything else runs on `loop`."""
 
-    def __init__(self, transport: Transport, network: Network, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(
+        self, transport: Transport, network: Network, loop: asyncio.AbstractEventLoop, *, is_for_resends: bool = False
+    ) -> None:
         self._transport, self._network, self._loop = transport, network, loop
+        # Requests for a stopped shard have slow attempts. Their resends have their own connections and call interval.
+        self._quota = transport.resend_quota if is_for_resends else transport.submission_quota
+        self._resend_batcher = None if is_for_resends else Batcher(transport, network, loop, is_for_resends=True)
         self._queue: collections.deque[Submission] = collections.deque()
         self._next_flush_index, self._scheduled_flush_index = 0, -1
         self._is_flush_pending = False
@@ -97,7 +102,10 @@ class Batcher:
     def _finish_attempt(self, submission: Submission, result: SubmitResult) -> None:
         self._unanswered_count -= 1
         if (delay_s := submission.finish_attempt(result)) is not None:
-            self._loop.call_later(delay_s, self.add_submission, submission)
+            is_timeout = isinstance(result, UnresolvedError) and result.code == "timeout"
+            is_slow = is_timeout or submission.timer.has_extended_timeout()
+            batcher = self._resend_batcher if self._resend_batcher and is_slow else self
+            self._loop.call_later(delay_s, batcher.add_submission, submission)
 
     def _apply_results(self, unanswered: dict[int, Submission], document: dict[str, Any]) -> None:
         """A gateway that does not stream sends all results in order, without `indexes`."""
@@ -114,8 +122,8 @@ class Batcher:
         cause = LedgerError("unreachable", "the response ended before the request's result")
         try:
             apply_results = functools.partial(self._apply_results, unanswered)
-            timeout_s, quota = compute_response_timeout_s(timeout_ms), self._transport.submission_quota
-            await self._transport.send_call("/v1/batches", timeout_s, quota, apply_results, body)
+            timeout_s = compute_response_timeout_s(timeout_ms)
+            await self._transport.send_call("/v1/batches", timeout_s, self._quota, apply_results, body)
         except LedgerError as error:
             cause = error
         except Exception as error:

@@ -41,6 +41,10 @@ class RetryTimer:
         """Returns how long the gateway may wait in this attempt."""
         return max(int(1000 * min(self._attempt_timeout_s, self.get_remaining_s())), 1)
 
+    def has_extended_timeout(self) -> bool:
+        """Returns whether a slow attempt has made the timeout of this one longer than that of the first."""
+        return self._attempt_timeout_s > FIRST_ATTEMPT_TIMEOUT_S
+
     def plan_retry(self, retry_after_ms: int) -> float | None:
         """Returns the delay before the next attempt in seconds, or None if the deadline would pass first."""
         now = time.monotonic()

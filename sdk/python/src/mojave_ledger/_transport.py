@@ -44,6 +44,7 @@ class Transport:
         self._network_id = network_id
         self._connections = ConnectionPool(*endpoint, is_closed=is_closed)
         self.submission_quota = ConnectionQuota(_MAX_SUBMISSION_CONNECTIONS)
+        self.resend_quota = ConnectionQuota(_MAX_SUBMISSION_CONNECTIONS)
         self._long_poll_quota = ConnectionQuota(_MAX_LONG_POLL_CONNECTIONS)
         self._read_quota = ConnectionQuota(_MAX_READ_CONNECTIONS)
         self._short_read_quota = ConnectionQuota(_MAX_SHORT_READ_CONNECTIONS)
