@@ -7,5 +7,5 @@
 - **Fix:** while the gateway's samples show no quorum of the destination, a request frees its slot once it is saved, and counts as timely.
   With a quorum it keeps the slot, since a bot could otherwise pass the window with `wait_for: saved`.
 - **Cost:** during an outage, one caller can fill the channel's backlog, as it can without a gateway.
-- **Limit:** a destination that answers quorum reads but applies no receipts still shrinks the window, as an overloaded one does.
+- **Limit:** it missed a destination that answers reads but applies no receipts; see [stalled routes](gateway-window-held-by-stalled-route.md).
 - **Test:** `payments_to_a_stopped_shard_are_saved_beyond_the_size_of_the_window` in `crates/gateway/tests/gateway/waiting_calls.rs`.

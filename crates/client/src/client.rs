@@ -150,42 +150,39 @@ impl Client {
 
     /// Resolves first to the first certified entry, which may be final, and second to the final outcome.
     pub fn submit_with_saved(&self, request: SignedRequest) -> (Pending<Outcome>, Pending<Outcome>) {
-        self.submit_in_stages(request, false)
+        let [saved, _, finished] = self.submit_in_stages(request, false);
+        (saved, finished)
     }
 
     /// Resolves first to the seller's entry with the seats of a purchase, or else to the final outcome, and second to
     /// the final outcome.
     pub fn submit_with_allocation(&self, request: SignedRequest) -> (Pending<Outcome>, Pending<Outcome>) {
-        self.submit_in_stages(request, true)
+        let [_, allocated, finished] = self.submit_in_stages(request, true);
+        (allocated, finished)
     }
 
-    fn submit_in_stages(
-        &self,
-        request: SignedRequest,
-        awaits_allocation: bool,
-    ) -> (Pending<Outcome>, Pending<Outcome>) {
-        let guard = self.create_guard();
-        let (first_promise, first) = Pending::new(guard.clone());
-        let (final_promise, finished) = Pending::new(guard.clone());
-        let (mut first_promise, mut final_promise) = (Some(first_promise), Some(final_promise));
-        let handler = move |event: Result<ClientEvent, ClientError>| match event {
-            Ok(ClientEvent::Saved { .. }) if awaits_allocation => {}
-            Ok(ClientEvent::Saved { outcome, .. } | ClientEvent::Allocated { outcome, .. }) => {
-                resolve(&mut first_promise, Ok(outcome));
-            }
-            Ok(ClientEvent::Finished { result, .. }) => {
-                resolve(&mut first_promise, result.clone());
-                resolve(&mut final_promise, result);
-            }
-            Ok(_) => {}
-            Err(error) => {
-                resolve(&mut first_promise, Err(error.clone()));
-                resolve(&mut final_promise, Err(error));
-            }
+    /// Resolves to the first certified entry, to the seller's entry if `awaits_allocation`, and to the final outcome. A
+    /// stage that is skipped gets the result of the next one.
+    pub fn submit_in_stages(&self, request: SignedRequest, awaits_allocation: bool) -> [Pending<Outcome>; 3] {
+        let (guard, mut promises) = (self.create_guard(), [None, None, None]);
+        let stages = promises.each_mut().map(|stage_promise| {
+            let (promise, pending) = Pending::new(guard.clone());
+            *stage_promise = Some(promise);
+            pending
+        });
+        let handler = move |event: Result<ClientEvent, ClientError>| {
+            let (stage_index, result) = match event {
+                Ok(ClientEvent::Saved { outcome, .. }) => (0, Ok(outcome)),
+                Ok(ClientEvent::Allocated { outcome, .. }) => (1, Ok(outcome)),
+                Ok(ClientEvent::Finished { result, .. }) => (2, result),
+                Ok(_) => return,
+                Err(error) => (2, Err(error)),
+            };
+            promises[..=stage_index].iter_mut().for_each(|promise| resolve(promise, result.clone()));
         };
         let submit = if awaits_allocation { ClientCore::submit_with_allocation } else { ClientCore::submit };
         guard.start(Box::new(move |core, now| submit(core, request, now)), Box::new(handler), false);
-        (first, finished)
+        stages
     }
 
     pub fn read(&self, query: Query) -> Pending<ReadResult> {

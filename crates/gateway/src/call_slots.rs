@@ -1,7 +1,8 @@
-//! Bounds the calls in progress, so that calls that wait cannot hold all connections.
+//! Bounds a resource that calls in progress hold, such as connections or body bytes, so that calls that wait cannot
+//! hold all of it.
 //!
-//! A full table evicts the oldest call of the caller with the most calls of the most numerous kind. So a new call always
-//! starts, and one kind of call or one caller cannot displace the others.
+//! A full table evicts the oldest calls of the caller with the most weight in the kind with the most weight. So a new
+//! call always starts, and one kind of call or one caller cannot displace the others.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -29,28 +30,38 @@ impl CallKind {
     }
 }
 
-/// One caller's calls by id, oldest first. Dropping a sender evicts its call.
-type CallerCalls = BTreeMap<u64, oneshot::Sender<()>>;
+#[derive(Default)]
+struct CallerCalls {
+    weight: usize,
+    /// Each call's weight by id, oldest first. Dropping a sender evicts its call.
+    by_id: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
+}
+
+impl CallerCalls {
+    fn remove_call(&mut self, id: u64) {
+        self.weight -= self.by_id.remove(&id).map_or(0, |(weight, _)| weight);
+    }
+}
 
 /// The calls of one kind.
 #[derive(Default)]
 struct CallGroup {
-    call_count: usize,
+    weight: usize,
     calls: HashMap<CallerId, CallerCalls>,
-    /// By their number of calls and their oldest call's id. The last one is evicted first.
+    /// By their weight and their oldest call's id. The last one is evicted first.
     callers: BTreeMap<(usize, Reverse<u64>), CallerId>,
 }
 
 impl CallGroup {
     fn update_calls(&mut self, caller: CallerId, update: impl FnOnce(&mut CallerCalls)) {
-        let get_key = |calls: &CallerCalls| calls.keys().next().map(|id| (calls.len(), Reverse(*id)));
+        let get_key = |calls: &CallerCalls| calls.by_id.keys().next().map(|id| (calls.weight, Reverse(*id)));
         let mut calls = self.calls.remove(&caller).unwrap_or_default();
         if let Some(key) = get_key(&calls) {
             self.callers.remove(&key);
         }
-        self.call_count -= calls.len();
+        self.weight -= calls.weight;
         update(&mut calls);
-        self.call_count += calls.len();
+        self.weight += calls.weight;
         if let Some(key) = get_key(&calls) {
             self.callers.insert(key, caller);
             self.calls.insert(caller, calls);
@@ -79,26 +90,28 @@ pub struct CallSlot {
 }
 
 impl CallSlots {
-    /// An eighth of the connections stays idle, so that a new one can send its head before the next one replaces it.
-    pub fn new(max_connections: usize) -> Arc<Self> {
-        Arc::new(Self { capacity: max_connections - max_connections / 8, table: Mutex::default() })
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self { capacity, table: Mutex::default() })
     }
 
     fn lock_table(&self) -> MutexGuard<'_, CallTable> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn acquire_slot(self: &Arc<Self>, kind: CallKind, caller: CallerId) -> CallSlot {
+    pub fn acquire_slot(self: &Arc<Self>, kind: CallKind, caller: CallerId, weight: usize) -> CallSlot {
         let CallTable { groups, next_id } = &mut *self.lock_table();
-        if groups.values().map(|group| group.call_count).sum::<usize>() >= self.capacity
-            && let Some(group) = groups.values_mut().max_by_key(|group| group.call_count)
-            && let Some((_, &largest_caller)) = group.callers.last_key_value()
+        while groups.values().map(|group| group.weight).sum::<usize>() + weight > self.capacity
+            && let Some(group) = groups.values_mut().max_by_key(|group| group.weight)
+            && let Some((&(_, Reverse(oldest_id)), &largest_caller)) = group.callers.last_key_value()
         {
-            group.update_calls(largest_caller, |calls| drop(calls.pop_first()));
+            group.update_calls(largest_caller, |calls| calls.remove_call(oldest_id));
         }
         let (id, (sender, eviction)) = (*next_id, oneshot::channel());
         *next_id += 1;
-        groups.entry(kind).or_default().update_calls(caller, |calls| drop(calls.insert(id, sender)));
+        groups.entry(kind).or_default().update_calls(caller, |calls| {
+            calls.weight += weight;
+            calls.by_id.insert(id, (weight, sender));
+        });
         CallSlot { slots: self.clone(), kind, caller, id, eviction }
     }
 }
@@ -113,7 +126,7 @@ impl CallSlot {
 impl Drop for CallSlot {
     fn drop(&mut self) {
         if let Some(group) = self.slots.lock_table().groups.get_mut(&self.kind) {
-            group.update_calls(self.caller, |calls| drop(calls.remove(&self.id)));
+            group.update_calls(self.caller, |calls| calls.remove_call(self.id));
         }
     }
 }
@@ -128,16 +141,16 @@ mod tests {
 
     #[test]
     fn full_table_evicts_the_oldest_calls_of_the_largest_kind_and_caller() {
-        let slots = CallSlots::new(8);
+        let slots = CallSlots::new(7);
         let acquire_slot = |kind, number| {
-            slots.acquire_slot(kind, CallerId { address: Ipv4Addr::from_bits(number).into(), token: None })
+            slots.acquire_slot(kind, CallerId { address: Ipv4Addr::from_bits(number).into(), token: None }, 1)
         };
         let mut calls = vec![acquire_slot(CallKind::Write, 0), acquire_slot(CallKind::LongPoll, 1)];
         calls.extend((0..7).map(|_| acquire_slot(CallKind::LongPoll, 0)));
         let is_evicted = |index: &usize| calls[*index].wait_for_eviction().now_or_never().is_some();
         assert_eq!((0..9).filter(is_evicted).collect::<Vec<_>>(), [2, 3]);
         drop(calls);
-        let is_empty = |group: &CallGroup| group.call_count + group.calls.len() + group.callers.len() == 0;
+        let is_empty = |group: &CallGroup| group.weight + group.calls.len() + group.callers.len() == 0;
         assert!(slots.lock_table().groups.values().all(is_empty));
     }
 }

@@ -9,11 +9,12 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures_util::future::OptionFuture;
 use http_body_util::BodyExt;
 use mojave_crypto::Digest;
 use mojave_monitor::ServiceStatus;
 use mojave_types::MAX_SIGNED_REQUEST_BYTES;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 use crate::access::{AccessPolicy, CallerId};
 use crate::call_slots::{CallKind, CallSlot, CallSlots};
@@ -42,14 +43,24 @@ pub struct Guard {
     network_id: Digest,
     access: AccessPolicy,
     status: ServiceStatus,
-    admitted_bytes: Arc<Semaphore>,
+    admitted_bytes: Arc<CallSlots>,
     call_slots: Arc<CallSlots>,
 }
 
 /// What a call holds until its response's body ends.
 struct CallPermit {
     slot: CallSlot,
-    _admitted_bytes: OwnedSemaphorePermit,
+    admitted_bytes: Option<CallSlot>,
+}
+
+impl CallPermit {
+    /// It must not be called again after it has returned.
+    async fn wait_for_eviction(&mut self) {
+        tokio::select! {
+            () = self.slot.wait_for_eviction() => {}
+            Some(()) = OptionFuture::from(self.admitted_bytes.as_mut().map(CallSlot::wait_for_eviction)) => {}
+        }
+    }
 }
 
 async fn receive_body(
@@ -87,8 +98,9 @@ impl Guard {
             network_id,
             access,
             status,
-            admitted_bytes: Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)),
-            call_slots: CallSlots::new(max_connections),
+            admitted_bytes: CallSlots::new(MAX_ADMITTED_BYTES),
+            // An eighth of the connections stays idle, so that a new one can send its head before the next one replaces it.
+            call_slots: CallSlots::new(max_connections - max_connections / 8),
         }
     }
 
@@ -132,31 +144,27 @@ impl Guard {
             bytes.extend_from_slice(data);
         };
         receive_body(body, caller, append_data).await?;
-        let counted_bytes = if bytes.len() > MAX_UNCOUNTED_BODY_BYTES { bytes.len() } else { 0 };
-        let permit =
-            self.admitted_bytes.clone().try_acquire_many_owned(counted_bytes as u32).map_err(|_| {
-                ApiError::new(
-                    Code::Overloaded,
-                    format!("calls in progress hold {MAX_ADMITTED_BYTES} bytes, the limit"),
-                )
-            })?;
+        let kind = CallKind::classify_call(&head.method, &head.uri);
+        let admitted_bytes = (bytes.len() > MAX_UNCOUNTED_BODY_BYTES)
+            .then(|| self.admitted_bytes.acquire_slot(kind, caller_id, bytes.len()));
         drop(lease);
         caller.set_idle(false);
         // A read can wait for minutes, in which its token may be revoked.
         let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
-        let mut slot =
-            self.call_slots.acquire_slot(CallKind::classify_call(&head.method, &head.uri), caller_id);
+        let mut permit =
+            CallPermit { slot: self.call_slots.acquire_slot(kind, caller_id, 1), admitted_bytes };
         let response = tokio::select! {
             biased;
             response = next.run(Request::from_parts(head, bytes.into())) => response,
-            () = slot.wait_for_eviction() => {
+            () = permit.wait_for_eviction() => {
                 let limit = self.call_slots.capacity;
-                let message = format!("{limit} calls are in progress, the limit, and this one was evicted; resend it");
+                let message = format!("{limit} calls or {MAX_ADMITTED_BYTES} bytes of bodies are in progress, the limit, and this \
+                     call was evicted; resend it");
                 return Err(ApiError::new(Code::Overloaded, message));
             }
         };
         read_head.map_or(Ok(None), |(uri, headers)| self.check_access(&uri, &headers))?;
-        Ok((response, CallPermit { slot, _admitted_bytes: permit }))
+        Ok((response, permit))
     }
 }
 
@@ -176,7 +184,7 @@ fn forward_lines(mut body: Body, subject: Subject, caller: Arc<Caller>, mut perm
         tokio::select! {
             () = forward => {}
             () = sender.closed() => {}
-            () = permit.slot.wait_for_eviction() => {
+            () = permit.wait_for_eviction() => {
                 // The status is already sent. The error keeps the partial body from ending like a complete one.
                 drop(sender.send(Err(io::Error::other("the call was evicted"))));
                 caller.close_connection();

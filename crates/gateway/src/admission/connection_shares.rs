@@ -7,15 +7,19 @@ use std::collections::hash_map::Entry;
 
 use mojave_types::SenderRank;
 
+use super::Route;
 use crate::access::CallerId;
 
 /// The requests of one call divide this weight.
 pub const CALL_WEIGHT: usize = 1024;
 
+/// It includes the route, so that calls for a stopped shard do not use up a caller's share for the other shards.
+type Holder = (SenderRank, CallerId, Route);
+
 pub struct ConnectionShares {
     max_weight: usize,
     total_weight: usize,
-    weights: HashMap<(SenderRank, CallerId), usize>,
+    weights: HashMap<Holder, usize>,
 }
 
 impl ConnectionShares {
@@ -24,10 +28,14 @@ impl ConnectionShares {
         Self { max_weight, total_weight: 0, weights: HashMap::new() }
     }
 
-    /// Adds `weight`, unless the capacity is used up and `holder` has at least an equal share of it.
-    pub fn try_add(&mut self, holder: (SenderRank, CallerId), weight: usize) -> bool {
+    /// Returns false if the capacity is used up and `holder` has at least an equal share of it.
+    pub fn has_capacity(&self, holder: Holder) -> bool {
         let get_share_of_total = || self.weights.get(&holder).map_or(0, |weight| weight * self.weights.len());
-        let has_capacity = self.total_weight < self.max_weight || get_share_of_total() < self.max_weight;
+        self.total_weight < self.max_weight || get_share_of_total() < self.max_weight
+    }
+
+    pub fn try_add(&mut self, holder: Holder, weight: usize) -> bool {
+        let has_capacity = self.has_capacity(holder);
         if has_capacity {
             *self.weights.entry(holder).or_default() += weight;
             self.total_weight += weight;
@@ -35,7 +43,7 @@ impl ConnectionShares {
         has_capacity
     }
 
-    pub fn remove(&mut self, holder: (SenderRank, CallerId), weight: usize) {
+    pub fn remove(&mut self, holder: Holder, weight: usize) {
         self.total_weight -= weight;
         if let Entry::Occupied(mut entry) = self.weights.entry(holder) {
             *entry.get_mut() -= weight;

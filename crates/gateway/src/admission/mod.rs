@@ -5,6 +5,7 @@
 //! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
 mod connection_shares;
+mod route_progress;
 mod route_slots;
 mod slot_queue;
 mod sold_out;
@@ -14,10 +15,12 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use mojave_types::{SenderRank, SenderRanks, ShardId, SignedRequest, Status};
+use mojave_types::{Operation, SenderRank, SenderRanks, ShardId, SignedRequest, Status};
 use tokio::sync::oneshot;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
+pub use self::route_progress::ProgressKey;
+use self::route_progress::RouteProgress;
 pub use self::route_slots::RouteSlot;
 use self::route_slots::RouteSlots;
 use self::slot_queue::{MAX_QUEUED_COUNT, SlotQueue};
@@ -69,9 +72,31 @@ struct State {
     windows: HashMap<WindowId, Window>,
 }
 
+impl State {
+    fn classify_operation(&self, operation: &Operation) -> RequestKind {
+        match PrimaryOrder::from_operation(operation) {
+            Some(order) if self.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
+            _ if operation.is_round_trip() => RequestKind::RoundTrip,
+            _ => RequestKind::OneWay,
+        }
+    }
+}
+
+fn create_connection_share_error() -> ApiError {
+    let message =
+        "calls of busy accounts hold three quarters of the connections, and this one's have the most";
+    ApiError::new(Code::Overloaded, message)
+}
+
+fn create_full_queue_error() -> ApiError {
+    let message = format!("{MAX_QUEUED_COUNT} requests wait for these shards, and this account has the most");
+    ApiError::new(Code::Overloaded, message)
+}
+
 pub struct Admission {
     state: Mutex<State>,
     pub route_slots: RouteSlots,
+    pub route_progress: RouteProgress,
 }
 
 /// One request's claim. Dropping it ends the claim.
@@ -79,6 +104,7 @@ pub struct Permit {
     admission: Arc<Admission>,
     caller: CallerId,
     rank: SenderRank,
+    route: Route,
     order: Option<PrimaryOrder>,
     /// Its part of the connection of its call, unless it is light.
     weight: usize,
@@ -110,7 +136,11 @@ impl Admission {
             sold_out_events: SoldOutEvents::default(),
             windows: HashMap::new(),
         };
-        Self { state: Mutex::new(state), route_slots: RouteSlots::default() }
+        Self {
+            state: Mutex::new(state),
+            route_slots: RouteSlots::default(),
+            route_progress: RouteProgress::default(),
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -119,6 +149,29 @@ impl Admission {
 
     pub fn count_queued(&self) -> usize {
         self.lock_state().windows.values().map(|window| window.queue.len()).sum()
+    }
+
+    /// Fails if the sender of `signed` has used up its share. It changes no state, so it may precede the verification of
+    /// the signature.
+    pub fn check_capacity(
+        &self,
+        caller: CallerId,
+        signed: &SignedRequest,
+        route: Route,
+    ) -> Result<(), ApiError> {
+        let state = self.lock_state();
+        let rank = state.ranks.get_rank(state.ranks.find_sender_key(caller, caller, signed));
+        if rank.is_light() {
+            return Ok(());
+        }
+        if !state.connection_shares.has_capacity((rank, caller, route)) {
+            return Err(create_connection_share_error());
+        }
+        let window = state.windows.get(&(route, state.classify_operation(&signed.request.operation)));
+        if window.is_some_and(|window| window.queue.is_full_for(rank, caller, signed.request.key.account)) {
+            return Err(create_full_queue_error());
+        }
+        Ok(())
     }
 
     /// `batch_size` is the number of requests in the call of `signed`.
@@ -133,16 +186,10 @@ impl Admission {
         let (rank, order) =
             (state.ranks.record_request(caller, caller, signed), PrimaryOrder::from_operation(operation));
         let weight = if rank.is_light() { 0 } else { CALL_WEIGHT.div_ceil(batch_size) };
-        if weight > 0 && !state.connection_shares.try_add((rank, caller), weight) {
-            let message =
-                "calls of busy accounts hold three quarters of the connections, and this one's have the most";
-            return Err(ApiError::new(Code::Overloaded, message));
+        if weight > 0 && !state.connection_shares.try_add((rank, caller, route), weight) {
+            return Err(create_connection_share_error());
         }
-        let kind = match order {
-            Some(order) if state.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
-            _ if operation.is_round_trip() => RequestKind::RoundTrip,
-            _ => RequestKind::OneWay,
-        };
+        let kind = state.classify_operation(operation);
         let route_slot = rank.is_light().then(|| self.route_slots.try_acquire_slot(route)).flatten();
         let (window, mut limit_factor) = (route_slot.is_none().then_some((route, kind)), 1);
         let grant = window.and_then(|id| {
@@ -160,6 +207,7 @@ impl Admission {
             admission,
             caller,
             rank,
+            route,
             order,
             weight,
             route_slot,
@@ -194,9 +242,7 @@ impl Permit {
         self.grant = None;
         result.map(|limit_factor| self.limit_factor = limit_factor).map_err(|_| {
             self.window = None;
-            let message =
-                format!("{MAX_QUEUED_COUNT} requests wait for these shards, and this account has the most");
-            ApiError::new(Code::Overloaded, message)
+            create_full_queue_error()
         })
     }
 }
@@ -205,7 +251,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let state = &mut *self.admission.lock_state();
         if self.weight > 0 {
-            state.connection_shares.remove((self.rank, self.caller), self.weight);
+            state.connection_shares.remove((self.rank, self.caller, self.route), self.weight);
         }
         // The ranks limit all other requests, whatever their effect.
         if let Some(effect) =

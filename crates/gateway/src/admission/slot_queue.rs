@@ -54,6 +54,11 @@ impl SlotQueue {
         self.0.is_empty()
     }
 
+    /// Returns whether the queue is full, and this account is among those that lose the overflow.
+    pub fn is_full_for(&self, rank: SenderRank, caller: CallerId, account: AccountId) -> bool {
+        self.len() >= MAX_QUEUED_COUNT && self.0.is_among_longest(&Class::Account(rank, caller, account))
+    }
+
     pub fn push_request(
         &mut self,
         rank: SenderRank,

@@ -196,3 +196,25 @@ fn ledger_that_is_slow_for_another_reason_does_not_keep_the_window_small() {
     assert_eq!(complete_at_latency(3.0, 2 * MIN_SIZE + 1000), (4, MIN_SIZE + 1000));
     assert_eq!(complete_at_latency(0.4, 1000).0, 1);
 }
+
+#[test]
+fn single_requests_for_one_route_leave_connections_for_another_route() {
+    let (admission, request) = (Arc::new(Admission::new(400)), build_request(0, TRANSFER));
+    let send_call = |route| admission.request_permit(build_caller(0), &request, route, 1).ok();
+    (0..1024).for_each(|_| drop(send_call(ROUTE)));
+    let _stalled: Vec<_> = std::iter::from_fn(|| send_call(ROUTE)).collect();
+    assert!(send_call((ShardId(0), ShardId(0))).is_some());
+}
+
+#[test]
+fn only_the_longest_account_of_a_full_queue_is_refused_before_verification() {
+    let admission = create_admission();
+    let _fan = request_permits(&admission, 0, 1, 2);
+    drop(request_permits(&admission, 0, 0, 1 << 15));
+    let mut bot = request_permits(&admission, 0, 0, FIRST_QUEUED_INDEX + MAX_QUEUED_COUNT + 8192);
+    let has_capacity =
+        |account| admission.check_capacity(build_caller(0), &build_request(account, TRANSFER), ROUTE).is_ok();
+    assert_eq!([0, 1, 2].map(has_capacity), [false, true, true]);
+    complete_requests(&mut bot, 1, Completion::Inconclusive);
+    assert!(has_capacity(0));
+}

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use mojave_client::Client;
 use mojave_indexer::ShardProgress;
-use mojave_types::{CONTROL_SHARD, Query, ShardId, ValidatorId};
+use mojave_types::{Answer, CONTROL_SHARD, Ownership, Query, ShardId, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -84,6 +84,11 @@ impl Monitor {
             history,
             first_sample: SetOnce::new(),
         });
+        let genesis_ownership = Ownership::for_genesis(client.network().shards().count());
+        monitor.lock_history().topology.record_ownership(&genesis_ownership);
+        for shard in client.network().shards() {
+            runtime.spawn(monitor.clone().fetch_ownership(shard));
+        }
         let (recorder, clients) = (monitor.clone(), [other_clients, vec![client]].concat());
         runtime.spawn(async move {
             loop {
@@ -116,12 +121,21 @@ impl Monitor {
         self.lock_history().topology.clone()
     }
 
-    /// Returns once the samples show no quorum of `shard`.
-    pub async fn wait_for_outage(&self, shard: ShardId) {
-        self.first_sample.wait().await;
-        let has_quorum = |timeline: &ShardTimeline| timeline.heights.has_quorum();
-        while self.lock_history().timelines.get(shard.index()).is_none_or(has_quorum) {
-            tokio::time::sleep(SAMPLE_INTERVAL / 4).await;
+    /// Returns whether the samples show no quorum of `shard`.
+    pub fn lacks_quorum(&self, shard: ShardId) -> bool {
+        let lacks_quorum = |timeline: &ShardTimeline| !timeline.heights.has_quorum();
+        self.first_sample.initialized()
+            && self.lock_history().timelines.get(shard.index()).is_some_and(lacks_quorum)
+    }
+
+    /// Learns of earlier moves from `shard`, since the control shard may be down when the gateway starts.
+    async fn fetch_ownership(self: Arc<Self>, shard: ShardId) {
+        loop {
+            let result = self.client.read_shard(shard, Query::Ownership).await;
+            if let Ok(Answer::Ownership(ownership)) = result.map(|read| read.answer) {
+                return self.lock_history().topology.record_ownership(&ownership);
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     }
 

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mojave_types::{AccountId, CONTROL_SHARD, ControlView, Request};
+use mojave_types::{AccountId, CONTROL_SHARD, Ownership, Request};
 
-use super::probe::Reply;
 use super::sample::Sample;
 use crate::admission::Route;
 
@@ -18,14 +17,20 @@ const BASE_DRIFT_FACTOR: f64 = 1.02;
 /// It may be outdated, which affects only the order in which requests are sent.
 #[derive(Clone, Default)]
 pub struct Topology {
-    control: Option<Arc<Reply<ControlView>>>,
+    ownership: Option<Arc<Ownership>>,
     /// The latency of a quorum read of the slowest shard, at its lowest.
     base_latency: Option<Duration>,
 }
 
 impl Topology {
+    pub fn record_ownership(&mut self, ownership: &Ownership) {
+        if self.ownership.as_ref().is_none_or(|known| known.epoch <= ownership.epoch) {
+            self.ownership = Some(Arc::new(ownership.clone()));
+        }
+    }
+
     pub fn record_sample(&mut self, sample: &Sample) {
-        self.control = sample.control.clone().or(self.control.take());
+        sample.control.iter().for_each(|control| self.record_ownership(&control.value.ownership));
         if let Some(latency) = sample.shards.iter().filter_map(|shard| shard.header_latency).max() {
             let floor = MIN_LATENCY_LIMIT / READS_PER_LATENCY_LIMIT;
             let drifted =
@@ -40,7 +45,7 @@ impl Topology {
 
     pub fn find_route(&self, request: &Request) -> Route {
         let find_owner = |account: AccountId| {
-            let owners = &self.control.as_ref()?.value.ownership.owners;
+            let owners = &self.ownership.as_ref()?.owners;
             owners.get(account.bucket().index()).copied()
         };
         let source = find_owner(request.key.account).unwrap_or(CONTROL_SHARD);

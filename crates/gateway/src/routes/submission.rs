@@ -4,17 +4,18 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{MaybeDone, maybe_done};
+use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{Network, Refusal, SignedRequest, Status, Step};
+use mojave_types::{Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use crate::access::CallerId;
-use crate::admission::{Admission, Completion, Effect, Permit, Route, RouteSlot};
+use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route, RouteSlot};
 use crate::error::{ApiError, Code};
 use crate::overview::{Monitor, Topology};
 use crate::services::Services;
@@ -22,6 +23,9 @@ use crate::text::decode_hex;
 
 /// A batch lets other connections have its thread after admitting this many requests.
 const REQUESTS_PER_TURN: usize = 16;
+/// A route is stalled once saved requests are late, and none has ended for this many normal latency limits.
+const STALL_LIMIT_FACTOR: u32 = 2;
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// `saved`: committed and irreversible on the sender's shard. `allocated`: the seller's shard has certified the
 /// seats of a purchase, and only their delivery remains; the status is then `saved` with `seats`, unless the final outcome
@@ -47,39 +51,47 @@ struct LatencyLimit {
     duration: Duration,
 }
 
+type SubmitResult = Result<Outcome, ClientError>;
+
 /// A request that is in a client. Dropping it cancels the client's call.
 struct SentRequest {
-    first: MaybeDone<Pending<Outcome>>,
+    first: MaybeDone<Shared<Pending<Outcome>>>,
     last: Pending<Outcome>,
     permit: Option<Permit>,
     /// Set while it has no slot of a window.
     route_slot: Option<RouteSlot>,
-    route: Route,
+    progress_key: ProgressKey,
+    /// Whether the progress of its route counts it as saved, late and unfinished.
+    is_late: bool,
     limit: LatencyLimit,
-    monitor: Arc<Monitor>,
+    batch: Arc<Batch>,
 }
 
 /// Keeps a request until its permit ends, whether or not its caller waits that long.
 struct Call(Option<SentRequest>);
 
 impl SentRequest {
-    /// Returns the result, unless `limit` passes first or the request is saved for a shard without a quorum. Each of
-    /// these ends `permit`.
-    async fn wait_with_permit(&mut self) -> Option<Result<Outcome, ClientError>> {
-        let (limit, (source, destination)) = (self.limit, self.route);
-        let wait_for_outage = async {
+    /// Returns the result, unless `limit` passes first or the request is saved on a stalled route. Each of these ends
+    /// `permit`.
+    async fn wait_with_permit(&mut self) -> Option<SubmitResult> {
+        self.permit.as_ref()?;
+        let (limit, (source, destination)) = (self.limit, self.progress_key.route);
+        let wait_for_stall = async {
             (&mut self.first).await;
-            self.monitor.wait_for_outage(destination).await;
+            while !self.batch.is_route_stalled(self.progress_key) {
+                tokio::time::sleep(STALL_POLL_INTERVAL).await;
+            }
         };
         let result = tokio::select! {
             biased;
             result = timeout_at(limit.sent_at + limit.duration, &mut self.last) => result.ok(),
             // The source shard has done its part in time, and its backlog limit bounds such requests.
-            () = wait_for_outage, if source != destination => {
+            () = wait_for_stall, if source != destination => {
                 self.permit.take()?.completion = Completion::Timely;
                 return None;
             }
         };
+        result.iter().for_each(|result| self.record_last_result(result));
         let mut permit = self.permit.take()?;
         permit.effect = match &result {
             Some(Ok(outcome)) if outcome.entry().step != Step::Replay => {
@@ -97,27 +109,75 @@ impl SentRequest {
         result
     }
 
-    /// Returns `None` if the request has outlived its permit and its route has no free slot.
-    async fn wait_for_last(&mut self, admission: &Admission) -> Option<Result<Outcome, ClientError>> {
-        if let Some(result) = self.wait_with_permit().await {
-            return Some(result);
-        }
-        let _slot = self.route_slot.take().or_else(|| admission.route_slots.try_acquire_slot(self.route))?;
-        Some((&mut self.last).await)
+    fn is_saved_for_other_shard(&mut self) -> bool {
+        let (source, destination) = self.progress_key.route;
+        source != destination
+            && matches!(self.get_first_result(), Some(Ok(outcome)) if !outcome.status().is_final())
     }
 
-    fn get_first_result(&mut self) -> Option<Result<Outcome, ClientError>> {
+    fn set_late(&mut self, is_late: bool) {
+        let progress = &self.batch.admission.route_progress;
+        match (std::mem::replace(&mut self.is_late, is_late), is_late) {
+            (false, true) => progress.add_late_request(self.progress_key, Instant::now()),
+            (true, false) => progress.remove_late_request(self.progress_key),
+            _ => {}
+        }
+    }
+
+    fn record_last_result(&mut self, result: &SubmitResult) {
+        if result.is_ok() && self.is_saved_for_other_shard() {
+            self.batch.admission.route_progress.record_completion(self.progress_key, Instant::now());
+        }
+        self.set_late(false);
+    }
+
+    /// Returns `None` if the request's route has no free slot.
+    async fn wait_without_permit(&mut self) -> Option<SubmitResult> {
+        if self.route_slot.is_none() {
+            self.route_slot =
+                Some(self.batch.admission.route_slots.try_acquire_slot(self.progress_key.route)?);
+        }
+        (&mut self.first).await;
+        let is_saved = self.is_saved_for_other_shard();
+        self.set_late(is_saved);
+        let result = (&mut self.last).await;
+        self.record_last_result(&result);
+        Some(result)
+    }
+
+    /// Returns `None` if the request has outlived its permit and its route has no free slot.
+    async fn wait_for_last(&mut self) -> Option<SubmitResult> {
+        match self.wait_with_permit().await {
+            Some(result) => Some(result),
+            None => self.wait_without_permit().await,
+        }
+    }
+
+    async fn wait_without_caller(mut self) {
+        if self.wait_with_permit().await.is_none()
+            && self.is_saved_for_other_shard()
+            && self.batch.admission.route_progress.try_start_probe(self.progress_key, Instant::now())
+        {
+            self.wait_without_permit().await;
+        }
+    }
+
+    fn get_first_result(&mut self) -> Option<SubmitResult> {
         (&mut self.first).now_or_never()?;
         Pin::new(&mut self.first).output_mut().cloned()
     }
 
-    async fn wait_for_resolution(&mut self, batch: &Batch) -> Resolution {
-        let result = match batch.wait_for {
-            WaitFor::Saved | WaitFor::Allocated => {
-                timeout_at(batch.deadline, &mut self.first).await.map(|()| self.get_first_result())
+    /// `awaited_stage` is the stage that `wait_for` names, unless that is the last one.
+    async fn wait_for_resolution(&mut self, awaited_stage: Option<Shared<Pending<Outcome>>>) -> Resolution {
+        let deadline = self.batch.deadline;
+        let wait_for_result = async {
+            tokio::select! {
+                biased;
+                Some(result) = OptionFuture::from(awaited_stage) => Some(result),
+                result = self.wait_for_last() => result,
             }
-            WaitFor::Settled => timeout_at(batch.deadline, self.wait_for_last(&batch.admission)).await,
         };
+        let result = timeout_at(deadline, wait_for_result).await;
         let error = match result {
             Ok(Some(Ok(outcome))) => {
                 let error = match outcome.status() {
@@ -139,7 +199,7 @@ impl SentRequest {
                 ApiError::new(Code::Timeout, "timeout_ms passed; the request may still settle, so resend it")
             }
         };
-        let saved = if batch.wait_for == WaitFor::Settled {
+        let saved = if self.batch.wait_for == WaitFor::Settled {
             self.get_first_result().and_then(Result::ok)
         } else {
             None
@@ -148,12 +208,18 @@ impl SentRequest {
     }
 }
 
+impl Drop for SentRequest {
+    fn drop(&mut self) {
+        self.set_late(false);
+    }
+}
+
 impl Drop for Call {
     /// Otherwise a caller could escape its share by not waiting.
     fn drop(&mut self) {
-        let request = self.0.take().filter(|request| request.permit.is_some());
-        if let (Some(mut request), Ok(runtime)) = (request, Handle::try_current()) {
-            runtime.spawn(async move { request.wait_with_permit().await });
+        let request = self.0.take().filter(|request| request.permit.is_some() || request.is_late);
+        if let (Some(request), Ok(runtime)) = (request, Handle::try_current()) {
+            runtime.spawn(request.wait_without_caller());
         }
     }
 }
@@ -170,8 +236,34 @@ struct Batch {
 }
 
 impl Batch {
-    async fn resolve_request(
+    fn is_route_stalled(&self, key: ProgressKey) -> bool {
+        let max_idle_duration = self.topology.get_normal_latency_limit() * STALL_LIMIT_FACTOR;
+        let (_, destination) = key.route;
+        self.monitor.lacks_quorum(destination)
+            || self.admission.route_progress.get_idle_duration(key, Instant::now()) > max_idle_duration
+    }
+
+    /// Validators throttle a connection for invalid signatures, and all callers share the connections, so none may pass.
+    fn admit_request(
         &self,
+        caller: CallerId,
+        text: &str,
+        batch_size: usize,
+    ) -> Result<(SignedRequest, Route, Permit), ApiError> {
+        let signed: SignedRequest =
+            decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
+        signed.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
+        let route = self.topology.find_route(&signed.request);
+        self.admission.check_capacity(caller, &signed, route)?;
+        if !signed.verify(self.light_client.network()) {
+            return Err(Refusal::BadSignature.into());
+        }
+        let permit = self.admission.request_permit(caller, &signed, route, batch_size)?;
+        Ok((signed, route, permit))
+    }
+
+    async fn resolve_request(
+        self: &Arc<Self>,
         request: SignedRequest,
         route: Route,
         mut permit: Permit,
@@ -183,36 +275,45 @@ impl Batch {
             turn.map_err(|_| ApiError::new(Code::Timeout, message))??;
         }
         let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
-        let (first, last) = match self.wait_for {
-            WaitFor::Allocated => client.submit_with_allocation(request),
-            WaitFor::Saved | WaitFor::Settled => client.submit_with_saved(request),
+        let progress_key = ProgressKey { route, is_round_trip: request.request.operation.is_round_trip() };
+        let [first, allocated, last] = client.submit_in_stages(request, self.wait_for == WaitFor::Allocated);
+        let first = first.shared();
+        let awaited_stage = match self.wait_for {
+            WaitFor::Saved => Some(first.clone()),
+            WaitFor::Allocated => Some(allocated.shared()),
+            WaitFor::Settled => None,
         };
         let duration = self.topology.get_normal_latency_limit() * permit.limit_factor;
-        let limit = LatencyLimit { sent_at: Instant::now(), duration };
-        let (first, route_slot, monitor) =
-            (maybe_done(first), permit.route_slot.take(), self.monitor.clone());
         let mut call = Call(None);
         let sent = call.0.insert(SentRequest {
-            first,
+            first: maybe_done(first),
             last,
+            route_slot: permit.route_slot.take(),
             permit: Some(permit),
-            route_slot,
-            route,
-            limit,
-            monitor,
+            progress_key,
+            is_late: false,
+            limit: LatencyLimit { sent_at: Instant::now(), duration },
+            batch: self.clone(),
         });
-        Ok(sent.wait_for_resolution(self).await)
+        Ok(sent.wait_for_resolution(awaited_stage).await)
     }
 }
 
-/// Validators throttle a connection for invalid signatures, and all callers share the connections, so none may pass.
-fn decode_request(text: &str, network: &Network) -> Result<SignedRequest, ApiError> {
-    let request: SignedRequest = decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
-    request.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
-    if !request.verify(network) {
-        return Err(Refusal::BadSignature.into());
-    }
-    Ok(request)
+/// Runs `calls` concurrently, and yields the thread between turns of creating them. `buffer_unordered` would not yield
+/// while some call ends at once.
+fn run_in_turns<F: Future>(calls: impl ExactSizeIterator<Item = F>) -> impl Stream<Item = F::Output> {
+    stream::unfold((calls, FuturesUnordered::new()), |(mut calls, mut started)| async move {
+        while calls.len() > 0 {
+            if let Some(Some(output)) = started.next().now_or_never() {
+                return Some((output, (calls, started)));
+            }
+            started.extend(calls.by_ref().take(REQUESTS_PER_TURN));
+            if calls.len() > 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Some((started.next().await?, (calls, started)))
+    })
 }
 
 /// Sends the hexadecimal `requests`, and yields each one's index and result as it ends.
@@ -241,26 +342,30 @@ pub fn submit_requests(
         requests.len() as u64,
     );
     let batch_size = requests.len();
-    let requests = stream::iter(requests).enumerate().then(async |(index, text): (usize, String)| {
-        if index % REQUESTS_PER_TURN == REQUESTS_PER_TURN - 1 {
-            tokio::task::yield_now().await;
-        }
-        (index, text)
-    });
-    let calls = requests.map(move |(index, text)| {
-        let admitted = decode_request(&text, batch.light_client.network()).and_then(|signed| {
-            let route = batch.topology.find_route(&signed.request);
-            Ok((batch.admission.request_permit(caller, &signed, route, batch_size)?, route, signed))
-        });
+    let calls = requests.into_iter().enumerate().map(move |(index, text)| {
+        let admitted = batch.admit_request(caller, &text, batch_size);
         let batch = batch.clone();
         async move {
             let result = match admitted {
-                Ok((permit, route, request)) => batch.resolve_request(request, route, permit).await,
+                Ok((request, route, permit)) => batch.resolve_request(request, route, permit).await,
                 Err(error) => Err(error),
             };
             let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
             (index, resolution)
         }
     });
-    Box::pin(calls.buffer_unordered(batch_size))
+    Box::pin(run_in_turns(calls))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_yields_its_thread_although_its_requests_are_refused_at_once() {
+        let mut created_count = 0;
+        let calls = (0..1000).inspect(|_| created_count += 1).map(std::future::ready);
+        assert_eq!(run_in_turns(calls).count().now_or_never(), None);
+        assert_eq!(created_count, REQUESTS_PER_TURN);
+    }
 }

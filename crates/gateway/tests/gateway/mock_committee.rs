@@ -44,9 +44,10 @@ impl ShardState {
     fn build_reply(
         &mut self,
         network: &Network,
-        index: ValidatorIndex,
+        ValidatorId { shard, index }: ValidatorId,
         message: ClientMessage,
     ) -> Option<ServerMessage> {
+        self.header.shard = shard;
         let answer_query = |query| match query {
             Query::Control => Answer::Control(self.control.clone().into()),
             Query::Header if self.liar == Some(index) => Answer::Header(Box::default()),
@@ -86,14 +87,20 @@ pub fn start_committee() -> (Arc<Network>, Arc<Mutex<ShardState>>) {
 
 /// Starts only shard 0. The validators of the other shards never answer.
 pub fn start_first_committee(shard_count: u16) -> (Arc<Network>, Arc<Mutex<ShardState>>) {
-    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let mut genesis = build_genesis(shard_count, 4);
+    start_committees(shard_count, &[ShardId(0)])
+}
+
+/// Starts only `shards`, which share one state and exchange no receipts.
+pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, Arc<Mutex<ShardState>>) {
+    let (mut genesis, mut listeners) = (build_genesis(shard_count, 4), Vec::new());
     let silent_validator = TcpListener::bind("127.0.0.1:0").unwrap();
-    for validator in genesis.committees[1..].iter_mut().flat_map(|committee| &mut committee.validators) {
-        validator.address = silent_validator.local_addr().unwrap().to_string();
-    }
-    for (validator, listener) in genesis.committees[0].validators.iter_mut().zip(&listeners) {
-        validator.address = listener.local_addr().unwrap().to_string();
+    for (committee, shard) in genesis.committees.iter_mut().zip((0..).map(ShardId)) {
+        for validator in &mut committee.validators {
+            let listener = shards.contains(&shard).then(|| TcpListener::bind("127.0.0.1:0").unwrap());
+            validator.address =
+                listener.as_ref().unwrap_or(&silent_validator).local_addr().unwrap().to_string();
+            listeners.extend(listener);
+        }
     }
     let network = Arc::new(Network::new(genesis).unwrap());
     let mut header = BlockHeader { height: Height(1), eligible: ValidatorSet::full(4), ..Default::default() };
@@ -109,7 +116,7 @@ pub fn start_first_committee(shard_count: u16) -> (Arc<Network>, Arc<Mutex<Shard
         submitted_keys: BTreeSet::new(),
         _silent_validator: silent_validator,
     }));
-    for (id, listener) in network.validators().zip(listeners) {
+    for (id, listener) in network.validators().filter(|id| shards.contains(&id.shard)).zip(listeners) {
         let config = EndpointConfig {
             network: network.clone(),
             identity: Identity::Validator(id, derive_validator_key(id)),
@@ -124,8 +131,7 @@ pub fn start_first_committee(shard_count: u16) -> (Arc<Network>, Arc<Mutex<Shard
                 let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
                     if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
-                        let reply =
-                            state.lock().unwrap().build_reply(&network, id.index, decode(bytes).unwrap());
+                        let reply = state.lock().unwrap().build_reply(&network, id, decode(bytes).unwrap());
                         replies.extend(reply.map(|reply| (from, reply)));
                     }
                 });

@@ -1,18 +1,19 @@
 //! Calls that wait for a stopped shard or for a new entry, beside calls that need not wait.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::net::TcpStream;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
-use mojave_types::{AccountId, Operation};
+use mojave_types::{AccountId, EventId, Operation, SeatChoice, ShardId};
 use serde_json::json;
 
 use crate::fixture::{Fixture, wait_until};
 use crate::index_lag::start_indexed_gateway;
 use crate::limits::{assert_write_is_admitted, open_stream};
-use crate::mock_committee::{start_committee, start_first_committee};
+use crate::mock_committee::{ShardState, start_committee, start_committees, start_first_committee};
 
 const MAX_CONNECTIONS: usize = 16;
 
@@ -31,7 +32,10 @@ fn wait_for_ownership(fixture: &Fixture) {
 }
 
 fn format_streamed_batch(requests: &[String]) -> String {
-    let body = json!({"requests": requests, "timeout_ms": 600_000}).to_string();
+    format_streamed_call(&json!({"requests": requests, "timeout_ms": 600_000}).to_string())
+}
+
+fn format_streamed_call(body: &str) -> String {
     format!(
         "POST /v1/batches HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
          accept: application/x-ndjson\r\ncontent-length: {}\r\n\r\n{body}",
@@ -101,12 +105,108 @@ fn first_requests_for_a_stopped_shard_leave_client_capacity_for_reads() {
     assert_eq!(response.get_error(), (404, "not_found", false));
 }
 
-#[test]
-fn payments_to_a_stopped_shard_are_saved_beyond_the_size_of_the_window() {
-    let (network, state) = start_first_committee(2);
+/// Of two shards, `running_shards` save every request, and none settles.
+fn start_saving_gateway(running_shards: &[ShardId]) -> (Fixture, Arc<Mutex<ShardState>>) {
+    let (network, state) = start_committees(2, running_shards);
     state.lock().unwrap().is_saving = true;
     let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
-    let fixture = Fixture::connect(network, client_config, GatewayConfig::default()).unwrap();
+    (Fixture::connect(network, client_config, GatewayConfig::default()).unwrap(), state)
+}
+
+/// Returns once the gateway has admitted or refused all `requests`, of which there may be 999.
+fn open_admitted_batch(fixture: &Fixture, mut requests: Vec<String>, wait_for: &str) -> TcpStream {
+    requests.push(String::new());
+    let body = json!({"requests": requests, "wait_for": wait_for, "timeout_ms": 600_000});
+    let stream = open_stream(fixture, &format_streamed_call(&body.to_string()));
+    assert!(BufReader::new(&stream).lines().any(|line| line.unwrap().contains("malformed")));
+    stream
+}
+
+fn count_queued_requests(fixture: &Fixture) -> f64 {
+    let mut text = String::new();
+    open_stream(fixture, "GET /metrics HTTP/1.0\r\n\r\n").read_to_string(&mut text).unwrap();
+    text.lines()
+        .find_map(|line| line.strip_prefix("mojave_gateway_queued_requests "))
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+#[test]
+fn request_that_a_full_queue_would_drop_is_refused_unverified() {
+    let fixture = Fixture::start(ClientConfig { timeout: 600_000_000, ..Default::default() });
+    let requests: Vec<_> = (0..999).map(|_| fixture.sign_request()).collect();
+    // Bytes 24 to 31 are in the request id, so this has the same sender and an invalid signature.
+    let forged = format!("{}{:016x}{}", &requests[0][..48], 0, &requests[0][64..]);
+    let (mut streams, mut probes) = (Vec::new(), requests.clone());
+    probes[997..].clone_from_slice(&[forged, String::new()]);
+    let is_refused_unverified = (0..60).any(|_| {
+        let stream = open_stream(&fixture, &format_streamed_batch(&probes));
+        let mut lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        let line = lines.find(|line| line.contains("bad_signature") || line.contains("malformed")).unwrap();
+        streams.push(stream);
+        !line.contains("bad_signature")
+    });
+    assert!(is_refused_unverified && streams.len() > 16, "after {} batches", streams.len());
+}
+
+#[test]
+fn orders_that_await_allocation_by_a_stopped_shard_leave_the_window() {
+    let (fixture, _state) = start_saving_gateway(&[ShardId(0)]);
+    wait_for_ownership(&fixture);
+    let (buyer, seller) = (create_account_id(0), create_account_id(1));
+    let event = EventId { issuer: seller, number: 1 };
+    let order = Operation::Purchase { seller, event, seats: SeatChoice::Any(1), max_total: 1 };
+    let requests = (0..999).map(|_| fixture.sign_operation(buyer, order.clone())).collect();
+    let _stream = open_admitted_batch(&fixture, requests, "allocated");
+    wait_until(|| count_queued_requests(&fixture) == 0.0);
+}
+
+#[test]
+fn gateway_that_starts_without_shard_0_has_a_window_per_route() {
+    let (fixture, _state) = start_saving_gateway(&[ShardId(1)]);
+    let [stopped, healthy] = [0, 1].map(create_account_id);
+    let sign_requests = |account, count| -> Vec<_> {
+        (0..count).map(|_| fixture.sign_operation(account, Operation::FreezeAccount)).collect()
+    };
+    let requests = sign_requests(stopped, 999);
+    let _streams: Vec<_> = (0..8).map(|_| open_admitted_batch(&fixture, requests.clone(), "saved")).collect();
+    let body = json!({"requests": sign_requests(healthy, 1000), "wait_for": "saved", "timeout_ms": 60_000});
+    let response = fixture.post_json("/v1/batches", &body);
+    let results = response.body["results"].as_array().unwrap();
+    assert_eq!(results.iter().filter(|result| result["outcome"]["status"] == "saved").count(), 1000);
+}
+
+#[test]
+fn bodies_for_a_stopped_shard_leave_capacity_for_other_batches() {
+    let (fixture, _state) = start_saving_gateway(&[ShardId(0)]);
+    let open_largest_call = |shard_index| {
+        let request = fixture.sign_operation(create_account_id(shard_index), Operation::FreezeAccount);
+        let mut body = json!({"requests": [request], "wait_for": "saved", "timeout_ms": 600_000}).to_string();
+        body += &" ".repeat((2 << 20) - body.len());
+        let mut lines = BufReader::new(open_stream(&fixture, &format_streamed_call(&body))).lines();
+        assert_eq!(lines.next().unwrap().unwrap(), "HTTP/1.1 200 OK", "shard {shard_index}");
+        lines
+    };
+    let mut stopped_calls: Vec<_> = (0..128).map(|_| open_largest_call(1)).collect();
+    assert!(open_largest_call(0).any(|line| line.unwrap().contains("saved")));
+    // The oldest call was evicted, so its stream ends before the read times out.
+    let error = stopped_calls[0].find_map(Result::err);
+    assert!(error.is_none_or(|error| error.kind() != std::io::ErrorKind::WouldBlock));
+}
+
+#[test]
+fn payments_to_a_stopped_shard_are_saved_beyond_the_size_of_the_window() {
+    assert_payments_are_saved(&[ShardId(0)]);
+}
+
+#[test]
+fn payments_over_a_cut_link_are_saved_beyond_the_size_of_the_window() {
+    assert_payments_are_saved(&[ShardId(0), ShardId(1)]);
+}
+
+fn assert_payments_are_saved(running_shards: &[ShardId]) {
+    let (fixture, _state) = start_saving_gateway(running_shards);
     wait_for_ownership(&fixture);
     let (payer, transfer) =
         (create_account_id(0), Operation::Transfer { to: create_account_id(1), amount: 1 });

@@ -95,6 +95,17 @@ impl<C: FairClass, J> FairQueue<C, J> {
         self.node_indexes.get(class).map_or(0, |&index| self.nodes[index].size_bytes)
     }
 
+    /// Returns whether `class` and each enclosing class have jobs, and with one more byte would be among the longest,
+    /// from which [`Self::push`] drops jobs.
+    pub fn is_among_longest(&self, class: &C) -> bool {
+        let Some(node) = self.node_indexes.get(class).map(|&index| &self.nodes[index]) else { return false };
+        let next_bin = (node.size_bytes + 1).div_ceil(node.weight as usize).checked_ilog2();
+        let longest = self.nodes[node.parent].child_lengths.get_longest();
+        node.size_bytes > 0
+            && longest.is_some_and(|index| self.nodes[index].get_length().checked_ilog2() <= next_bin)
+            && class.get_parent().is_none_or(|parent| self.is_among_longest(&parent))
+    }
+
     /// Returns the jobs of `class` itself, oldest first.
     pub fn iter_jobs(&self, class: &C) -> impl Iterator<Item = &J> {
         let node = self.node_indexes.get(class).map(|&index| &self.nodes[index]);
