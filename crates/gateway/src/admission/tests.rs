@@ -218,3 +218,15 @@ fn only_the_longest_account_of_a_full_queue_is_refused_before_verification() {
     complete_requests(&mut bot, 1, Completion::Inconclusive);
     assert!(has_capacity(0));
 }
+
+/// The bug is open: `journal/parked-payments-hold-gateway-window.md`.
+#[test]
+#[should_panic(expected = "a payment to another bucket is queued")]
+fn payments_to_one_bucket_leave_the_window_to_other_buckets() {
+    let admission = create_admission();
+    let mut parked = request_permits(&admission, 0, 0, 2 * INITIAL_SIZE);
+    complete_requests(&mut parked, INITIAL_SIZE, Completion::Late);
+    let transfer = Operation::Transfer { to: AccountId([7; 16]), amount: 1 };
+    let unrelated = [(); 2].map(|()| request_permit(&admission, 0, 1, transfer.clone()));
+    assert!(!unrelated.iter().any(Permit::is_queued), "a payment to another bucket is queued");
+}
