@@ -3,7 +3,8 @@
 //! `requests.txt` has 300 settled transfers of 1 from the treasury to the registrar, all sealed. Eighteen transfers of 1,000
 //! followed, and then the treasury left the shard that has its records. The record retention is 31 years.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use mojave_client::{Client, ClientConfig};
 use mojave_fixtures::get_fixture_path;
@@ -15,12 +16,17 @@ use crate::support::{Background, Shell, lock_machine, wait_until};
 const RELEASED_VOLUME_COUNT: usize = 5;
 const TRANSFER_COUNT: usize = 318;
 
-fn connect_when_intact(shell: &Shell) -> Client {
-    wait_until("every validator has every volume", || {
-        shell.run("status")["problems"] == serde_json::json!([])
-    });
-    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
-    Client::connect(network, ClientConfig::default(), None).unwrap()
+fn list_problems(shell: &Shell) -> Vec<String> {
+    serde_json::from_value(shell.run("status")["problems"].take()).unwrap()
+}
+
+fn read_volume_files(root: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let validators = root.join("validators").read_dir().unwrap();
+    let files = validators.flat_map(|entry| entry.unwrap().path().join("data/volumes").read_dir().unwrap());
+    files
+        .map(|entry| entry.unwrap().path())
+        .map(|path| (path.clone(), std::fs::read(path).unwrap()))
+        .collect()
 }
 
 fn list_names(directory: &Path) -> Vec<String> {
@@ -41,7 +47,7 @@ fn released_volumes_return_and_every_resend_resolves_without_the_archive() {
     assert_eq!(Vec::from_iter(released_roots.iter().map(count_copies)), [0; RELEASED_VOLUME_COUNT]);
 
     let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
-    drop(connect_when_intact(&shell));
+    wait_until("every validator has every volume", || list_problems(&shell).is_empty());
     assert_eq!(Vec::from_iter(released_roots.iter().map(count_copies)), [4; RELEASED_VOLUME_COUNT]);
     let blocks = read_archived_blocks(&shell);
     let entries = blocks.iter().flat_map(|block| &block.entries);
@@ -52,9 +58,16 @@ fn released_volumes_return_and_every_resend_resolves_without_the_archive() {
     stop_localnet(localnet);
     assert_disks_were_intact(&shell);
 
+    let volume_files = read_volume_files(&root);
     std::fs::remove_dir_all(archive).unwrap();
     let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
-    let client = connect_when_intact(&shell);
+    // These validators stored only some blocks. Without the archive that is one missing range, until they expire.
+    wait_until("every validator has checked its volumes", || {
+        list_problems(&shell).iter().all(|problem| problem.contains("check or repair 1 volumes or ranges"))
+    });
+    assert!(read_volume_files(&root) == volume_files, "a volume has changed or is missing");
+    let network = mojave_node::load_network(root.join("genesis.json")).unwrap();
+    let client = Client::connect(network, ClientConfig::default(), None).unwrap();
     let parse_request = |line| decode::<SignedRequest>(&hex::decode(line).unwrap()).unwrap();
     let requests: Vec<_> = shell.read("requests.txt").lines().map(parse_request).collect();
     for protocol_version in [2, 3] {
