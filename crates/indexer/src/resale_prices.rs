@@ -22,7 +22,6 @@ pub(crate) fn load_corrected_count(connection: &mut Connection) -> Result<u64, I
 
 /// Counts the entries of `sequences` as correct, if all earlier ones are.
 pub(crate) fn mark_corrected(connection: &mut Connection, sequences: Range<u64>) -> Result<(), IndexError> {
-    // SQLite binds parameters in the order of their first occurrence.
     let sql = if sequences.start == 0 {
         "INSERT INTO books_progress VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1 \
          WHERE books_progress.entry_count = $2"

@@ -5,6 +5,7 @@ mod location;
 mod postgres;
 mod schema;
 mod sqlite_file;
+mod sqlite_log;
 mod tls;
 mod values;
 mod writer_lock;
@@ -43,6 +44,7 @@ impl Connection {
             DatabaseLocation::Sqlite(path) => {
                 let (connection, file) = SqliteFile::open_connection(path, true, timeout)?;
                 let lock = WriterLock::acquire_file(&file.build_path("-lock"))?;
+                sqlite_log::randomize_version(&connection)?;
                 (Backend::Sqlite(connection, file), lock)
             }
             DatabaseLocation::Postgres(location) => (
@@ -108,7 +110,12 @@ impl Connection {
         &mut self,
         action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        self.run_transaction(self.select_dialect("BEGIN IMMEDIATE", "BEGIN"), action)
+        self.run_transaction(self.select_dialect("BEGIN IMMEDIATE", "BEGIN"), |connection| {
+            if let Backend::Sqlite(connection, _) = &connection.backend {
+                sqlite_log::increment_version(connection)?;
+            }
+            action(connection)
+        })
     }
 
     fn run_transaction<T>(

@@ -2,17 +2,18 @@
 //!
 //! SQLite finds the log by name, and would apply it to any file at the path. So the indexer records in `DATABASE-files`
 //! which files it uses together. A log is foreign if it is still the recorded file and the database is not. A copy of
-//! all the files therefore keeps its log.
+//! all the files therefore keeps its log. A replacement that a foreign log continues gets a copy of that log.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use mojave_types::{decode, encode};
 use rusqlite::OpenFlags;
 
+use super::sqlite_log::{continues_state, read_file_versions};
 use super::writer_lock::lock_file;
 use crate::IndexError;
 
@@ -83,6 +84,9 @@ impl SqliteFile {
             })?;
             file.require_same_file()?;
             for path in file.list_foreign_files()? {
+                if path == file.build_path("-wal") && file.copy_matching_log(&path)? {
+                    continue;
+                }
                 ignore_missing(&path, fs::remove_file(&path))?;
             }
             if is_writer {
@@ -115,12 +119,35 @@ impl SqliteFile {
         Ok(paths)
     }
 
+    /// Replaces the log with a copy if it continues the database, and returns whether it does. A process that has the
+    /// former database open may still write to the original.
+    fn copy_matching_log(&self, log_path: &Path) -> Result<bool, IndexError> {
+        let (versions, copy_path) = (read_file_versions(&self.resolved_path)?, self.build_path("-wal-copy"));
+        let copy_log = || {
+            let log = File::open(log_path)?;
+            if !continues_state(&log, versions)? {
+                return Ok(false);
+            }
+            fs::copy(log_path, &copy_path)?;
+            let (copy, metadata) = (File::open(&copy_path)?, log.metadata()?);
+            if !continues_state(&copy, versions)? {
+                return fs::remove_file(&copy_path).map(|()| false);
+            }
+            // As in SQLite, it takes effect only for root.
+            _ = fchown(&copy, Some(metadata.uid()), Some(metadata.gid()));
+            copy.sync_all()?;
+            fs::rename(&copy_path, log_path)?;
+            File::open(log_path.parent().unwrap_or(log_path))?.sync_all().map(|()| true)
+        };
+        copy_log().map_err(|source| IndexError::from_io(log_path, source))
+    }
+
     fn write_record(&self, mut record: File) -> Result<(), IndexError> {
         let [_, log_id, log_index_id] = FILE_SUFFIXES.map(|suffix| read_file_id(&self.build_path(suffix)));
         let bytes = encode(&[self.id, log_id?, log_index_id?]);
         let mut write_bytes = || {
-            // As with the log, whoever may use the database may use the record.
-            let permissions = self.path.metadata()?.permissions();
+            // As with the log, whoever may use the database may use the record. Its owner always may.
+            let permissions = Permissions::from_mode(self.path.metadata()?.mode() | 0o600);
             if record.metadata()?.permissions() != permissions {
                 record.set_permissions(permissions)?;
             }

@@ -155,3 +155,28 @@ fn copy_of_all_files_keeps_its_log() {
     }
     assert_eq!(copy.list_feed(), [1, 2].map(build_freeze));
 }
+
+#[test]
+fn file_with_a_new_inode_keeps_only_a_log_that_continues_it() {
+    for (checkpoint_count, expected_count) in [(0, 3), (1, 3), (2, 1)] {
+        let harness = Harness::new(1);
+        let path = harness.get_database_path();
+        let copy_path = path.with_file_name("copy.sqlite");
+        let mut indexer = harness.start_indexer(FollowerOptions::default());
+        for height in 1..4_u8 {
+            harness.append_freezes(0, height.into()..(height + 1).into());
+            harness.wait_for_heights(&[height.into()]);
+            if height <= checkpoint_count {
+                harness.open_sqlite().execute_batch("PRAGMA wal_checkpoint(RESTART)").unwrap();
+            }
+            if height == 1 {
+                std::fs::copy(&path, &copy_path).unwrap();
+            }
+        }
+        std::fs::rename(copy_path, path).unwrap();
+        wait_for_error(&mut indexer);
+        assert_eq!(harness.list_feed(), Vec::from_iter((1..=expected_count).map(build_freeze)));
+        let check = harness.open_sqlite().query_row("PRAGMA integrity_check", [], |row| row.get(0));
+        assert_eq!(check, Ok("ok".to_owned()));
+    }
+}

@@ -1,0 +1,78 @@
+//! Decides from their contents whether a write-ahead log continues a SQLite file.
+//!
+//! Each transaction increments `user_version`, and each writer starts from a random value. So that value identifies a
+//! state of the database, and `schema_version` tells it from a vacuumed copy, whose pages differ.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rusqlite::{Connection, OpenFlags};
+
+const LOG_HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+/// Offsets in the first page of a database.
+const SCHEMA_VERSION_OFFSET: usize = 40;
+const USER_VERSION_OFFSET: usize = 60;
+
+/// `user_version` and `schema_version`.
+type Versions = (i32, i32);
+
+fn read_pragma(connection: &Connection, name: &str) -> rusqlite::Result<i32> {
+    connection.pragma_query_value(None, name, |row| row.get(0))
+}
+
+pub(super) fn increment_version(connection: &Connection) -> rusqlite::Result<()> {
+    connection.pragma_update(None, "user_version", read_pragma(connection, "user_version")?.wrapping_add(1))
+}
+
+/// The increment links a new log to the database.
+pub(super) fn randomize_version(connection: &Connection) -> rusqlite::Result<()> {
+    increment_version(connection)?;
+    connection.pragma_update(None, "user_version", RandomState::new().hash_one(0) as i32)
+}
+
+/// Reads the versions of the database at the absolute `path` without its log.
+pub(super) fn read_file_versions(path: &Path) -> rusqlite::Result<Versions> {
+    // Closing a `File` of the database would release the locks of this process's connections.
+    let encoded_path: String =
+        path.as_os_str().as_bytes().iter().map(|byte| format!("%{byte:02x}")).collect();
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    let connection = Connection::open_with_flags(format!("file:{encoded_path}?immutable=1"), flags)?;
+    // It accepts a file that an interrupted checkpoint has left shorter than its header says.
+    connection.pragma_update(None, "writable_schema", true)?;
+    Ok((read_pragma(&connection, "user_version")?, read_pragma(&connection, "schema_version")?))
+}
+
+/// Returns whether `log` starts from or contains the state with `versions`.
+pub(super) fn continues_state(log: &File, versions: Versions) -> io::Result<bool> {
+    let length = log.metadata()?.len();
+    // All databases of older releases have the `user_version` 0.
+    if length < LOG_HEADER_BYTES as u64 || (versions.0 == 0 && versions.1 != 0) {
+        return Ok(false);
+    }
+    let get_word = |bytes: &[u8], offset: usize| u32::from_be_bytes(bytes.as_chunks().0[offset / 4]);
+    let (mut header, mut frame) = ([0; LOG_HEADER_BYTES], [0; FRAME_HEADER_BYTES + USER_VERSION_OFFSET + 4]);
+    log.read_exact_at(&mut header, 0)?;
+    let frame_bytes = FRAME_HEADER_BYTES as u64 + u64::from(get_word(&header, 8));
+    for index in 0..(length - LOG_HEADER_BYTES as u64) / frame_bytes {
+        log.read_exact_at(&mut frame, LOG_HEADER_BYTES as u64 + index * frame_bytes)?;
+        // A frame with another salt is left over from before the log's last restart.
+        if frame[8..16] != header[16..24] {
+            break;
+        }
+        let [user_version, schema_version] = [USER_VERSION_OFFSET, SCHEMA_VERSION_OFFSET]
+            .map(|offset| get_word(&frame, FRAME_HEADER_BYTES + offset) as i32);
+        let is_first_page = get_word(&frame, 0) == 1;
+        if is_first_page
+            && schema_version == versions.1
+            && matches!(user_version.wrapping_sub(versions.0), 0 | 1)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
