@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use mojave_client::ClientError;
@@ -43,6 +44,14 @@ struct RunPlan {
     journal_hash: Option<u64>,
     /// The checks that the run records before it pays.
     check_slots: Vec<PayoutSlot>,
+}
+
+/// Returns whether `name` may be the request id by which an older release named a batch. Such an id has that run's time.
+fn is_journal_id(name: &str) -> bool {
+    const MAX_CLOCK_ERROR: Duration = Duration::from_secs(365 * 24 * 3600);
+    name.parse::<RequestId>().is_ok_and(|id| {
+        UNIX_EPOCH + Duration::from_millis(id.timestamp_ms()) <= SystemTime::now() + MAX_CLOCK_ERROR
+    })
 }
 
 impl NamedBatch<'_> {
@@ -128,7 +137,7 @@ impl NamedBatch<'_> {
             && !checks.has_passed_import_check()
         {
             // A machine that ran the batch would have its journal. A request id names a batch only in a journal.
-            let has_run_batch = self.name.parse::<RequestId>().is_err()
+            let has_run_batch = !is_journal_id(self.name)
                 && Manifest::load(&directory, plan.batch.totals.manifest_hash).is_some();
             if is_new || has_run_batch {
                 plan.check_slots.push(checks.build_slot(IMPORT_CHECK_INDEX));
@@ -207,4 +216,10 @@ impl NamedBatch<'_> {
         );
         Ok(())
     }
+}
+
+#[test]
+fn hexadecimal_name_is_a_journal_id_only_with_a_possible_time() {
+    let names = ["019a1f2c37b007abc8def0123456789a", "9dd4e461268c8034f5c8564e155c67a6", "march"];
+    assert_eq!(names.map(is_journal_id), [true, false, false]);
 }
