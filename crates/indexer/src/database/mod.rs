@@ -34,6 +34,15 @@ pub(crate) struct Connection {
     pub caller: Option<Weak<()>>,
 }
 
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Backend::Sqlite(connection, file) = &self.backend {
+            // After a failure the log stays, as after a crash.
+            _ = file.prepare_close(connection);
+        }
+    }
+}
+
 impl Connection {
     /// `timeout` limits each wait for a locked SQLite file or for PostgreSQL.
     pub fn open_locked(

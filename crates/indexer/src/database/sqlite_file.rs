@@ -12,6 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use mojave_types::{decode, encode};
 use rusqlite::OpenFlags;
+use rusqlite::config::DbConfig;
 
 use super::sqlite_log::{continues_state, read_file_versions};
 use super::writer_lock::lock_file;
@@ -30,6 +31,8 @@ const WRITER_SETTINGS: &str = "
 /// The database, its log and the log's index.
 const FILE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 const RECORD_SUFFIX: &str = "-files";
+/// How long a writer that closes waits for readers of the log.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An inode number, which may be reused, and its creation time in nanoseconds, or 0 if the file system has none.
 type FileId = (u64, u128);
@@ -39,6 +42,9 @@ pub(crate) struct SqliteFile {
     resolved_path: PathBuf,
     path: PathBuf,
     id: Option<FileId>,
+    /// The log when the connection was opened, if there was one.
+    log_id: Option<FileId>,
+    is_writer: bool,
 }
 
 fn ignore_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, IndexError> {
@@ -72,10 +78,12 @@ impl SqliteFile {
         // It opens the log only for the first statement.
         let connection = rusqlite::Connection::open_with_flags(path, flags)?;
         connection.busy_timeout(timeout)?;
-        let file = Self {
+        let mut file = Self {
             resolved_path: path.canonicalize().map_err(|source| IndexError::from_io(path, source))?,
             path: path.to_owned(),
             id: if previous_id.is_some() { previous_id } else { read_file_id(path)? },
+            log_id: None,
+            is_writer,
         };
         if is_writer || !file.list_foreign_files()?.is_empty() {
             // The lock keeps a process from deleting the log that another has just created.
@@ -95,7 +103,20 @@ impl SqliteFile {
             }
         }
         file.require_same_file()?;
+        file.log_id = read_file_id(&file.build_path("-wal"))?;
         Ok((connection, file))
+    }
+
+    /// Keeps the checkpoint of the last connection from writing old pages into a file that was overwritten in place.
+    pub fn prepare_close(&self, connection: &rusqlite::Connection) -> Result<(), IndexError> {
+        self.require_same_file()?;
+        if self.log_id.is_some() && read_file_id(&self.build_path("-wal"))? != self.log_id {
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        } else if self.is_writer {
+            connection.busy_timeout(CHECKPOINT_TIMEOUT)?;
+            connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+        }
+        Ok(())
     }
 
     pub fn build_path(&self, suffix: &str) -> PathBuf {
@@ -109,10 +130,13 @@ impl SqliteFile {
         let record = ignore_missing(&record_path, fs::read(&record_path))?.unwrap_or_default();
         // Older releases write no record, and a crash can leave an incomplete one.
         let ids: [Option<FileId>; 3] = decode(&record).unwrap_or_default();
+        // Open connections keep the index of a deleted log in use. Without a creation time, its inode may be a reused one.
+        let log_id = read_file_id(&self.build_path("-wal"))?;
+        let is_log_deleted = log_id != ids[1] && log_id.is_none_or(|(_, created_ns)| created_ns > 0);
         let mut paths = Vec::new();
         for (suffix, id) in FILE_SUFFIXES.into_iter().zip(ids).skip(1) {
             let path = self.build_path(suffix);
-            if ids[0] != self.id && id.is_some() && read_file_id(&path)? == id {
+            if (ids[0] != self.id || is_log_deleted) && id.is_some() && read_file_id(&path)? == id {
                 paths.push(path);
             }
         }

@@ -180,3 +180,39 @@ fn file_with_a_new_inode_keeps_only_a_log_that_continues_it() {
         assert_eq!(check, Ok("ok".to_owned()));
     }
 }
+
+#[test]
+fn backup_overwrites_the_file_while_another_connection_is_open() {
+    let harness = Harness::new(1);
+    let path = harness.get_database_path();
+    harness.append_freezes(0, 1..2);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let backup = build_replacement(&harness, "copy.sqlite");
+    harness.append_freezes(0, 2..4);
+    harness.wait_for_heights(&[3]);
+    let connection = harness.open_sqlite();
+    connection.execute_batch("SELECT count(*) FROM entries").unwrap();
+    drop(indexer);
+
+    let log_path = format!("{}-wal", path.display());
+    assert_eq!(std::fs::metadata(&log_path).unwrap().len(), 0);
+    // A killed indexer leaves such frames.
+    connection.execute_batch("DELETE FROM entries").unwrap();
+    std::fs::remove_file(log_path).unwrap();
+    std::fs::copy(backup, path).unwrap();
+    assert_eq!(harness.list_feed(), [build_freeze(1)]);
+}
+
+#[test]
+fn record_of_a_read_only_database_stays_writable() {
+    use std::os::unix::fs::PermissionsExt;
+    let harness = Harness::new(1);
+    let path = harness.get_database_path();
+    drop(harness.start_indexer(FollowerOptions::default()));
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o444)).unwrap();
+    // It succeeds only for root.
+    drop(IndexWriter::open(&DatabaseLocation::Sqlite(path.clone()), &harness.network));
+    let record = std::fs::metadata(format!("{}-files", path.display())).unwrap();
+    assert!(!record.permissions().readonly());
+}
