@@ -575,3 +575,53 @@ fn stalled_move_delivers_exactly_the_unexpired_records_across_an_activation() {
         assert_eq!(entries.iter().filter(|entry| entry.step == Step::Replay).count(), 12_000);
     }
 }
+
+#[test]
+#[should_panic(expected = "200 of 200 payments are accepted")]
+fn deltas_for_a_stopped_destination_are_bounded_by_the_backlog_limit() {
+    for (payer_index, is_aborted) in [(1, false), (5, true), (3, false), (3, true)] {
+        let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
+        let mut test = TestNetwork::with_parameters(4, parameters);
+        let [payer, to, remote, neighbor] = [payer_index, 1, 3, 5].map(|index| test.get_wallet(index));
+        let id = advance_to_ready(&mut test);
+        assert!(test.relay(2, 1));
+        let mut accepted_count = 0;
+        for _ in 0..200 {
+            let signed = test.sign(payer, Operation::Transfer { to, amount: 1 });
+            accepted_count += u64::from(test.submit(&signed).is_ok());
+            test.drain_shards(&[1, 3]);
+        }
+        assert!((1..100).contains(&accepted_count), "{accepted_count} of 200 payments are accepted");
+
+        for shard in [1, 3] {
+            for _ in 0..2 {
+                test.now_ms += test.network.genesis.parameters.snapshot_interval_ms;
+                test.commit(shard, vec![Item::Tick]);
+            }
+            test.sync_secondary(shard);
+        }
+        let routes = [(to, neighbor), (neighbor, to), (remote, to)];
+        for (sender, to) in routes {
+            let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
+            assert_eq!(test.submit(&signed), Err(OverloadCause::ChannelBacklog.into()));
+        }
+        let unrelated = test.sign(remote, Operation::Transfer { to: neighbor, amount: 1 });
+        test.submit(&unrelated).unwrap();
+
+        // The abort or the cut reaches the source while its channel is still congested.
+        if is_aborted {
+            abort_move(&mut test, id);
+        }
+        test.drain_shards(&[0, 1, 3]);
+        if is_aborted {
+            let signed = test.sign(remote, Operation::Transfer { to, amount: 1 });
+            test.submit(&signed).unwrap();
+        }
+        test.drain();
+        assert_eq!(test.find_active_shard(BUCKET), Some(if is_aborted { 1 } else { 2 }));
+        for (sender, to) in routes {
+            assert_eq!(test.run(sender, Operation::Transfer { to, amount: 1 }), Settled);
+        }
+        test.verify_history();
+    }
+}
