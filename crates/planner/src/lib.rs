@@ -3,6 +3,7 @@
 mod bucket_costs;
 mod buckets;
 mod config;
+mod ledger_leads;
 mod planner;
 mod selection;
 mod service;

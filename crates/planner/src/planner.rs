@@ -15,9 +15,11 @@ use crate::submission::build_plan;
 use crate::trend::{LoadSample, LoadTrend, Urgency};
 use crate::view_timer::ViewTimer;
 
-/// A shard that reports again after an outage is ignored this long, while it works off its backlog.
+/// A shard that reports again after an outage is ignored at least this long, while it works off its backlog.
 const RECOVERY_MS: u64 = 5000;
-/// The destination of a stuck move is ignored this long.
+/// The backlog grows with the outage, so it is ignored for as long as that lasted, up to this.
+const MAX_RECOVERY_MS: u64 = 120_000;
+/// The destination of a stuck or withdrawn move is ignored this long.
 const STUCK_DESTINATION_MS: u64 = 60_000;
 
 #[derive(Clone, Default)]
@@ -29,6 +31,7 @@ struct ShardHistory {
     changed_at_ms: u64,
     trend: LoadTrend,
     ignored_until_ms: u64,
+    down_since_ms: Option<u64>,
 }
 
 /// Everything that it remembers can be rebuilt from a few views, so it needs no storage.
@@ -66,14 +69,18 @@ impl Planner {
         self.stalls.observe_view(view, network.committee_size, now_ms);
         let action = match self.stalls.find_stalled_move(&self.config, view, now_ms, round_trip_ms) {
             Some(stalled) => {
-                self.shards[stalled.route.destination.index()].ignored_until_ms =
-                    now_ms + STUCK_DESTINATION_MS;
+                self.ignore_destination(stalled.route.destination, now_ms);
                 PlanAction::Abort(stalled.id)
             }
             None => self.plan_moves(network, view, now_ms)?,
         };
         let plan = build_plan(view, action);
         check_plan(network, view, &plan, false).is_ok().then_some(plan.action)
+    }
+
+    /// Leaves `shard`, the destination of a proposed move, out of the next plans.
+    pub(crate) fn ignore_destination(&mut self, shard: ShardId, now_ms: u64) {
+        self.shards[shard.index()].ignored_until_ms = now_ms + STUCK_DESTINATION_MS;
     }
 
     /// Notes a validator's `ValidatorStatus::moved_bytes`, which shows whether its shard's moves progress.
@@ -93,7 +100,11 @@ impl Planner {
             let history = &mut self.shards[shard.index()];
             let is_down = is_network_busy && !has_load[shard.index()];
             if is_down && history.has_reported {
-                history.ignored_until_ms = history.ignored_until_ms.max(now_ms + RECOVERY_MS);
+                let outage_ms = now_ms - *history.down_since_ms.get_or_insert(now_ms);
+                let recovery_ms = outage_ms.clamp(RECOVERY_MS, MAX_RECOVERY_MS);
+                history.ignored_until_ms = history.ignored_until_ms.max(now_ms + recovery_ms);
+            } else {
+                history.down_since_ms = None;
             }
             history.has_reported = is_network_busy && (history.has_reported || has_load[shard.index()]);
             !is_down && history.ignored_until_ms <= now_ms

@@ -77,3 +77,19 @@ fn step_on_shards_with_backlogs_needs_no_more_moves_than_it_has_hot_buckets() {
         }
     }
 }
+
+#[test]
+fn catch_up_after_a_long_outage_causes_no_plan() {
+    let mut model = Model::new(4, 16_000.0);
+    model.run(10_000);
+    model.down_shard = Some(ShardId(2));
+    model.run(40_000);
+    model.down_shard = None;
+    model.scale_shard_cost(ShardId(2), 3.0);
+    model.run(20_000);
+    model.scale_shard_cost(ShardId(2), 1.0 / 3.0);
+    model.run(30_000);
+    assert_eq!(model.plan_count, 0);
+    model.scale_shard_cost(ShardId(2), 3.0);
+    assert!(model.measure_detection_ms() <= 3000);
+}
