@@ -193,3 +193,18 @@ fn inherited_time_dates_ids_only_from_protocol_4() {
         test.verify_history();
     }
 }
+
+/// See journal/operator-moves-to-shard-ahead.md.
+#[test]
+#[should_panic(expected = "the resend got OutcomeUnknown")]
+fn record_survives_an_operators_move_to_a_shard_that_is_two_days_ahead() {
+    let mut test = TestNetwork::new(3);
+    let [_, sender] = test.get_wallets();
+    let signed = sign_transfer_at(&mut test, START_TIME_MS);
+    assert_eq!(test.settle(&signed).status, Settled);
+    advance_shard(&mut test, 2);
+    assert_eq!(test.submit(&signed).unwrap().step, Step::Replay);
+    test.move_bucket(sender.bucket(), 2);
+    let entry = test.submit(&signed).unwrap_or_else(|refusal| panic!("the resend got {refusal:?}"));
+    assert_eq!(entry.step, Step::Replay);
+}
