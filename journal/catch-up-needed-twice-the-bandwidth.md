@@ -13,3 +13,14 @@ or after the longest fetch delay.
 **Cost.** Execution of missed blocks starts after the rounds are fetched, and a lost bulk reply is requested again up to a round trip later.
 
 **Test.** `validator_catches_up_with_less_than_twice_the_bandwidth_of_its_shard`, at 1.3 times.
+
+**Not fixed on a link that drops packets.** The simulator's queue is unlimited. With real processes, 3,200 transfers/s (1 MB/s), 15 s of downtime
+and a downlink limited by `tc tbf` with a queue of 100 ms, the change did not help. One run each:
+
+| Bandwidth, relative to the shard's | Before | After |
+|---|---|---|
+| 1.5 (also with `--no-datagrams`), 1.9, 2.5 | Not ready after 100 s | The same |
+| 4, polled every 5 s | Ready after 5 s | Ready after 10 s |
+
+Each failed run also made a state sync, which competes for the link. In one, the DAG became level and then fell behind again. Fetches are not
+limited to the bandwidth that live traffic leaves, which is the likely cause. No automated test shows this case.

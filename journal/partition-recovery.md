@@ -31,3 +31,5 @@ Both are in use, and probes of a closed path are now at most 1 s apart. Seconds 
 
 An earlier build with the same TCP changes, on a far more overloaded machine, took over 2 s to catch up after 9 of 19 outbound partitions, and 10.3 or 10.4 s after three of them. In the one log that we read, the validator
 started a state sync when its 10 s timer for stalled execution expired. We did not find out why it could not fetch the missing commits.
+
+It did not recur with protocol 4. After 74 outbound partitions of 3 to 24 s, 64 of them with four networks on two cores, execution caught up within 2.3 s.
