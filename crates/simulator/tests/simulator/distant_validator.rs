@@ -5,8 +5,8 @@ use mojave_types::{ClientMessage, Micros, ShardId};
 
 use crate::support::{MILLISECOND, SECOND, Script, get_validator_id, share};
 
-/// Returns by how many blocks validator 3 lags at `duration` after its `downtime`. What it sends takes 4 s.
-fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
+/// Returns by how many blocks validator 3 lags at `duration` after its `downtime`. What it sends takes `delay`.
+fn measure_lag(delay: Micros, downtime: Micros, duration: Micros) -> u64 {
     let mut script = Script::start(Scenario { base_delay: MILLISECOND, ..Scenario::create_quiet(1, 4) })
         .expect("the simulation runs");
     let (observed, delayed) = share(Vec::new());
@@ -24,7 +24,7 @@ fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
                 status.map_or(0, |status| script.get_height(ShardId(0)).count_since(status.certified_height));
             assert!(lag < 200, "it is ready while {lag} blocks behind");
             for (from, to, message) in delayed.take() {
-                script.inject_peer_message(from, to, &message, 4 * SECOND);
+                script.inject_peer_message(from, to, &message, delay);
             }
         }
     };
@@ -38,7 +38,14 @@ fn measure_lag(downtime: Micros, duration: Micros) -> u64 {
 
 #[test]
 fn distant_validator_catches_up_after_a_restart() {
-    assert!(measure_lag(0, 10 * SECOND) < 200, "it lags without a restart");
-    let lag = measure_lag(15 * SECOND, 80 * SECOND);
+    assert!(measure_lag(4 * SECOND, 0, 10 * SECOND) < 200, "it lags without a restart");
+    let lag = measure_lag(4 * SECOND, 15 * SECOND, 80 * SECOND);
+    assert!(lag < 200, "it is {lag} blocks behind after the restart");
+}
+
+#[test]
+#[should_panic(expected = "blocks behind after the restart")]
+fn validator_catches_up_at_over_512_blocks_per_round_trip() {
+    let lag = measure_lag(15 * SECOND, 15 * SECOND, 240 * SECOND);
     assert!(lag < 200, "it is {lag} blocks behind after the restart");
 }
