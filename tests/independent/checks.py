@@ -142,12 +142,16 @@ def check_statements(history: History) -> None:
     """The feed has no gap, and each statement is the account's part of it and adds up to the balance."""
     entries, hops = defaultdict(list), history.group_feed_by_request()
     royalties = {get_key(entry): entry.balance_change for entry in history.feed if entry.kind == "royalty"}
+    require_equal(len(history.final_feed), len(history.feed), "the length of the final feed")
     for index, entry in enumerate(history.feed):
         require_equal(entry.sequence, history.feed[0].sequence + index, ("the sequence of", entry))
         rejection = hops[get_key(entry)][-1].rejection if is_failed_hop(entry) else entry.rejection
         sale = compute_sale(entry, hops[get_key(entry)], royalties.get(get_key(entry), 0))
-        # The feed may have been read before the delivery was indexed.
-        require_equal(entry.sale or sale, sale, ("the amounts of", entry))
+        # Only a page that ends before the delivery may have been read before that was indexed.
+        page_end = history.feed_page_ends[index]
+        if entry.sale or not any(hop.kind == "delivery" and hop.sequence > page_end for hop in hops[get_key(entry)]):
+            require_equal(entry.sale, sale, ("the amounts of", entry))
+        require_equal(history.final_feed[index].sale, sale, ("the final amounts of", entry))
         entries[entry.account].append(replace(entry, rejection=rejection, sale=sale))
     for name, account in history.accounts.items():
         if history.statements[name][::-1] != entries[name]:

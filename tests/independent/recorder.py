@@ -180,6 +180,7 @@ class Recorder:
         """Appends the next page to the history, and returns its length."""
         page = ledger.read_changes(self._feed_cursor)
         self.history.feed += page.items
+        self.history.feed_page_ends += [page.items[-1].sequence for _ in page.items]
         self._feed_cursor = page.next_cursor
         return len(page.items)
 
@@ -246,6 +247,10 @@ class Recorder:
         self._resolve_submissions(list(self._register_submissions(markers)))
         self._cluster.wait_until(lambda: self._is_feed_complete(markers), "a feed with no value in flight")
         history, ledger = self.history, self._indexer
+        cursor = None
+        while (page := ledger.read_changes(cursor)).items:
+            history.final_feed += page.items
+            cursor = page.next_cursor
         for name in {entry.account for entry in history.feed}:
             if account := ledger.get_account(name):
                 history.accounts[name] = account

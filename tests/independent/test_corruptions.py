@@ -110,6 +110,17 @@ def drop_a_statement_entry(history: History) -> None:
     history.statements[history.fee_account] = history.statements[history.fee_account][1:]
 
 
+def omit_sale_amounts_after_delivery(history: History) -> None:
+    index = find_entry(history, "order")
+    history.feed[index] = replace(history.feed[index], sale=None)
+    history.feed_page_ends[index] = history.feed[-1].sequence
+
+
+def omit_final_sale_amounts(history: History) -> None:
+    index = find_entry(history, "order")
+    history.final_feed[index] = replace(history.final_feed[index], sale=None)
+
+
 def forget_a_request(history: History) -> None:
     history.lookups.append(Lookup(get_key(find_last_outcome(history)), None, history.answers[-1].finished_at + 1))
 
@@ -147,6 +158,8 @@ def read_a_future_balance(history: History) -> None:
         (rewrite_an_object, checks.check_archive),
         (lose_an_archived_entry, checks.check_archive),
         (drop_a_statement_entry, checks.check_statements),
+        (omit_sale_amounts_after_delivery, checks.check_statements),
+        (omit_final_sale_amounts, checks.check_statements),
         (forget_a_request, checks.check_lookups),
         (read_a_stale_balance, checks.check_linearizability),
         (read_a_future_balance, checks.check_linearizability),
