@@ -30,3 +30,5 @@ and the recorder had replaced the body's creation time with one 45 s later. With
 Another run stalled a shard for good. One validator had sent mutated messages and was repaired, and later another one was faulty. A peer kept the
 highest round that each had ever claimed, so it saw f+1 false claims and never ended its catch-up. With two validators faulty in turn, 6 of 6 peers that had
 seen both stayed unready. A report of a much lower round now replaces the claim, and 0 of 6 did.
+
+A second reading of `restored_network_opens_and_is_restored_again_before_and_after_an_activation` found it as strict as before: its wait for an idle and archived network implies the earlier one, and no assertion has changed.

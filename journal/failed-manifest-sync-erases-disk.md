@@ -14,3 +14,5 @@ lost is moved to `damaged-N/`. That is deleted when the validator is first ready
 
 **Test.** In `crates/storage/tests/storage/damage.rs`: `tables_that_rocksdb_unlinks_after_a_failed_manifest_sync_are_recovered` and
 `the_log_and_the_state_of_a_lost_disk_are_moved_aside`. With processes: `host_failures::damaged_files_stay_until_the_validator_has_recovered`.
+
+**Second reading.** The test with processes waits for both identity files. That condition implies the earlier one, and no assertion has changed.

@@ -11,3 +11,5 @@
 **Cost.** None; the product is unchanged.
 
 **Test.** `voter_of_an_uncertified_equivocation_owes_no_vertex`, and `voter_of_the_certified_vertex_owes_it_to_a_requester` for a true fault
+
+**Second reading.** It is as strict for true faults: it exempts only a voter of an uncertified digest, and the bound and the rule for batches are unchanged.

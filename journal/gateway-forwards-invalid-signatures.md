@@ -10,3 +10,5 @@
 - **Cost:** one signature verification per request, in sequence within a batch.
 - **Tests:** `invalid_signature_is_refused_without_a_reply_of_a_validator` and `burst_of_invalid_signatures_does_not_reach_validators` in
   `crates/gateway/tests/gateway/limits.rs`.
+
+**Second reading.** The changed test is stricter: none of 200 forged requests may reach a validator, where one of three could before.

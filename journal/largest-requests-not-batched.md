@@ -9,3 +9,5 @@
 **Cost.** The limit on a body is 2 MiB instead of 1 MiB.
 
 **Tests.** `full_batch_of_the_largest_requests_is_admitted` in `crates/gateway/tests/gateway/limits.rs`, and the tests of the largest requests in `test_batching.py` and `batching.test.js`.
+
+**Second reading.** `error_is_small_whatever_the_input` still sends exactly one byte more than the limit, which is now 2 MiB.

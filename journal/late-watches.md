@@ -39,3 +39,5 @@ Two related reports remain. In `overload.toml` 742,812 requests timed out, while
 
 **Tests.** `crates/simulator/tests/simulator/late_watches.rs` counts ordered proofs. Without the fix, 200 new requests behind a backlog needed 200, and now none.
 The resends of 30,000 late watches needed 115,687 while no turn was skipped, and now need 39,262.
+
+**Second reading.** The limit of 45,000 proofs lies between those counts. One validator that skipped no turn would add up to 22,500, which exceeds it.
