@@ -11,3 +11,6 @@
 **Cost.** A batch that several vertices name may be fetched once for each.
 
 **Test.** `lost_batch_is_fetched_while_a_faulty_vertex_names_it_too`, with 4, 7 and 10 validators
+
+**Random seeds.** With one request per digest again, all 101 seeds of `vary_delivery` below 1,000 passed, because no member named the batch of another author.
+The new disturbance `ShadowedBatches` does. All of its 38 seeds below 3,400 then fail, first 449, and all pass with the fix.

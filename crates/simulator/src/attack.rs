@@ -14,6 +14,7 @@ use mojave_types::{
 use rand::RngExt;
 
 use crate::agenda::START_TIME;
+use crate::batch_shadowing::BatchShadowing;
 use crate::cluster::FIRST_DISCARDING_CONNECTION;
 use crate::disturbances::Disturbances;
 use crate::fault::Fault;
@@ -24,6 +25,8 @@ use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::invariants::log_age::LogAgeMonitor;
 use crate::invariants::progress::ProgressMonitor;
 use crate::invariants::resources::{Exposure, check_validator_usage};
+use crate::read_bursts::send_disk_reads;
+use crate::scenario::Disturbance;
 use crate::setup::{get_account_id, get_key_name};
 use crate::summary::Counter;
 use crate::world::World;
@@ -62,6 +65,8 @@ pub fn run_attack(world: &mut World) -> Result<(), String> {
         FaultyClient::new(network.clone(), get_account_id(FAULTY_ACCOUNT), secret_key, seed)
     };
     world.fetches = vec![FetchMonitor::default(); network.shard_count()];
+    world.batch_shadowing =
+        (world.cluster.scenario.disturbance == Disturbance::ShadowedBatches).then(BatchShadowing::default);
     let attack = Attack {
         faulty_client: world.cluster.scenario.has_faulty_client.then(create_client),
         secret_keys: network.shards().map(|shard| derive_key(&get_key_name(shard.index(), 0))).collect(),
@@ -117,6 +122,7 @@ impl Attack<'_> {
             .position(|node| node.is_honest())
             .expect("most validators are correct");
         self.world.fetches.clear();
+        self.world.batch_shadowing = None;
         self.world.inject_fault(Fault::Crash(node))?;
         self.check_invariants()?;
         self.world.cluster.end_coalition();
@@ -125,6 +131,9 @@ impl Attack<'_> {
 
     fn run_round(&mut self, duration: Micros) -> Result<(), String> {
         self.send_probes();
+        if self.world.cluster.scenario.disturbance == Disturbance::ReadBursts {
+            send_disk_reads(self.world)?;
+        }
         for _ in 0..STEPS_PER_ROUND {
             self.send_faulty_burst();
             self.send_hot_spot_requests(duration / STEPS_PER_ROUND);

@@ -20,6 +20,8 @@ pub enum Fault {
     Upgrade(NodeIndex),
     /// Steps the wall clock to this many microseconds behind the node's right time. Ledger time may already be ahead of it.
     SetClockLag(NodeIndex, Micros),
+    /// Steps the wall clock to this many microseconds ahead of the node's right time. The node then counts among the f.
+    SetClockLead(NodeIndex, Micros),
     SaveBackup(NodeIndex),
     /// Like `Wipe`, it crashes the node first and leaves it down.
     RestoreBackup(NodeIndex),

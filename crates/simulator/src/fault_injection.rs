@@ -29,7 +29,10 @@ impl Cluster {
             Fault::SetIsolated(node, true) => self.links.isolated.extend([node]),
             Fault::SetIsolated(node, false) => self.links.isolated.retain(|isolated| *isolated != node),
             Fault::Upgrade(node) => self.upgrade_node(node)?,
-            Fault::SetClockLag(node, lag) => self.nodes[node].set_clock_lag(lag, &mut self.agenda),
+            Fault::SetClockLag(node, lag) => self.nodes[node].set_clock_lag(lag as i64, &mut self.agenda),
+            Fault::SetClockLead(node, lead) => {
+                self.nodes[node].set_clock_lag(-(lead as i64), &mut self.agenda)
+            }
             Fault::SaveBackup(node) => self.nodes[node].backup = self.nodes[node].disk.clone(),
             Fault::RestoreBackup(node) => {
                 self.crash_node(node)?;
@@ -98,6 +101,9 @@ impl Cluster {
         self.links.heal();
         for node in 0..self.nodes.len() {
             (self.nodes[node].is_paused, self.nodes[node].crash_after_job_count) = (false, None);
+            if self.scenario.has_clock_steps {
+                self.inject_fault(Fault::SetClockLag(node, 0))?;
+            }
             self.inject_fault(Fault::SetStopped(node, self.nodes[node].role == Some(Role::Crash)))?;
             self.nodes[node].wake(&mut self.agenda);
         }

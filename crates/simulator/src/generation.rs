@@ -10,6 +10,8 @@ use crate::scenario::{Disturbance, Focus, Role, Scenario, Timers};
 
 /// One seed of this many has the focus `Coalition`.
 const ATTACK_SEED_INTERVAL: u64 = 5;
+/// Lower seeds have no clock steps, shadowed batches or read bursts, which would change the runs that tests pin.
+const FIRST_EXTENDED_SEED: u64 = 400;
 
 fn choose_weighted<T: Copy>(choices: &[(T, u32)], rng: &mut ChaCha20Rng) -> T {
     choices.choose_weighted(rng, |choice| choice.1).expect("the weights are positive").0
@@ -53,6 +55,9 @@ impl Scenario {
             has_short_retention: rng.random_bool(0.2),
             // The leader scheduler drops every reply to a fetch, without which a restarted validator cannot recover.
             has_upgrade: rng.random_bool(0.3) && focus.has_random_faults(),
+            has_clock_steps: seed >= FIRST_EXTENDED_SEED
+                && seed.is_multiple_of(2)
+                && focus.has_random_faults(),
             has_mutating_client: rng.random_bool(0.3),
             ..Self::create_quiet(shard_count, committee_size)
         };
@@ -119,6 +124,17 @@ impl Scenario {
                 (Disturbance::HotSpot { requests_per_s: rng.random_range(8000..20_000) }, 2),
             ];
             scenario.disturbance = choose_weighted(&disturbances, rng);
+        }
+        if seed >= FIRST_EXTENDED_SEED {
+            match behavior {
+                Some(ComposeBatches) if rng.random_bool(0.3) => {
+                    scenario.disturbance = Disturbance::ShadowedBatches
+                }
+                Some(ComposeVertices) if rng.random_bool(0.5) => {
+                    scenario.disturbance = Disturbance::ReadBursts
+                }
+                _ => {}
+            }
         }
         let delay_round_count = match behavior {
             _ if scenario.disturbance == Disturbance::EarlyOutage => rng.random_range(60..200),

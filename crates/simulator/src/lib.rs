@@ -8,6 +8,7 @@
 
 mod agenda;
 mod attack;
+mod batch_shadowing;
 mod chains;
 mod client_host;
 mod cluster;
@@ -28,6 +29,7 @@ mod planning;
 mod planted_bugs;
 mod process;
 mod random_faults;
+mod read_bursts;
 mod routing;
 mod scenario;
 mod scripting;

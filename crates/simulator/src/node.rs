@@ -36,9 +36,10 @@ pub struct Node {
     coalition: Coalition,
     behavior: Option<Behavior>,
     clock_offset: Micros,
-    clock_lag: Micros,
+    /// In microseconds, and negative while the clock is ahead.
+    clock_lag: i64,
     /// The `clock_lag` at the start of the process, whose monotonic clock continues from there.
-    initial_clock_lag: Micros,
+    initial_clock_lag: i64,
     rng: ChaCha20Rng,
     process: Option<Process>,
     poll_timer: PollTimer,
@@ -108,13 +109,12 @@ impl Node {
     }
 
     fn get_local_time(&self, agenda: &Agenda) -> Micros {
-        agenda.now + self.clock_offset - self.initial_clock_lag
+        (agenda.now + self.clock_offset).saturating_add_signed(-self.initial_clock_lag)
     }
 
-    pub fn set_clock_lag(&mut self, lag: Micros, agenda: &mut Agenda) {
+    pub fn set_clock_lag(&mut self, lag: i64, agenda: &mut Agenda) {
         self.clock_lag = lag;
-        let (offset_us, local_time) =
-            (self.initial_clock_lag as i64 - lag as i64, self.get_local_time(agenda));
+        let (offset_us, local_time) = (self.initial_clock_lag - lag, self.get_local_time(agenda));
         if let Some(process) = &mut self.process {
             process.validator.set_clock_offset(offset_us, local_time);
         }

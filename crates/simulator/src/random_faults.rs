@@ -1,6 +1,6 @@
 //! The random schedule of faults.
 
-use mojave_types::Micros;
+use mojave_types::{Micros, ShardId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -8,6 +8,10 @@ use crate::agenda::Event;
 use crate::cluster::Cluster;
 use crate::fault::{Fault, NodeIndex};
 use crate::scenario::{Focus, Role};
+use crate::summary::Counter;
+
+/// The bounds of a clock's error, on both sides of the 10 minutes above which a jump needs a confirmation.
+const MAX_CLOCK_ERRORS: [Micros; 5] = [100_000, 5_000_000, 60_000_000, 1_200_000_000, 86_400_000_000];
 
 pub fn start_random_faults(cluster: &mut Cluster) {
     for node in 0..cluster.nodes.len() {
@@ -58,6 +62,43 @@ fn draw_partition(cluster: &mut Cluster) -> Vec<(NodeIndex, NodeIndex)> {
     }
 }
 
+/// Returns the nodes of f validators of `shard`, including all faulty ones. Their clocks must not advance ledger time.
+fn list_fast_clock_nodes(cluster: &Cluster, shard: ShardId) -> Vec<NodeIndex> {
+    let (mut indexes, size) = (cluster.scenario.list_faulty(shard), cluster.network.committee_size);
+    for index in size.members().iter() {
+        if indexes.len() < size.max_faulty() {
+            indexes.insert(index);
+        }
+    }
+    let mut nodes = cluster.list_nodes(shard);
+    nodes.retain(|node| indexes.contains(cluster.nodes[*node].id().index));
+    nodes
+}
+
+/// Sets the clocks of one node, a committee or all nodes back, or those of f validators ahead. Half of all steps last
+/// until another step or the healing.
+fn draw_clock_step(cluster: &mut Cluster) {
+    let node = cluster.rng.random_range(0..cluster.nodes.len());
+    let shard = cluster.nodes[node].id().shard;
+    let (nodes, is_lead) = match cluster.rng.random_range(0..5) {
+        0 => (vec![node], false),
+        1 => (cluster.list_nodes(shard), false),
+        2 => ((0..cluster.nodes.len()).collect(), false),
+        _ => (list_fast_clock_nodes(cluster, shard), true),
+    };
+    cluster.count(if is_lead { Counter::ClockLeads } else { Counter::ClockLags });
+    let create_fault = if is_lead { Fault::SetClockLead } else { Fault::SetClockLag };
+    let max_error = MAX_CLOCK_ERRORS[cluster.rng.random_range(0..MAX_CLOCK_ERRORS.len())];
+    let (error, delay) = (cluster.rng.random_range(1..=max_error), cluster.draw_duration(4));
+    let duration = cluster.rng.random_bool(0.5).then(|| draw_fault_duration(cluster));
+    for node in nodes {
+        cluster.schedule_fault(delay, create_fault(node, error));
+        if let Some(duration) = duration {
+            cluster.schedule_fault(delay + duration, create_fault(node, 0));
+        }
+    }
+}
+
 /// Starts one random fault, and schedules its end and the next one.
 pub fn draw_fault(cluster: &mut Cluster) {
     let node = cluster.rng.random_range(0..cluster.nodes.len());
@@ -88,6 +129,9 @@ pub fn draw_fault(cluster: &mut Cluster) {
                 schedule_interval(cluster, downtime, Fault::Crash(member), Fault::Start(member));
             }
         }
+    }
+    if cluster.scenario.has_clock_steps {
+        draw_clock_step(cluster);
     }
     let gap = cluster.draw_duration(if cluster.scenario.focus == Focus::Crashes { 8 } else { 30 });
     cluster.agenda.schedule_after(gap, Event::DrawFault);

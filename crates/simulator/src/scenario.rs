@@ -54,6 +54,10 @@ pub enum Disturbance {
     Outages,
     /// The victim is absent until the coalition starts.
     EarlyOutage,
+    /// They miss some batches, and the members send nothing but vertices that name those.
+    ShadowedBatches,
+    /// Many clients and all peers ask them for stored blocks at once.
+    ReadBursts,
     /// The victim receives this many further requests for a few seconds.
     HotSpot {
         requests_per_s: u64,
@@ -88,6 +92,8 @@ pub struct Scenario {
     pub loss_probability: f64,
     pub roles: Vec<(ValidatorId, Role)>,
     pub max_clock_skew: Micros,
+    /// Whether the random faults include steps of wall clocks.
+    pub has_clock_steps: bool,
     /// Whether caches, chunks and log retention are so small that a short run reaches their limits.
     pub has_small_limits: bool,
     /// Whether records expire during the run, and some ids are dated in the past or the future.
@@ -122,6 +128,7 @@ impl Scenario {
             loss_probability: 0.0,
             roles: Vec::new(),
             max_clock_skew: 0,
+            has_clock_steps: false,
             has_small_limits: false,
             has_short_retention: false,
             has_mutating_client: false,

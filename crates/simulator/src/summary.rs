@@ -55,6 +55,9 @@ define_counters! {
     CrashesAfterSync,
     Partitions,
     Pauses,
+    /// Steps of a wall clock to behind the right time, and to ahead of it.
+    ClockLags,
+    ClockLeads,
     Wipes,
     Rollbacks,
     /// Committees in which every disk was replaced.

@@ -9,6 +9,7 @@ use mojave_types::{
 use mojave_validator::{Effect, HaltCause, PeerMessage};
 
 use crate::agenda::Event;
+use crate::batch_shadowing::BatchShadowing;
 use crate::chains::Chains;
 use crate::client_host::ClientHost;
 use crate::cluster::Cluster;
@@ -18,6 +19,7 @@ use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::invariants::searches::SearchMonitor;
 use crate::leader_scheduler::LeaderScheduler;
 use crate::random_faults::draw_fault;
+use crate::read_bursts::PROBE_CONNECTION;
 use crate::scenario::Scenario;
 use crate::step_faults::StepFaults;
 use crate::summary::Counter;
@@ -43,12 +45,15 @@ pub struct World {
     pub(crate) chains: Chains,
     pub(crate) filter: Option<MessageFilter>,
     pub(crate) leader_scheduler: Option<LeaderScheduler>,
+    pub(crate) batch_shadowing: Option<BatchShadowing>,
     pub(crate) step_faults: Option<StepFaults>,
     pub(crate) ledger_time: LedgerTimeMonitor,
     /// Per shard, and empty outside the fault phase of a coalition.
     pub(crate) fetches: Vec<FetchMonitor>,
     /// Per node.
     pub(crate) searches: Vec<SearchMonitor>,
+    /// Per node, the requests on `PROBE_CONNECTION` since its last reply.
+    pub(crate) unanswered_probe_counts: Vec<u32>,
 }
 
 impl World {
@@ -60,10 +65,12 @@ impl World {
             chains: Chains::new(cluster.network.shard_count()),
             filter: None,
             leader_scheduler: None,
+            batch_shadowing: None,
             step_faults: None,
             ledger_time: LedgerTimeMonitor::default(),
             fetches: Vec::new(),
             searches: vec![SearchMonitor::default(); cluster.nodes.len()],
+            unanswered_probe_counts: vec![0; cluster.nodes.len()],
             cluster,
         }
     }
@@ -202,6 +209,9 @@ impl World {
                 .filter(|index| filter(from, ValidatorId { shard, index: *index }, &message))
                 .collect();
         }
+        if let Some(shadowing) = &mut self.batch_shadowing {
+            to = shadowing.intercept_message(&mut self.cluster, from, to, &message);
+        }
         tracing::trace!(%from, %shard, to = %format_args!("{:b}", to.0), ?message, "sent");
         let frame = Rc::new(encode(&message));
         if frame.len() > MAX_PEER_FRAME_BYTES {
@@ -254,6 +264,9 @@ impl World {
         match effect {
             Effect::SendPeer { shard, to, message } => self.send_to_peers(node, shard, to, message),
             Effect::SendClient { to, message } => {
+                if to.0 == PROBE_CONNECTION {
+                    self.unanswered_probe_counts[node] = 0;
+                }
                 self.cluster.send_to_client(node, to.0 as usize, message);
                 Ok(())
             }

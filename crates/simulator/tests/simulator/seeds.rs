@@ -1,9 +1,11 @@
 //! The fixed subset of seeds that CI runs.
 
-use mojave_simulator::{Counter, RunSummary, Scenario, simulate_seed};
+use mojave_simulator::{Counter, Disturbance, RunSummary, Scenario, simulate_seed};
 use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 400;
+/// Only later seeds reach these.
+const CLOCK_COUNTERS: [Counter; 2] = [Counter::ClockLags, Counter::ClockLeads];
 
 fn run_seed(seed: u64) -> RunSummary {
     simulate_seed(seed)
@@ -13,11 +15,32 @@ fn run_seed(seed: u64) -> RunSummary {
 #[test]
 fn first_seeds_pass_and_reach_every_counted_state() {
     let summary = (0..SEED_COUNT).par_bridge().map(run_seed).reduce(RunSummary::default, RunSummary::merge);
-    for counter in Counter::ALL {
+    for counter in Counter::ALL.iter().filter(|counter| !CLOCK_COUNTERS.contains(counter)) {
         assert!(summary.get_count(*counter) > 0, "no seed reached {counter:?}:\n{summary}");
     }
     assert!(summary.get_count(Counter::Moves) > 2 * SEED_COUNT, "too few moves:\n{summary}");
     assert!(summary.get_count(Counter::StateSyncs) > SEED_COUNT / 10, "too few state syncs:\n{summary}");
+}
+
+fn run_matching_seeds(seed_count: usize, is_match: impl Fn(Scenario) -> bool) -> RunSummary {
+    let seeds: Vec<_> = (0..).filter(|seed| is_match(Scenario::generate(*seed))).take(seed_count).collect();
+    seeds.into_par_iter().map(run_seed).reduce(RunSummary::default, RunSummary::merge)
+}
+
+#[test]
+fn first_seeds_with_clock_steps_pass() {
+    let summary = run_matching_seeds(40, |scenario| scenario.has_clock_steps);
+    assert!(
+        CLOCK_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 40),
+        "too few steps:\n{summary}"
+    );
+}
+
+#[test]
+fn first_seeds_with_shadowed_batches_or_read_bursts_pass() {
+    for disturbance in [Disturbance::ShadowedBatches, Disturbance::ReadBursts] {
+        run_matching_seeds(12, |scenario| scenario.disturbance == disturbance);
+    }
 }
 
 #[test]
