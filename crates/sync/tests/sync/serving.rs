@@ -118,6 +118,24 @@ fn a_peer_that_requests_the_same_rows_again_gets_a_small_part_of_its_budget() {
 }
 
 #[test]
+fn default_lease_retains_one_gibibyte_of_the_log() {
+    let mut cluster = Cluster::new(4, create_tuning(), 1);
+    let (server, peer) = (get_id(SOURCE, 0), get_id(SOURCE, 1));
+    // Each flush follows 100 MB of log.
+    let get_height = |flush_index: u64| Height(flush_index * 1_000_000);
+    for flush_index in 1..20 {
+        cluster.flush_all(&[server], &Flush::new(get_height(flush_index), &[], 5));
+        let request =
+            Message::GetOffer { search_id: 0, base: Height(0), above: Height(0), min_height: Height(1) };
+        deliver(&mut cluster, peer, server, request);
+        deliver(&mut cluster, peer, server, Message::RenewLease { height: Some(get_height(1)) });
+        cluster.run_for(10 * SECOND);
+        let expected = (100 * get_height(flush_index - 1).0).saturating_sub(1 << 30);
+        assert_eq!(cluster.get_node(server).released_before, expected, "after flush {flush_index}");
+    }
+}
+
+#[test]
 fn a_peer_keeps_two_snapshots_and_a_bounded_log_until_it_stops_renewing() {
     let mut cluster = Cluster::new(4, Tuning { max_leased_log_bytes: 500, ..create_tuning() }, 1);
     let (server, peer) = (get_id(SOURCE, 0), get_id(SOURCE, 1));
