@@ -58,21 +58,33 @@ fn run_bench(directory: &Path, workload_path: &str) -> Value {
     report
 }
 
-#[test]
-fn checkouts_pass_while_expiry_races_confirmation_across_a_move() {
+fn run_checkouts(hold_ms: u32) -> Value {
     let directory = tempfile::tempdir().unwrap();
     write_workload(directory.path(), 6, &[]);
     append_to_workload(directory.path(), "[[moves]]\nat_s = 2\npromoter = 'a'\n");
     let path = directory.path().join("workload.toml");
-    // A confirmation takes at least 100 ms, so some are late even on an idle machine.
     let text = (std::fs::read_to_string(&path).unwrap())
-        .replace("tickets = 5000", "tickets = 600, hold_ms = 160, max_tickets_per_account = 4")
+        .replace(
+            "tickets = 5000",
+            &format!("tickets = 600, hold_ms = {hold_ms}, max_tickets_per_account = 4"),
+        )
         .replace("purchase = 55", "checkout = 300, purchase = 20");
     std::fs::write(path, text).unwrap();
-    let report = run_bench(directory.path(), "workload.toml").to_string();
+    run_bench(directory.path(), "workload.toml")
+}
+
+#[test]
+fn checkouts_pass_while_expiry_races_confirmation_across_a_move() {
+    // A confirmation takes at least 100 ms, so some are late even on an idle machine.
+    let report = run_checkouts(160);
     for reason in ["hold_not_found", "ticket_limit_exceeded"] {
-        assert!(report.contains(reason), "no request was rejected as {reason}");
+        assert!(report["reasons"][reason].as_u64() > Some(0), "no request was rejected as {reason}");
     }
+    // On a busy machine all may be late, so longer holds follow until one is in time.
+    let mut reports = std::iter::once(report).chain([640, 2560].into_iter().map(run_checkouts));
+    let has_confirmation =
+        reports.any(|report| report["requests"]["confirmed_checkouts"].as_u64().unwrap() > 0);
+    assert!(has_confirmation, "no confirmation settled with a hold_ms of up to 2560");
 }
 
 #[test]

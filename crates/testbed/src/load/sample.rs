@@ -74,6 +74,8 @@ pub struct LoadCounters {
     pub unresolved_duplicates: u64,
     pub conflicting_pairs: u64,
     pub id_conflicts: u64,
+    /// Purchases of held seats that settled.
+    pub confirmed_checkouts: u64,
     pub substitutions: u64,
     /// All that bots sent. They are in no other count.
     pub bot_requests: u64,
@@ -111,6 +113,7 @@ impl LoadResult {
         total.unresolved_duplicates += part.unresolved_duplicates;
         total.conflicting_pairs += part.conflicting_pairs;
         total.id_conflicts += part.id_conflicts;
+        total.confirmed_checkouts += part.confirmed_checkouts;
         total.substitutions += part.substitutions;
         total.bot_requests += part.bot_requests;
         total.dropped_untracked += part.dropped_untracked;

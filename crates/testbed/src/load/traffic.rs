@@ -45,6 +45,8 @@ pub enum TicketEffect {
     List(Holding),
     /// The seats are on hold. `Holding::seat` is not known yet.
     Checkout(Holding),
+    /// Like `Hold`, for the purchase that ends a checkout.
+    Confirm(Holding),
 }
 
 #[derive(Clone, Debug)]
@@ -168,7 +170,9 @@ impl<'a> Traffic<'a> {
     pub fn apply_effect(&mut self, effect: TicketEffect) {
         match effect {
             TicketEffect::None | TicketEffect::Checkout(_) => {}
-            TicketEffect::Hold(holding) => self.held[holding.promoter_index as usize].push(holding),
+            TicketEffect::Hold(holding) | TicketEffect::Confirm(holding) => {
+                self.held[holding.promoter_index as usize].push(holding)
+            }
             TicketEffect::List(holding) => self.listed.push(holding),
         }
     }

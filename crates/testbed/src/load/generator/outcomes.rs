@@ -145,6 +145,8 @@ impl Generator<'_> {
                     self.checkout_count += 1;
                     self.checkout_ends.insert((self.now + delay, self.checkout_count), write);
                 }
+                self.result.counters.confirmed_checkouts +=
+                    u64::from(matches!(effect, TicketEffect::Confirm(_)));
                 self.traffic.apply_effect(effect);
                 self.live.settled += 1;
                 return Resolution::Settled;

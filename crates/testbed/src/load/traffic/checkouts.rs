@@ -45,7 +45,7 @@ impl Traffic<'_> {
                 let seats = SeatChoice::Held(seats.to_vec());
                 (
                     Operation::Purchase { seller: event.issuer, event, seats, max_total },
-                    TicketEffect::Hold(holding),
+                    TicketEffect::Confirm(holding),
                 )
             }
             point if point < CONFIRMED_SHARE + RELEASED_SHARE => {
