@@ -170,7 +170,8 @@ fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
             report["shards"][0]["intact_validators"] != serde_json::json!([])
         };
         assert!(is_intact(0), "a directory without a proposal is not intact");
-        (1..=records.len()).any(|record_count| !is_intact(record_count))
+        assert!(is_intact(records.len()), "a directory whose payload is all decided is not intact");
+        (1..records.len()).any(|record_count| !is_intact(record_count))
     });
     assert!(has_excluded_prefix, "all directories count as intact after each record");
 }
