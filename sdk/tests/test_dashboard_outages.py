@@ -17,6 +17,10 @@ def fetch_shards(localnet: Localnet) -> list[dict]:
     return httpx.get(f"{localnet.url}/v1/overview", timeout=TEST_TIMEOUT_S).json()["shards"]
 
 
+def fetch_rate_history(url: str) -> list[int]:
+    return httpx.get(f"{url}/v1/overview", timeout=TEST_TIMEOUT_S).json()["shards"][0]["rate_history"]
+
+
 def count_ready_validators(localnet: Localnet) -> int:
     output = localnet.run_command("status", "--json", check=False).stdout
     return json.loads(output)["shards"][0]["ready_count"] if output else 0
@@ -74,12 +78,15 @@ def test_recovered_validators_are_healthy_and_their_replay_is_no_load(page: Page
             wait_until(lambda: len({*localnet.find_processes("\0validator\0")} - {*old_processes}) == 4)
             # A transfer that is sent during the recovery may be resent, and each resend is a further new entry.
             wait_until(lambda: count_ready_validators(localnet) == 4)
+            # Until then there is no new entry, so any rate would come from the replay.
+            sample_count = len(fetch_rate_history(gateway.url))
+            wait_until(lambda: len(fetch_rate_history(gateway.url)) not in range(sample_count, sample_count + 3))
+            assert max(fetch_rate_history(gateway.url)) == 0
             send_transfers(localnet, 1)
             wait_until(lambda: fetch_shards(localnet)[0]["block_age_ms"] > 3000)
             expect(page.locator("#connection")).to_have_text("● Live")
-            [shard] = httpx.get(f"{gateway.url}/v1/overview").json()["shards"]
             # The transfer has 2 entries, and each validator may order a resend. The replayed log has 10,000.
-            assert max(shard["rate_history"]) <= 2 + 4
+            assert max(fetch_rate_history(gateway.url)) <= 2 + 4
 
 
 def test_stopped_liar_is_shown_as_stopped(localnet: Localnet, page: Page) -> None:
