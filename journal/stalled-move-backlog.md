@@ -12,6 +12,3 @@ validators. Deleting the rows in execution would have needed a cursor and a limi
 **Cost.** Sending a backlog takes up to four more seeks per commit. A stalled backlog can still hold one retention period of records, and that of a move from before the activation does not expire.
 
 **Tests.** `backlog_of_a_stalled_move_drops_expired_records` and `stalled_move_delivers_exactly_the_unexpired_records_across_an_activation`.
-
-**Open.** After `Ready`, changed rows are `Delta`s in the channel, where nothing expires, and the backlog limit refuses none of the bucket's requests.
-`deltas_for_a_stopped_destination_are_bounded_by_the_backlog_limit` is an expected failure.

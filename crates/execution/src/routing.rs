@@ -1,7 +1,9 @@
 //! Whether this shard executes a bucket, and whether a receipt can reach another one.
 
 use mojave_state::{BucketStatus, BucketTable};
-use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Operation, Ownership, ProtocolConfig, Refusal};
+use mojave_types::{
+    AccountId, BUCKET_COUNT, BucketId, Operation, Ownership, ProtocolConfig, Refusal, Request,
+};
 
 use crate::channels::Channels;
 
@@ -35,7 +37,7 @@ pub fn check_backlog(
     ownership: &Ownership,
     protocol: &ProtocolConfig,
     fee_account: AccountId,
-    operation: &Operation,
+    Request { key, operation, .. }: &Request,
 ) -> Result<(), Refusal> {
     let is_blocked = match operation.get_counterparty() {
         Some(account) => is_congested(channels, ownership, account),
@@ -45,7 +47,7 @@ pub fn check_backlog(
         // A round trip without a counterparty visits every shard.
         None => protocol.has_global_cancellation && operation.is_round_trip() && channels.is_any_congested(),
     };
-    if is_blocked {
+    if is_blocked || channels.has_congested_deltas(key.account.bucket()) {
         return Err(mojave_types::OverloadCause::ChannelBacklog.into());
     }
     Ok(())

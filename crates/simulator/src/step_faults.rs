@@ -46,6 +46,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::Outcome { .. }
         | ChannelMessage::MoveCongested { .. }
         | ChannelMessage::MoveDecongested { .. }
+        | ChannelMessage::DeltaCongestion { .. }
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

@@ -136,6 +136,8 @@ pub struct ProtocolConfig {
     pub expires_backlog_records: bool,
     /// Whether all shards refuse requests for a bucket whose parked receipts are over the backlog limit.
     pub bounds_parked_receipts: bool,
+    /// Whether all shards refuse requests from and to a moving bucket whose deltas go to a channel over the backlog limit.
+    pub bounds_move_deltas: bool,
     /// Whether the limit on future ids follows the ledger time of a bucket's previous owners too.
     pub accepts_inherited_id_times: bool,
     /// Whether a last hop whose id is pruned on the counterparty's bucket sends its outcome to the sender's record.
@@ -194,6 +196,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     bounds_staging_grace: false,
     expires_backlog_records: false,
     bounds_parked_receipts: false,
+    bounds_move_deltas: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
@@ -238,6 +241,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     bounds_staging_grace: false,
     expires_backlog_records: false,
     bounds_parked_receipts: false,
+    bounds_move_deltas: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
@@ -276,6 +280,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     bounds_staging_grace: true,
     expires_backlog_records: true,
     bounds_parked_receipts: true,
+    bounds_move_deltas: true,
     accepts_inherited_id_times: true,
     returns_pruned_outcomes: true,
     bounds_load_reports: true,

@@ -113,6 +113,12 @@ pub enum Message {
     MoveDecongested {
         id: MoveId,
     },
+    /// From the source to every other shard: whether the channel with the deltas of `bucket` is over the backlog limit.
+    DeltaCongestion {
+        id: MoveId,
+        bucket: BucketId,
+        is_congested: bool,
+    },
 }
 
 impl Message {

@@ -150,8 +150,8 @@ impl Executor {
                 Refusal::Malformed
             });
         }
-        let (fee_account, operation) = (self.network.genesis.fee_account, &signed.request.operation);
-        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, operation)
+        let (fee_account, request) = (self.network.genesis.fee_account, &signed.request);
+        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, request)
     }
 
     /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.

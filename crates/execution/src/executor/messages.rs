@@ -119,7 +119,9 @@ impl Executor {
                 }
             }
             Message::Prepare { id, route } => source.prepare_move(state, self.protocol, id, route),
-            Message::Abort { id, route } if route.source == self.shard => source.abort_move(state, id),
+            Message::Abort { id, route } if route.source == self.shard => {
+                source.abort_move(state, &mut self.channels, id)
+            }
             Message::Abort { id, route } => destination.discard_moves(state, route.bucket, MoveId(id.0 + 1)),
             Message::Manifest { id, route, manifest, exporters } => {
                 let started_at_ms = self
@@ -147,6 +149,9 @@ impl Executor {
                 self.channels.parked_backlogs.congested_moves.insert(id, bucket);
             }
             Message::MoveDecongested { id } => _ = self.channels.parked_backlogs.congested_moves.remove(&id),
+            Message::DeltaCongestion { id, bucket, is_congested } => {
+                self.channels.parked_backlogs.set_delta_congestion(id, bucket, is_congested);
+            }
             Message::Activated { id } => {
                 source.finish_move(state, id);
                 self.update_control(|control, time_ms| control.apply_activated(id, time_ms));

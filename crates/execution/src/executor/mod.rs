@@ -348,6 +348,9 @@ impl Executor {
         let (parameters, ledger_time_ms) =
             (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
         self.source.advance_moves(&mut self.state, &mut self.channels, parameters, ledger_time_ms);
+        if self.protocol.bounds_move_deltas {
+            self.source.announce_congestion(&mut self.state, &mut self.channels);
+        }
     }
 
     fn send_reports(&mut self) {

@@ -54,7 +54,7 @@ impl HopExecutor<'_> {
             self.ledger.ownership,
             self.environment.protocol,
             self.environment.genesis.fee_account,
-            &request.operation,
+            request,
         )?;
         self.records.reserve_record(self.ledger.state, bucket, key)?;
         self.add_cost(bucket, REQUEST_COST);

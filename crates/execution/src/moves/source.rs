@@ -298,6 +298,16 @@ impl MigrationSource {
         }
     }
 
+    /// Makes all shards refuse requests from and to each bucket whose deltas go to a channel over the backlog limit.
+    pub fn announce_congestion(&self, state: &mut State, channels: &mut Channels) {
+        for (id, OutgoingMove { route, phase, .. }) in &self.moves {
+            if matches!(phase, Phase::CatchingUp { .. } | Phase::Draining { .. } | Phase::CaughtUp) {
+                let is_congested = channels.is_congested(route.destination);
+                channels.announce_delta_congestion(state, *id, route.bucket, is_congested);
+            }
+        }
+    }
+
     /// Sends about `max_bytes` of the backlog after `cursor`. Returns the next phase and the size sent. It skips the rows
     /// below `watermark_ms`, which each validator's store prunes at another time.
     fn send_backlog(
@@ -348,6 +358,7 @@ impl MigrationSource {
     ) {
         let outgoing = self.moves.get_mut(&id).expect("only an exported move is switched");
         let (route, partition) = (outgoing.route, outgoing.partition);
+        channels.announce_delta_congestion(state, id, route.bucket, false);
         // A move that was switched on `Message::Staged` may still have a backlog.
         let remainder = match std::mem::replace(&mut outgoing.phase, Phase::HandedOff) {
             Phase::Copying => Some(None),
@@ -384,8 +395,9 @@ impl MigrationSource {
         }
     }
 
-    pub fn abort_move(&mut self, state: &mut State, id: MoveId) {
+    pub fn abort_move(&mut self, state: &mut State, channels: &mut Channels, id: MoveId) {
         let Some(outgoing) = self.moves.remove(&id) else { return };
+        channels.announce_delta_congestion(state, id, outgoing.route.bucket, false);
         state.seals.cancel_residue(outgoing.partition);
         if outgoing.has_backlog() {
             state.journal.drop_partition(get_backlog_partition(id));

@@ -577,7 +577,6 @@ fn stalled_move_delivers_exactly_the_unexpired_records_across_an_activation() {
 }
 
 #[test]
-#[should_panic(expected = "200 of 200 payments are accepted")]
 fn deltas_for_a_stopped_destination_are_bounded_by_the_backlog_limit() {
     for (payer_index, is_aborted) in [(1, false), (5, true), (3, false), (3, true)] {
         let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
@@ -621,6 +620,28 @@ fn deltas_for_a_stopped_destination_are_bounded_by_the_backlog_limit() {
         assert_eq!(test.find_active_shard(BUCKET), Some(if is_aborted { 1 } else { 2 }));
         for (sender, to) in routes {
             assert_eq!(test.run(sender, Operation::Transfer { to, amount: 1 }), Settled);
+        }
+        test.verify_history();
+    }
+}
+
+#[test]
+fn acknowledged_deltas_end_the_refusals_while_the_control_shard_is_down() {
+    for (protocol_version, is_bounded) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+        let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
+        let mut test =
+            TestNetwork::from_genesis(Genesis { parameters, protocol_version, ..build_test_genesis(3, 24) });
+        let [_, sender] = test.get_wallets();
+        advance_to_ready(&mut test);
+        assert!(test.relay(2, 1));
+        let submit_transfer = |test: &mut TestNetwork| {
+            let signed = test.sign(sender, Operation::Transfer { to: sender, amount: 1 });
+            test.submit(&signed)
+        };
+        assert_eq!((0..100).any(|_| submit_transfer(&mut test).is_err()), is_bounded);
+        for _ in 0..100 {
+            test.drain_shards(&[1, 2]);
+            submit_transfer(&mut test).unwrap();
         }
         test.verify_history();
     }
